@@ -1,0 +1,1 @@
+//! Checkpoints, certificates and membership.

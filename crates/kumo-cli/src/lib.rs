@@ -1,0 +1,1 @@
+//! The kumo command and its HTTP API.

@@ -1,0 +1,1 @@
+//! Local clusters, link emulation and benchmarks.

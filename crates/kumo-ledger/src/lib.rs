@@ -1,0 +1,1 @@
+//! The stock, task and key-value ledger.

@@ -1,0 +1,1 @@
+//! Signed per-writer logs and the pack codec.

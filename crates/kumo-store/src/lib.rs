@@ -1,0 +1,1 @@
+//! Write-ahead log, history, view store and snapshots.

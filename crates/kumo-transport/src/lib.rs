@@ -1,0 +1,1 @@
+//! TCP and mutual TLS links between members.

@@ -1,0 +1,1 @@
+//! The application trait and the view engine.
