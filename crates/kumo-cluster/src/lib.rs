@@ -1,1 +1,4 @@
-//! Local clusters, link emulation and benchmarks.
+//! Clusters of real `kumo serve` processes: workloads, link emulation, launcher and benchmarks.
+
+pub mod names;
+pub mod workload;

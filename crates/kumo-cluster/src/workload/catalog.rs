@@ -1,0 +1,195 @@
+//! The keys of the standard workload and their distributions.
+
+use std::fmt;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Distribution;
+use rand_distr::weighted::WeightedAliasIndex;
+
+pub(super) const SITE_COUNT: usize = 150;
+pub(super) const LOT_COUNT: usize = 3;
+const MAX_QUANTITY: usize = 100;
+const VOCABULARY_SIZE: usize = 1_000;
+
+/// Independent random streams of one seed.
+#[derive(Clone, Copy)]
+pub(super) enum Stream {
+    Catalog,
+    Setup,
+    Scenario,
+    Device(usize),
+    Live(usize),
+}
+
+impl Stream {
+    pub(super) fn create_generator(self, seed: u64) -> ChaCha8Rng {
+        let mut generator = ChaCha8Rng::seed_from_u64(seed);
+        generator.set_stream(match self {
+            Stream::Catalog => 0,
+            Stream::Setup => 1,
+            Stream::Scenario => 2,
+            Stream::Device(index) => (1 << 32) + index as u64,
+            Stream::Live(index) => (2 << 32) + index as u64,
+        });
+        generator
+    }
+}
+
+/// A Zipf distribution with exponent 1 over `0..count`.
+pub(super) struct Zipf {
+    sampler: WeightedAliasIndex<f64>,
+    weight_sum: f64,
+}
+
+impl Zipf {
+    fn new(count: usize) -> Zipf {
+        let weights: Vec<f64> = (1..=count.max(1)).map(|rank| 1.0 / rank as f64).collect();
+        let weight_sum = weights.iter().sum();
+        let sampler = WeightedAliasIndex::new(weights).expect("the weights are positive");
+        Zipf {
+            sampler,
+            weight_sum,
+        }
+    }
+
+    pub(super) fn sample(&self, generator: &mut ChaCha8Rng) -> usize {
+        self.sampler.sample(generator)
+    }
+
+    pub(super) fn get_probability(&self, index: usize) -> f64 {
+        1.0 / ((index + 1) as f64 * self.weight_sum)
+    }
+}
+
+/// A random version 4 UUID.
+#[derive(Clone, Copy)]
+pub(super) struct Uuid(u128);
+
+impl Uuid {
+    pub(super) fn generate(generator: &mut ChaCha8Rng) -> Uuid {
+        const FIXED_MASK: u128 = 0xf << 76 | 0b11 << 62;
+        const FIXED_BITS: u128 = 0x4 << 76 | 0b10 << 62;
+        Uuid(generator.random::<u128>() & !FIXED_MASK | FIXED_BITS)
+    }
+}
+
+impl fmt::Display for Uuid {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let bits = |shift: u32, width: u32| (self.0 >> shift) as u64 & ((1 << width) - 1);
+        let parts = [
+            bits(96, 32),
+            bits(80, 16),
+            bits(64, 16),
+            bits(48, 16),
+            bits(0, 48),
+        ];
+        let [a, b, c, d, e] = parts;
+        write!(formatter, "{a:08x}-{b:04x}-{c:04x}-{d:04x}-{e:012x}")
+    }
+}
+
+/// A stock key whose only pallet several offline devices try to issue.
+#[derive(Clone, Copy)]
+pub(super) struct ScarceLot {
+    pub(super) site: usize,
+    pub(super) item: usize,
+    pub(super) serial: usize,
+}
+
+/// Names and distributions that all streams of one workload share.
+pub(super) struct Catalog {
+    pub(super) site_names: Vec<String>,
+    pub(super) item_names: Vec<String>,
+    pub(super) lot_names: Vec<String>,
+    pub(super) sites: Zipf,
+    pub(super) items: Zipf,
+    pub(super) lots: Zipf,
+    quantities: Zipf,
+    words: Zipf,
+    vocabulary: Vec<String>,
+    /// Tasks of the setup that several offline devices try to claim.
+    pub(super) contested_tasks: Vec<Uuid>,
+    pub(super) scarce_lots: Vec<ScarceLot>,
+}
+
+impl Catalog {
+    pub(super) fn new(seed: u64, item_count: usize, contested_count: usize) -> Catalog {
+        let generator = &mut Stream::Catalog.create_generator(seed);
+        let (sites, items) = (Zipf::new(SITE_COUNT), Zipf::new(item_count));
+        Catalog {
+            site_names: (0..SITE_COUNT)
+                .map(|index| format!("site-{index:03}"))
+                .collect(),
+            item_names: (0..item_count)
+                .map(|index| format!("item-{index:04}"))
+                .collect(),
+            lot_names: (0..LOT_COUNT).map(|index| format!("lot-{index}")).collect(),
+            lots: Zipf::new(LOT_COUNT),
+            quantities: Zipf::new(MAX_QUANTITY),
+            words: Zipf::new(VOCABULARY_SIZE),
+            vocabulary: (0..VOCABULARY_SIZE)
+                .map(|_| generate_word(generator))
+                .collect(),
+            contested_tasks: (0..contested_count)
+                .map(|_| Uuid::generate(generator))
+                .collect(),
+            scarce_lots: (0..contested_count)
+                .map(|serial| ScarceLot {
+                    site: sites.sample(generator),
+                    item: items.sample(generator),
+                    serial,
+                })
+                .collect(),
+            sites,
+            items,
+        }
+    }
+
+    pub(super) fn sample_site(&self, generator: &mut ChaCha8Rng) -> &str {
+        &self.site_names[self.sites.sample(generator)]
+    }
+
+    pub(super) fn sample_item(&self, generator: &mut ChaCha8Rng) -> &str {
+        &self.item_names[self.items.sample(generator)]
+    }
+
+    pub(super) fn sample_lot(&self, generator: &mut ChaCha8Rng) -> &str {
+        &self.lot_names[self.lots.sample(generator)]
+    }
+
+    pub(super) fn sample_quantity(&self, generator: &mut ChaCha8Rng) -> usize {
+        self.quantities.sample(generator) + 1
+    }
+
+    /// Returns `word_count` words separated by spaces. They need no JSON escaping.
+    pub(super) fn sample_text(&self, generator: &mut ChaCha8Rng, word_count: usize) -> String {
+        let words = (0..word_count).map(|_| self.vocabulary[self.words.sample(generator)].as_str());
+        words.collect::<Vec<_>>().join(" ")
+    }
+
+    /// Returns the JSON members that name one unit of `scarce_lot`.
+    pub(super) fn format_scarce_fields(&self, scarce_lot: ScarceLot) -> String {
+        let ScarceLot { site, item, serial } = scarce_lot;
+        let (site, item) = (&self.site_names[site], &self.item_names[item]);
+        format!(r#""site":"{site}","item":"{item}","lot":"pallet-{serial}","quantity":1"#)
+    }
+
+    /// Returns the JSON members of a `task.create` of `task`.
+    pub(super) fn format_task_creation(&self, generator: &mut ChaCha8Rng, task: Uuid) -> String {
+        let (site, title) = (self.sample_site(generator), self.sample_text(generator, 2));
+        format!(r#""type":"task.create","task":"{task}","site":"{site}","title":"{title}""#)
+    }
+}
+
+fn generate_word(generator: &mut ChaCha8Rng) -> String {
+    const CONSONANTS: &[u8] = b"bcdfghklmnprstvw";
+    const VOWELS: &[u8] = b"aeiou";
+    let letter_count = generator.random_range(3..=8);
+    (0..letter_count)
+        .map(|index| {
+            let letters = if index % 2 == 0 { CONSONANTS } else { VOWELS };
+            char::from(letters[generator.random_range(0..letters.len())])
+        })
+        .collect()
+}

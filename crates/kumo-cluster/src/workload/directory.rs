@@ -1,0 +1,142 @@
+//! Workloads on disk: `setup.jsonl`, `devices/NAME.jsonl` and `scenario.json`.
+
+use std::fs::{self, File};
+use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+
+use super::{OperationLines, Scenario, Workload};
+
+const SETUP_FILE: &str = "setup.jsonl";
+const SCENARIO_FILE: &str = "scenario.json";
+const DEVICES_DIRECTORY: &str = "devices";
+
+/// A workload that is read from a directory.
+pub struct WorkloadDirectory {
+    directory: PathBuf,
+    scenario: Scenario,
+    writers: Vec<String>,
+}
+
+impl WorkloadDirectory {
+    /// Reads `scenario.json` and lists the device files of `directory`.
+    pub fn open(directory: &Path) -> anyhow::Result<WorkloadDirectory> {
+        let scenario_path = directory.join(SCENARIO_FILE);
+        let scenario = fs::read(&scenario_path)
+            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+            .with_context(|| format!("cannot read {}", scenario_path.display()))?;
+        let devices_path = directory.join(DEVICES_DIRECTORY);
+        let entries = fs::read_dir(&devices_path)
+            .with_context(|| format!("cannot list {}", devices_path.display()))?;
+        let mut writers = Vec::new();
+        for entry in entries {
+            let file_name = entry?.file_name();
+            let name = file_name
+                .to_str()
+                .and_then(|name| name.strip_suffix(".jsonl"));
+            writers.extend(name.map(str::to_owned));
+        }
+        writers.sort();
+        Ok(WorkloadDirectory {
+            directory: directory.to_owned(),
+            scenario,
+            writers,
+        })
+    }
+}
+
+impl Workload for WorkloadDirectory {
+    fn get_scenario(&self) -> Scenario {
+        self.scenario.clone()
+    }
+
+    fn list_writers(&self) -> Vec<String> {
+        self.writers.clone()
+    }
+
+    fn open_setup(&self) -> io::Result<OperationLines> {
+        open_lines(&self.directory.join(SETUP_FILE))
+    }
+
+    fn open_device(&self, name: &str) -> io::Result<OperationLines> {
+        open_lines(&get_device_path(&self.directory, name))
+    }
+}
+
+/// Writes `workload` into `output_directory`, which is created if it is missing.
+pub fn write_workload(workload: &dyn Workload, output_directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(output_directory.join(DEVICES_DIRECTORY))?;
+    let scenario = serde_json::to_vec_pretty(&workload.get_scenario())?;
+    fs::write(output_directory.join(SCENARIO_FILE), scenario)?;
+    write_lines(workload.open_setup()?, &output_directory.join(SETUP_FILE))?;
+    for name in workload.list_writers() {
+        write_lines(
+            workload.open_device(&name)?,
+            &get_device_path(output_directory, &name),
+        )?;
+    }
+    Ok(())
+}
+
+fn get_device_path(directory: &Path, name: &str) -> PathBuf {
+    directory
+        .join(DEVICES_DIRECTORY)
+        .join(format!("{name}.jsonl"))
+}
+
+/// Skips blank lines. A missing file is an empty stream.
+fn open_lines(path: &Path) -> io::Result<OperationLines> {
+    let is_blank =
+        |line: &io::Result<String>| line.as_ref().is_ok_and(|text| text.trim().is_empty());
+    match File::open(path) {
+        Ok(file) => Ok(Box::new(
+            BufReader::new(file)
+                .lines()
+                .filter(move |line| !is_blank(line)),
+        )),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Box::new(std::iter::empty())),
+        Err(error) => Err(io::Error::new(
+            error.kind(),
+            format!("{}: {error}", path.display()),
+        )),
+    }
+}
+
+fn write_lines(lines: OperationLines, path: &Path) -> io::Result<()> {
+    let mut writer = BufWriter::new(File::create(path)?);
+    for line in lines {
+        writeln!(writer, "{}", line?)?;
+    }
+    writer.flush()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::{StandardWorkload, WorkloadArgs};
+
+    #[test]
+    fn written_workload_reads_back_equal() {
+        let args = WorkloadArgs {
+            scale: 0.002,
+            ..WorkloadArgs::default()
+        };
+        let expected = StandardWorkload::new(&args).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        write_workload(&expected, directory.path()).unwrap();
+        let actual = WorkloadDirectory::open(directory.path()).unwrap();
+        let collect = |lines: io::Result<OperationLines>| -> Vec<String> {
+            lines.unwrap().map(Result::unwrap).collect()
+        };
+        assert_eq!(actual.get_scenario(), expected.get_scenario());
+        assert_eq!(actual.list_writers(), expected.list_writers());
+        assert_eq!(collect(actual.open_setup()), collect(expected.open_setup()));
+        for name in ["device-0001", "device-0031", "device-9999"] {
+            assert_eq!(
+                collect(actual.open_device(name)),
+                collect(expected.open_device(name))
+            );
+        }
+    }
+}

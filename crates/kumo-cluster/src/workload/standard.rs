@@ -1,0 +1,336 @@
+//! The seeded standard workload.
+
+use std::io;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use rand::RngExt;
+
+use super::catalog::{Catalog, LOT_COUNT, SITE_COUNT, Stream};
+use super::device::DeviceOperations;
+use super::{OperationLines, Scenario, Workload};
+use crate::names::{format_device_name, parse_device_index};
+
+const TRUCK_DEVICE_COUNT: usize = 30;
+const FLEET_DEVICE_COUNT: usize = 1_170;
+const OPERATIONS_PER_DEVICE: usize = 8_000;
+const ITEM_COUNT: usize = 2_000;
+const MAX_SYNC_GROUP_SIZE: usize = 12;
+const MAX_SCALE: f64 = 100.0;
+
+/// The fraction of the truck's operations that compete for a scarce lot or a task.
+const CONTESTED_FRACTION: f64 = 0.033;
+/// The mean number of truck operations per contested key. At most one of them is applied.
+const CONTENDERS_PER_KEY: f64 = 8.0;
+/// The standard deviation of one operation's effect on a stock key, in units.
+const QUANTITY_DEVIATION: f64 = 35.0;
+
+/// The size of the standard workload.
+#[derive(Clone, Debug, clap::Args)]
+pub struct WorkloadArgs {
+    /// Seed of the generated workload.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies the defaults of --backlog, --items and the number of devices that stay online.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// Number of devices, the truck's included [default: 1200 at scale 1].
+    #[arg(long)]
+    pub devices: Option<usize>,
+    /// Number of trucks that return at once, each with its own uplink.
+    #[arg(long, default_value_t = 1)]
+    pub trucks: usize,
+    /// Devices per truck [default: 30, or half of --devices if that leaves none online].
+    #[arg(long)]
+    pub truck_devices: Option<usize>,
+    /// Operations that each truck device writes offline [default: 8000 at scale 1].
+    #[arg(long)]
+    pub backlog: Option<usize>,
+    /// Operations that the truck misses [default: --backlog for each device that stays online].
+    #[arg(long)]
+    pub missed_operations: Option<usize>,
+    /// Number of items. The view has 450 stock rows per item [default: 2000 at scale 1].
+    #[arg(long)]
+    pub items: Option<usize>,
+}
+
+impl Default for WorkloadArgs {
+    fn default() -> WorkloadArgs {
+        WorkloadArgs {
+            seed: 1,
+            scale: 1.0,
+            devices: None,
+            trucks: 1,
+            truck_devices: None,
+            backlog: None,
+            missed_operations: None,
+            items: None,
+        }
+    }
+}
+
+/// A relief ledger with Zipf keys: 70% stock operations, 30% tasks and handoffs with random UUID
+/// names, 10% with a note, and about 3% of the truck's operations rejected after the merge.
+///
+/// The truck's devices are those with the highest indexes. Equal arguments give equal streams.
+#[derive(Clone)]
+pub struct StandardWorkload {
+    seed: u64,
+    device_count: usize,
+    devices_per_truck: usize,
+    fleet_device_count: usize,
+    backlog_length: usize,
+    missed_operation_count: usize,
+    catalog: Arc<Catalog>,
+}
+
+impl StandardWorkload {
+    /// Resolves the defaults of `args` and builds the catalog.
+    pub fn new(args: &WorkloadArgs) -> anyhow::Result<StandardWorkload> {
+        let WorkloadArgs {
+            seed,
+            scale,
+            trucks,
+            ..
+        } = *args;
+        ensure!(
+            scale > 0.0 && scale <= MAX_SCALE,
+            "--scale is {scale}; expected a number above 0 and at most {MAX_SCALE}"
+        );
+        ensure!(trucks > 0, "--trucks is 0; expected at least 1");
+        let apply_scale = |count: usize| ((count as f64 * scale).round() as usize).max(1);
+        let devices_per_truck = args.truck_devices.unwrap_or(match args.devices {
+            Some(count) if count <= trucks * TRUCK_DEVICE_COUNT => (count / 2 / trucks).max(1),
+            _ => TRUCK_DEVICE_COUNT,
+        });
+        let offline_count = trucks * devices_per_truck;
+        let default_count = TRUCK_DEVICE_COUNT.max(offline_count) + apply_scale(FLEET_DEVICE_COUNT);
+        let device_count = args.devices.unwrap_or(default_count);
+        ensure!(
+            0 < offline_count && offline_count < device_count,
+            "--devices is {device_count} with {offline_count} on trucks; expected at least one \
+             device on a truck and one online"
+        );
+        let fleet_device_count = device_count - offline_count;
+        let backlog_length = args.backlog.unwrap_or(apply_scale(OPERATIONS_PER_DEVICE));
+        let item_count = args.items.unwrap_or(apply_scale(ITEM_COUNT));
+        ensure!(item_count > 0, "--items is 0; expected at least 1");
+        let contested_operations = (offline_count * backlog_length) as f64 * CONTESTED_FRACTION;
+        let contested_count = (contested_operations / CONTENDERS_PER_KEY / 2.0) as usize + 1;
+        Ok(StandardWorkload {
+            seed,
+            device_count,
+            devices_per_truck,
+            fleet_device_count,
+            backlog_length,
+            missed_operation_count: args
+                .missed_operations
+                .unwrap_or(fleet_device_count * backlog_length),
+            catalog: Arc::new(Catalog::new(seed, item_count, contested_count)),
+        })
+    }
+
+    /// Returns the number of devices, the truck's included.
+    pub fn get_device_count(&self) -> usize {
+        self.device_count
+    }
+
+    /// Returns an unbounded stream of uncontested operations. Streams with different values of
+    /// `stream_index` are independent of each other and of the devices' streams.
+    pub fn generate_live(
+        &self,
+        stream_index: usize,
+    ) -> impl Iterator<Item = String> + Send + use<> {
+        self.generate_stream(Stream::Live(stream_index), 0.0)
+    }
+
+    /// Returns the operations of the device with index `device_index`.
+    pub fn generate_device(
+        &self,
+        device_index: usize,
+    ) -> impl Iterator<Item = String> + Send + use<> {
+        // The fleet as a whole tries each contested key about once.
+        let key_count = 2 * self.catalog.scarce_lots.len();
+        let fleet_fraction = key_count as f64 / self.missed_operation_count.max(1) as f64;
+        let contested_fraction = if device_index < self.fleet_device_count {
+            fleet_fraction.min(CONTESTED_FRACTION)
+        } else {
+            CONTESTED_FRACTION
+        };
+        self.generate_stream(Stream::Device(device_index), contested_fraction)
+            .take(self.count_device_operations(device_index))
+    }
+
+    /// Returns a receipt for every stock key, then the scarce lots and the contested tasks.
+    pub fn generate_setup(&self) -> impl Iterator<Item = String> + Send + use<> {
+        let workload = self.clone();
+        let mut generator = Stream::Setup.create_generator(self.seed);
+        let stock_count = SITE_COUNT * self.catalog.item_names.len() * LOT_COUNT;
+        let contested_count = self.catalog.scarce_lots.len();
+        (0..stock_count + 2 * contested_count).map(move |index| {
+            let catalog = &workload.catalog;
+            let Some(index) = index.checked_sub(stock_count) else {
+                return workload.format_initial_stock(index, generator.random_range(200..1_000));
+            };
+            if let Some(&scarce_lot) = catalog.scarce_lots.get(index) {
+                let fields = catalog.format_scarce_fields(scarce_lot);
+                return format!(r#"{{"type":"stock.receive",{fields}}}"#);
+            }
+            let task = catalog.contested_tasks[index - contested_count];
+            format!("{{{}}}", catalog.format_task_creation(&mut generator, task))
+        })
+    }
+
+    /// A busy key gets enough stock for three standard deviations of its random walk.
+    fn format_initial_stock(&self, key_index: usize, base_quantity: u64) -> String {
+        let catalog = &self.catalog;
+        let item_count = catalog.item_names.len();
+        let (site, lot) = (key_index / LOT_COUNT / item_count, key_index % LOT_COUNT);
+        let item = key_index / LOT_COUNT % item_count;
+        let probability = catalog.sites.get_probability(site)
+            * catalog.items.get_probability(item)
+            * catalog.lots.get_probability(lot);
+        let offline_count = self.device_count - self.fleet_device_count;
+        let operation_count = self.missed_operation_count + offline_count * self.backlog_length;
+        let deviation = QUANTITY_DEVIATION * (probability * operation_count as f64).sqrt();
+        let quantity = base_quantity + (3.0 * deviation) as u64;
+        let (site, item) = (&catalog.site_names[site], &catalog.item_names[item]);
+        let lot = &catalog.lot_names[lot];
+        format!(
+            r#"{{"type":"stock.receive","site":"{site}","item":"{item}","lot":"{lot}","quantity":{quantity}}}"#
+        )
+    }
+
+    fn generate_stream(&self, stream: Stream, contested_fraction: f64) -> DeviceOperations {
+        let generator = stream.create_generator(self.seed);
+        DeviceOperations::new(
+            self.catalog.clone(),
+            generator,
+            self.device_count,
+            contested_fraction,
+        )
+    }
+
+    fn count_device_operations(&self, device_index: usize) -> usize {
+        let (missed_count, fleet_count) = (self.missed_operation_count, self.fleet_device_count);
+        if device_index < fleet_count {
+            missed_count / fleet_count + usize::from(device_index < missed_count % fleet_count)
+        } else if device_index < self.device_count {
+            self.backlog_length
+        } else {
+            0
+        }
+    }
+}
+
+impl Workload for StandardWorkload {
+    fn get_scenario(&self) -> Scenario {
+        let mut generator = Stream::Scenario.create_generator(self.seed);
+        let offline_devices: Vec<String> = (self.fleet_device_count..self.device_count)
+            .map(format_device_name)
+            .collect();
+        let mut offline_sync_groups = Vec::new();
+        for mut remaining in offline_devices.chunks(self.devices_per_truck) {
+            while !remaining.is_empty() {
+                let size = generator.random_range(1..=MAX_SYNC_GROUP_SIZE.min(remaining.len()));
+                offline_sync_groups.push(remaining[..size].to_vec());
+                remaining = &remaining[size..];
+            }
+        }
+        Scenario {
+            offline_devices,
+            offline_sync_groups,
+        }
+    }
+
+    fn list_writers(&self) -> Vec<String> {
+        let has_operations = |&index: &usize| self.count_device_operations(index) > 0;
+        (0..self.device_count)
+            .filter(has_operations)
+            .map(format_device_name)
+            .collect()
+    }
+
+    fn open_setup(&self) -> io::Result<OperationLines> {
+        Ok(Box::new(self.generate_setup().map(Ok)))
+    }
+
+    fn open_device(&self, name: &str) -> io::Result<OperationLines> {
+        let device_index = parse_device_index(name).unwrap_or(self.device_count);
+        Ok(Box::new(self.generate_device(device_index).map(Ok)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::Value;
+
+    use super::*;
+
+    fn create_workload(seed: u64) -> StandardWorkload {
+        StandardWorkload::new(&WorkloadArgs {
+            seed,
+            ..WorkloadArgs::default()
+        })
+        .unwrap()
+    }
+
+    #[test]
+    fn default_size_is_the_truck_merge() {
+        let workload = create_workload(1);
+        assert_eq!(workload.get_device_count(), 1_200);
+        assert_eq!(workload.missed_operation_count, 9_360_000);
+        let scenario = workload.get_scenario();
+        assert_eq!(
+            scenario.offline_sync_groups.concat(),
+            scenario.offline_devices
+        );
+        assert_eq!(scenario.offline_devices.len(), 30);
+        assert_eq!(workload.generate_device(1_199).count(), 8_000);
+    }
+
+    #[test]
+    fn streams_depend_only_on_seed_and_device() {
+        let generate = |seed, index| {
+            create_workload(seed)
+                .generate_device(index)
+                .collect::<Vec<_>>()
+        };
+        assert_eq!(generate(1, 5), generate(1, 5));
+        assert_ne!(generate(1, 5), generate(2, 5));
+        assert_ne!(generate(1, 5), generate(1, 6));
+    }
+
+    #[test]
+    fn operation_mix_matches_the_specification() {
+        let lines = create_workload(1).generate_device(1_199);
+        let operations: Vec<Value> = lines
+            .map(|line| serde_json::from_str(&line).unwrap())
+            .collect();
+        let is_stock =
+            |operation: &&Value| operation["type"].as_str().unwrap().starts_with("stock.");
+        let has_note = |operation: &&Value| operation.get("note").is_some();
+        assert!((5_400..5_800).contains(&operations.iter().filter(is_stock).count()));
+        assert!((700..900).contains(&operations.iter().filter(has_note).count()));
+    }
+
+    #[test]
+    fn invalid_sizes_name_the_option() {
+        let create_error = |args| StandardWorkload::new(&args).err().unwrap().to_string();
+        let defaults = WorkloadArgs::default;
+        assert!(
+            create_error(WorkloadArgs {
+                scale: f64::NAN,
+                ..defaults()
+            })
+            .contains("--scale")
+        );
+        assert!(
+            create_error(WorkloadArgs {
+                devices: Some(1),
+                ..defaults()
+            })
+            .contains("--devices")
+        );
+    }
+}
