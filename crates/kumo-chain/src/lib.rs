@@ -1,1 +1,19 @@
 //! Checkpoints, certificates and membership.
+//!
+//! The confirmers jointly write a chain of [`Checkpoint`] values. [`ChainState`] is the fold of that
+//! chain: what every node knows about the confirmed prefix without reading its entries.
+
+mod certificate;
+mod checkpoint;
+mod membership;
+mod role;
+mod state;
+
+pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
+pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
+pub use membership::{
+    Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
+    decode_changes,
+};
+pub use role::{Role, Roles};
+pub use state::{ChainError, ChainState, Genesis, LogState};

@@ -1,1 +1,21 @@
 //! Signed per-writer logs and the pack codec.
+//!
+//! A writer's log is a hash chain of [`Entry`] values. One signature over the chain hash verifies a
+//! whole [`Run`].
+
+pub mod codec;
+mod crypto;
+mod entry;
+pub mod field;
+mod id;
+mod run;
+mod slice;
+
+pub use codec::DecodeError;
+pub use crypto::{Domain, Keypair, PublicKey, Signature};
+pub use entry::{
+    Anchor, Entry, EntryFields, ForkProof, Heads, MAX_ENTRY_BYTES, MAX_HEADS, Payload, SignedHead,
+};
+pub use id::{DatabaseId, EntryId, Hash, Head, LogHeader, LogId, ParseIdError};
+pub use run::{LogWriter, MAX_RUN_BYTES, Run, RunError, extend_chain};
+pub use slice::{Entries, EntriesBuilder, Slice};

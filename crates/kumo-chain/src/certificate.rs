@@ -1,0 +1,136 @@
+//! Ballots, and the majority signatures that confirm a checkpoint.
+
+use kumo_log::{DatabaseId, Domain, Hash, Keypair, PublicKey, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+/// The confirmers of one epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ConfirmerSet {
+    /// The number of earlier changes of the set.
+    pub epoch: u64,
+    /// The index of the epoch's first checkpoint.
+    pub first_index: u64,
+    /// The confirmers' keys, in ascending order.
+    pub keys: Vec<PublicKey>,
+}
+
+impl ConfirmerSet {
+    /// The smallest majority.
+    pub fn majority(&self) -> usize {
+        self.keys.len() / 2 + 1
+    }
+
+    /// The index of `key` in `keys`.
+    pub fn find_index(&self, key: &PublicKey) -> Option<u8> {
+        self.keys.binary_search(key).ok().map(|index| index as u8)
+    }
+}
+
+/// Identifies one leadership within an epoch. The default is below every real ballot.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    /// Increases with each election.
+    pub round: u64,
+    /// The leader's index in the epoch's [`ConfirmerSet`].
+    pub confirmer: u8,
+    /// The nonce of the leader's process, so that a wiped leader never reuses a ballot.
+    pub nonce: u64,
+}
+
+/// The statement that a confirmer signs to acknowledge a checkpoint and all before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Vote {
+    /// The epoch of the checkpoint.
+    pub epoch: u64,
+    /// The ballot in which the checkpoint was accepted.
+    pub ballot: Ballot,
+    /// The checkpoint's index.
+    pub index: u64,
+    /// The checkpoint's hash.
+    pub hash: Hash,
+}
+
+impl Vote {
+    /// Signs the vote.
+    pub fn sign(&self, keypair: &Keypair, database: &DatabaseId) -> Signature {
+        keypair.sign(Domain::Acknowledgment, database, &codec::encode(self))
+    }
+
+    /// Whether `signature` is `key`'s signature of the vote.
+    #[must_use]
+    pub fn verify(&self, key: &PublicKey, database: &DatabaseId, signature: &Signature) -> bool {
+        key.verify(
+            Domain::Acknowledgment,
+            database,
+            &codec::encode(self),
+            signature,
+        )
+    }
+}
+
+/// A majority's signatures of one [`Vote`]. It confirms the chain up to that checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Certificate {
+    /// What was signed.
+    pub vote: Vote,
+    /// Each signer's index in the epoch's [`ConfirmerSet`] and its signature, by ascending index.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+/// Why signatures are not those of a majority.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CertificateError {
+    /// The certificate is of another epoch.
+    #[error("certificate has epoch {actual}, expected {expected}")]
+    Epoch {
+        /// The certificate's epoch.
+        actual: u64,
+        /// The confirmer set's epoch.
+        expected: u64,
+    },
+    /// There are too few signers, or they are repeated or unsorted.
+    #[error("{0} signatures are not those of a majority of distinct confirmers")]
+    NoMajority(usize),
+    /// One signature is invalid.
+    #[error("signature of confirmer index {0} is invalid")]
+    Signature(u8),
+}
+
+impl ConfirmerSet {
+    /// Checks that `signatures`, by ascending signer index, are a majority's signatures of `message`.
+    pub fn verify_majority(
+        &self,
+        domain: Domain,
+        database: &DatabaseId,
+        message: &[u8],
+        signatures: &[(u8, Signature)],
+    ) -> Result<(), CertificateError> {
+        if signatures.len() < self.majority() || !signatures.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(CertificateError::NoMajority(signatures.len()));
+        }
+        signatures.iter().try_for_each(|(index, signature)| {
+            match self.keys.get(usize::from(*index)) {
+                Some(key) if key.verify(domain, database, message, signature) => Ok(()),
+                _ => Err(CertificateError::Signature(*index)),
+            }
+        })
+    }
+}
+
+impl Certificate {
+    /// Checks that a majority of `confirmers` signed the vote in their epoch.
+    pub fn verify(
+        &self,
+        database: &DatabaseId,
+        confirmers: &ConfirmerSet,
+    ) -> Result<(), CertificateError> {
+        let (actual, expected) = (self.vote.epoch, confirmers.epoch);
+        if actual != expected {
+            return Err(CertificateError::Epoch { actual, expected });
+        }
+        let message = codec::encode(&self.vote);
+        confirmers.verify_majority(Domain::Acknowledgment, database, &message, &self.signatures)
+    }
+}

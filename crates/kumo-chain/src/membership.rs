@@ -1,0 +1,233 @@
+//! Members, their roles at every checkpoint count, and changes to them.
+
+use imbl::OrdMap;
+use kumo_log::{DecodeError, PublicKey, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Role, Roles};
+
+/// The longest member name.
+pub const MAX_NAME_BYTES: usize = 128;
+/// The most confirmers in one epoch.
+pub const MAX_CONFIRMERS: usize = 64;
+/// The most changes in one membership entry.
+pub const MAX_CHANGES: usize = 20_000;
+
+/// A named key and its roles.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Member {
+    /// Unique among current members.
+    pub name: String,
+    /// The member's key.
+    pub key: PublicKey,
+    /// Empty once the member is removed.
+    pub roles: Roles,
+}
+
+/// One item of a membership entry.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds a member, or replaces the roles of the member with that name and key.
+    Put(Member),
+    /// Removes the member with this name.
+    Remove(String),
+    /// Raises the version of the application's rules.
+    SetRulesVersion(u32),
+}
+
+/// Decodes the body of a membership entry.
+pub fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
+    let changes: Vec<Change> = codec::decode("membership changes", body)?;
+    codec::check_limit("change_count", changes.len() as u64, MAX_CHANGES)?;
+    Ok(changes)
+}
+
+/// Why a list of changes is refused.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChangeError {
+    /// The name is empty or too long.
+    #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes")]
+    InvalidName(String),
+    /// The key cannot verify signatures.
+    #[error("public_key of member {0:?} is not a valid Ed25519 key")]
+    InvalidKey(String),
+    /// The member would have no role.
+    #[error("roles of member {0:?} must not be empty")]
+    NoRoles(String),
+    /// Another key has the name.
+    #[error("name {0:?} belongs to a member with another public_key; remove that member first")]
+    NameTaken(String),
+    /// The key is, or was, known under another name.
+    #[error("public_key of {name:?} is already enrolled as {existing_name:?}")]
+    KeyTaken {
+        /// The requested name.
+        name: String,
+        /// The name that the key has.
+        existing_name: String,
+    },
+    /// No current member has the name.
+    #[error("no member is named {0:?}")]
+    NotFound(String),
+    /// The database would have no member with this role.
+    #[error("the last {0} cannot be removed")]
+    LastOfRole(Role),
+    /// The database would have too many confirmers.
+    #[error("confirmer count {0} is above the limit of {MAX_CONFIRMERS}")]
+    TooManyConfirmers(usize),
+    /// The rules' version would not increase.
+    #[error("rules_version {0} is not above the current one")]
+    RulesVersion(u32),
+}
+
+/// The history of every key's roles. Cloning is O(1).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    records: OrdMap<PublicKey, Record>,
+    current_names: OrdMap<String, PublicKey>,
+    /// Each version of the rules, with the checkpoint count from which it applies.
+    rules_versions: Vec<(u64, u32)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Record {
+    member: Member,
+    /// Each set of roles, with the checkpoint count from which it applies.
+    history: Vec<(u64, Roles)>,
+}
+
+/// The value of a history at `checkpoint_count`.
+fn get_value_at<T: Copy + Default>(history: &[(u64, T)], checkpoint_count: u64) -> T {
+    let item = history
+        .iter()
+        .rfind(|(first_count, _)| *first_count <= checkpoint_count);
+    item.map(|(_, value)| *value).unwrap_or_default()
+}
+
+impl Membership {
+    /// The current or removed member with `key`. A key's name never changes.
+    pub fn get_member(&self, key: &PublicKey) -> Option<&Member> {
+        self.records.get(key).map(|record| &record.member)
+    }
+
+    /// The current member named `name`.
+    pub fn find_member(&self, name: &str) -> Option<&Member> {
+        self.get_member(self.current_names.get(name)?)
+    }
+
+    /// The current members, by name.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.current_names
+            .values()
+            .filter_map(|key| self.get_member(key))
+    }
+
+    /// The current and removed members, by key.
+    pub fn all_members(&self) -> impl Iterator<Item = &Member> {
+        self.records.values().map(|record| &record.member)
+    }
+
+    /// The current roles of `key`.
+    pub fn get_roles(&self, key: &PublicKey) -> Roles {
+        self.get_member(key)
+            .map(|member| member.roles)
+            .unwrap_or_default()
+    }
+
+    /// The roles of `key` in a view that holds `checkpoint_count` checkpoints.
+    pub fn get_roles_at(&self, key: &PublicKey, checkpoint_count: u64) -> Roles {
+        let history = self
+            .records
+            .get(key)
+            .map_or(&[][..], |record| &record.history);
+        get_value_at(history, checkpoint_count)
+    }
+
+    /// The rules' version for entries that follow `checkpoint_count` checkpoints.
+    pub fn get_rules_version_at(&self, checkpoint_count: u64) -> u32 {
+        get_value_at(&self.rules_versions, checkpoint_count)
+    }
+
+    /// The keys that currently have `role`, in ascending order.
+    pub fn get_keys_with_role(&self, role: Role) -> Vec<PublicKey> {
+        let members = self
+            .all_members()
+            .filter(|member| member.roles.contains(role));
+        members.map(|member| member.key).collect()
+    }
+
+    /// Returns the membership after all of `changes`, which apply from `checkpoint_count` on.
+    pub fn apply(&self, changes: &[Change], checkpoint_count: u64) -> Result<Self, ChangeError> {
+        let mut next = self.clone();
+        for change in changes {
+            next.apply_change(change, checkpoint_count)?;
+        }
+        if next.get_keys_with_role(Role::Admin).is_empty() {
+            return Err(ChangeError::LastOfRole(Role::Admin));
+        }
+        match next.get_keys_with_role(Role::Confirmer).len() {
+            0 => Err(ChangeError::LastOfRole(Role::Confirmer)),
+            1..=MAX_CONFIRMERS => Ok(next),
+            count => Err(ChangeError::TooManyConfirmers(count)),
+        }
+    }
+
+    fn apply_change(&mut self, change: &Change, checkpoint_count: u64) -> Result<(), ChangeError> {
+        let member = match change {
+            Change::Put(member) => {
+                self.check_member(member)?;
+                self.current_names.insert(member.name.clone(), member.key);
+                member.clone()
+            }
+            Change::Remove(name) => {
+                let key = self.current_names.remove(name);
+                let key = key.ok_or_else(|| ChangeError::NotFound(name.clone()))?;
+                Member {
+                    name: name.clone(),
+                    key,
+                    roles: Roles::default(),
+                }
+            }
+            Change::SetRulesVersion(version) => {
+                if self
+                    .rules_versions
+                    .last()
+                    .is_some_and(|(_, current)| version <= current)
+                {
+                    return Err(ChangeError::RulesVersion(*version));
+                }
+                self.rules_versions.push((checkpoint_count, *version));
+                return Ok(());
+            }
+        };
+        let previous = self.records.remove(&member.key);
+        let mut history = previous.map(|record| record.history).unwrap_or_default();
+        history.push((checkpoint_count, member.roles));
+        self.records.insert(member.key, Record { member, history });
+        Ok(())
+    }
+
+    fn check_member(&self, member: &Member) -> Result<(), ChangeError> {
+        let name = || member.name.clone();
+        if !(1..=MAX_NAME_BYTES).contains(&member.name.len()) {
+            return Err(ChangeError::InvalidName(name()));
+        }
+        if member.roles.is_empty() {
+            return Err(ChangeError::NoRoles(name()));
+        }
+        if self
+            .current_names
+            .get(&member.name)
+            .is_some_and(|key| *key != member.key)
+        {
+            return Err(ChangeError::NameTaken(name()));
+        }
+        match self.get_member(&member.key) {
+            Some(existing) if existing.name != member.name => Err(ChangeError::KeyTaken {
+                name: name(),
+                existing_name: existing.name.clone(),
+            }),
+            None if !member.key.is_valid() => Err(ChangeError::InvalidKey(name())),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! The genesis record, and the state that a chain of checkpoints leads to.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use kumo_log::{DatabaseId, EntryId, ForkProof, Hash, LogHeader, LogId, Payload, PublicKey, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Change, ChangeError, Checkpoint, ConfirmerSet, Effect, MAX_CUTS, Member, Membership, Role,
+    decode_changes,
+};
+
+/// The first record of a database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Genesis {
+    /// Random, so that databases with the same members differ.
+    pub nonce: [u8; 16],
+    /// The name of the application whose operations the database holds.
+    pub application: String,
+    /// The first version of the application's rules.
+    pub rules_version: u32,
+    /// The first members, with at least one admin and one confirmer.
+    pub members: Vec<Member>,
+}
+
+impl Genesis {
+    /// The database's id.
+    pub fn compute_id(&self) -> DatabaseId {
+        DatabaseId(Hash::compute("kumo genesis 1", &[&codec::encode(self)]).0)
+    }
+}
+
+/// The confirmed end of one log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogState {
+    /// Identifies the log's writer.
+    pub header: LogHeader,
+    /// The confirmed length.
+    pub length: u64,
+    /// The chain hash at that length.
+    pub hash: Hash,
+    /// The index of the last checkpoint that changed this state.
+    pub checkpoint_index: u64,
+    /// Whether a confirmed fork proof ended the log. References past its length are satisfied.
+    pub is_closed: bool,
+}
+
+/// Why a checkpoint does not extend a chain.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChainError {
+    /// The index or the parent hash is not the expected one.
+    #[error("checkpoint {index} does not follow the chain of {checkpoint_count} checkpoints")]
+    NotNext {
+        /// The checkpoint's index.
+        index: u64,
+        /// The chain's length.
+        checkpoint_count: u64,
+    },
+    /// A log update does not extend an open log, or has a wrong header.
+    #[error("update of log {0} is invalid")]
+    Log(LogId),
+    /// The cuts do not add up to the confirmed length.
+    #[error("cuts of checkpoint {0} are inconsistent")]
+    Cuts(u64),
+    /// An effect is not applicable.
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+}
+
+/// What the checkpoints so far say about logs and members. Cloning is O(1).
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainState {
+    genesis: Arc<Genesis>,
+    database: DatabaseId,
+    checkpoint_count: u64,
+    last_hash: Hash,
+    confirmed_length: u64,
+    last_effect_count: u64,
+    confirmers: Arc<ConfirmerSet>,
+    membership: Membership,
+    logs: OrdMap<LogId, LogState>,
+}
+
+impl ChainState {
+    /// The state before the first checkpoint.
+    pub fn new(genesis: Genesis) -> Result<Self, ChangeError> {
+        let database = genesis.compute_id();
+        let members = genesis.members.iter().cloned().map(Change::Put);
+        let changes: Vec<_> = members
+            .chain([Change::SetRulesVersion(genesis.rules_version)])
+            .collect();
+        let membership = Membership::default().apply(&changes, 0)?;
+        let keys = membership.get_keys_with_role(Role::Confirmer);
+        Ok(Self {
+            genesis: Arc::new(genesis),
+            database,
+            checkpoint_count: 0,
+            last_hash: Hash(database.0),
+            confirmed_length: 0,
+            last_effect_count: 0,
+            confirmers: Arc::new(ConfirmerSet {
+                epoch: 0,
+                first_index: 0,
+                keys,
+            }),
+            membership,
+            logs: OrdMap::new(),
+        })
+    }
+
+    /// The database's first record.
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    /// The database's id.
+    pub fn database(&self) -> &DatabaseId {
+        &self.database
+    }
+
+    /// The number of checkpoints.
+    pub fn checkpoint_count(&self) -> u64 {
+        self.checkpoint_count
+    }
+
+    /// The parent hash of the next checkpoint.
+    pub fn last_hash(&self) -> Hash {
+        self.last_hash
+    }
+
+    /// The number of confirmed entries.
+    pub fn confirmed_length(&self) -> u64 {
+        self.confirmed_length
+    }
+
+    /// The checkpoint count since which membership and the set of closed logs are unchanged.
+    pub fn last_effect_count(&self) -> u64 {
+        self.last_effect_count
+    }
+
+    /// The confirmers that certify the next checkpoint.
+    pub fn confirmers(&self) -> &ConfirmerSet {
+        &self.confirmers
+    }
+
+    /// The members, now and at every earlier checkpoint count.
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// Each log that has a confirmed entry or is closed.
+    pub fn logs(&self) -> &OrdMap<LogId, LogState> {
+        &self.logs
+    }
+
+    /// The confirmed length of `log`.
+    pub fn get_log_length(&self, log: &LogId) -> u64 {
+        self.logs.get(log).map_or(0, |state| state.length)
+    }
+
+    /// Returns the state after `checkpoint`. The caller checks its certificate and its pack.
+    pub fn apply(&self, checkpoint: &Checkpoint) -> Result<Self, ChainError> {
+        let index = checkpoint.index;
+        if index != self.checkpoint_count || checkpoint.parent != self.last_hash {
+            return Err(ChainError::NotNext {
+                index,
+                checkpoint_count: self.checkpoint_count,
+            });
+        }
+        let mut next = self.clone();
+        next.checkpoint_count += 1;
+        next.last_hash = checkpoint.compute_hash();
+        next.apply_log_updates(checkpoint)?;
+        let is_within_logs = |head: &kumo_log::Head| {
+            checkpoint
+                .find_log(&head.log)
+                .is_some_and(|update| head.length <= update.length)
+        };
+        if next.confirmed_length != checkpoint.confirmed_length
+            || !checkpoint.logs.is_sorted_by(|a, b| a.log < b.log)
+            || checkpoint.inner_cuts.len() >= MAX_CUTS
+            || !checkpoint.inner_cuts.iter().flatten().all(is_within_logs)
+        {
+            return Err(ChainError::Cuts(index));
+        }
+        if !checkpoint.effects.is_empty() {
+            next.apply_effects(checkpoint)?;
+        }
+        Ok(next)
+    }
+
+    /// Derives the effects of the next checkpoint from its entries, given in order with their writers.
+    ///
+    /// A membership entry applies whole or not at all, and only while its writer is an admin. A fork
+    /// proof closes its log, and removes the writer unless that is the last admin or confirmer.
+    pub fn derive_effects<'a>(
+        &self,
+        entries: impl IntoIterator<Item = (EntryId, PublicKey, Payload<'a>)>,
+    ) -> Vec<Effect> {
+        let mut membership = self.membership.clone();
+        let mut effects: Vec<Effect> = Vec::new();
+        for (entry, writer, payload) in entries {
+            let (mut changes, closed_log) = match payload {
+                Payload::Membership(body) if membership.get_roles(&writer).permits(&payload) => {
+                    let Ok(changes) = decode_changes(body) else {
+                        continue;
+                    };
+                    (changes, None)
+                }
+                Payload::ForkProof(body) if membership.get_roles(&writer).permits(&payload) => {
+                    let Some(header) = self.get_newly_forked_log(body, &effects) else {
+                        continue;
+                    };
+                    let member = membership.get_member(&header.writer);
+                    let member = member.filter(|member| !member.roles.is_empty());
+                    let removal = member.map(|member| Change::Remove(member.name.clone()));
+                    (Vec::from_iter(removal), Some(header))
+                }
+                _ => continue,
+            };
+            match membership.apply(&changes, self.checkpoint_count + 1) {
+                Ok(next) => membership = next,
+                Err(_) if closed_log.is_some() => changes.clear(),
+                Err(_) => continue,
+            }
+            effects.push(Effect {
+                entry,
+                changes,
+                closed_log,
+            });
+        }
+        effects
+    }
+
+    fn get_newly_forked_log(&self, proof: &[u8], effects: &[Effect]) -> Option<LogHeader> {
+        let ForkProof {
+            header,
+            losing_branch,
+        } = codec::decode("fork proof", proof).ok()?;
+        let log = header.log_id(&self.database);
+        let is_closed = self.logs.get(&log).is_some_and(|state| state.is_closed)
+            || effects
+                .iter()
+                .any(|effect| effect.closed_log == Some(header));
+        let is_signed =
+            losing_branch.head.log == log && losing_branch.verify(&header, &self.database);
+        (is_signed && !is_closed).then_some(header)
+    }
+
+    fn apply_log_updates(&mut self, checkpoint: &Checkpoint) -> Result<(), ChainError> {
+        for update in &checkpoint.logs {
+            let (header, previous_length) = match (self.logs.get(&update.log), update.header) {
+                (Some(state), None) if !state.is_closed => (state.header, state.length),
+                (None, Some(header)) if header.log_id(&self.database) == update.log => (header, 0),
+                _ => return Err(ChainError::Log(update.log)),
+            };
+            let growth = update
+                .length
+                .checked_sub(previous_length)
+                .filter(|growth| *growth > 0);
+            let total = growth.and_then(|growth| self.confirmed_length.checked_add(growth));
+            self.confirmed_length = total.ok_or(ChainError::Log(update.log))?;
+            let state = LogState {
+                header,
+                length: update.length,
+                hash: update.hash,
+                checkpoint_index: checkpoint.index,
+                is_closed: false,
+            };
+            self.logs.insert(update.log, state);
+        }
+        Ok(())
+    }
+
+    fn apply_effects(&mut self, checkpoint: &Checkpoint) -> Result<(), ChainError> {
+        self.last_effect_count = self.checkpoint_count;
+        for effect in &checkpoint.effects {
+            self.membership = self
+                .membership
+                .apply(&effect.changes, self.checkpoint_count)?;
+            if let Some(header) = effect.closed_log {
+                let log = header.log_id(&self.database);
+                let (length, hash) = match self.logs.get(&log) {
+                    Some(state) => (state.length, state.hash),
+                    None => (0, header.initial_hash(&self.database)),
+                };
+                let checkpoint_index = checkpoint.index;
+                self.logs.insert(
+                    log,
+                    LogState {
+                        header,
+                        length,
+                        hash,
+                        checkpoint_index,
+                        is_closed: true,
+                    },
+                );
+            }
+        }
+        let keys = self.membership.get_keys_with_role(Role::Confirmer);
+        if keys != self.confirmers.keys {
+            let (epoch, first_index) = (self.confirmers.epoch + 1, self.checkpoint_count);
+            self.confirmers = Arc::new(ConfirmerSet {
+                epoch,
+                first_index,
+                keys,
+            });
+        }
+        Ok(())
+    }
+}

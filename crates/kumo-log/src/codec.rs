@@ -1,0 +1,159 @@
+//! Byte-level primitives: canonical varints for entries, and postcard for structured records.
+
+use serde::{Deserialize, Serialize};
+
+/// Bytes from the network or the disk do not have the expected format.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum DecodeError {
+    /// The input ends inside a value.
+    #[error("input is truncated")]
+    Truncated,
+    /// A value is not valid at its position.
+    #[error("invalid {0}")]
+    Invalid(&'static str),
+    /// A count or size exceeds its limit.
+    #[error("{name} is {value}, above the limit of {limit}")]
+    LimitExceeded {
+        /// The limited quantity.
+        name: &'static str,
+        /// Its value in the input.
+        value: u64,
+        /// Its largest valid value.
+        limit: u64,
+    },
+    /// The format version is not one that this release reads.
+    #[error("unsupported {format} format version {version}")]
+    UnsupportedVersion {
+        /// The name of the format.
+        format: &'static str,
+        /// The version in the input.
+        version: u64,
+    },
+}
+
+/// Returns `value` as a `usize` if it is at most `limit`.
+#[inline]
+pub fn check_limit(name: &'static str, value: u64, limit: usize) -> Result<usize, DecodeError> {
+    let limit = limit as u64;
+    if value > limit {
+        return Err(DecodeError::LimitExceeded { name, value, limit });
+    }
+    Ok(value as usize)
+}
+
+/// Serializes a structured record.
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    postcard::to_vec(value).expect("records have known lengths and infallible serializers")
+}
+
+/// Deserializes a record that fills `bytes`. `name` identifies it in the error.
+pub fn decode<'a, T: Deserialize<'a>>(
+    name: &'static str,
+    bytes: &'a [u8],
+) -> Result<T, DecodeError> {
+    match decode_prefix(name, bytes)? {
+        (value, []) => Ok(value),
+        _ => Err(DecodeError::Invalid(name)),
+    }
+}
+
+/// Deserializes a record from the start of `bytes`, and returns it with the remaining bytes.
+pub fn decode_prefix<'a, T: Deserialize<'a>>(
+    name: &'static str,
+    bytes: &'a [u8],
+) -> Result<(T, &'a [u8]), DecodeError> {
+    postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Invalid(name))
+}
+
+/// Appends `value` as a little-endian base-128 varint.
+#[inline]
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+/// Reads a varint and advances `input`. Only the shortest encoding of a value is valid.
+#[inline]
+pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    let first = read_byte(input)?;
+    if first < 0x80 {
+        return Ok(first.into());
+    }
+    let mut value = u64::from(first & 0x7f);
+    for shift in (7..64).step_by(7) {
+        let byte = read_byte(input)?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            if byte == 0 || (shift == 63 && byte > 1) {
+                break;
+            }
+            return Ok(value);
+        }
+    }
+    Err(DecodeError::Invalid("varint"))
+}
+
+/// Reads one byte and advances `input`.
+#[inline]
+pub fn read_byte(input: &mut &[u8]) -> Result<u8, DecodeError> {
+    input
+        .split_off_first()
+        .copied()
+        .ok_or(DecodeError::Truncated)
+}
+
+/// Reads `length` bytes and advances `input`.
+#[inline]
+pub fn read_bytes<'a>(input: &mut &'a [u8], length: u64) -> Result<&'a [u8], DecodeError> {
+    let length = usize::try_from(length).map_err(|_| DecodeError::Truncated)?;
+    input.split_off(..length).ok_or(DecodeError::Truncated)
+}
+
+/// Reads `N` bytes and advances `input`.
+#[inline]
+pub fn read_array<const N: usize>(input: &mut &[u8]) -> Result<[u8; N], DecodeError> {
+    let (array, rest) = input.split_first_chunk().ok_or(DecodeError::Truncated)?;
+    *input = rest;
+    Ok(*array)
+}
+
+/// Maps a signed integer to an unsigned one so that small magnitudes stay small.
+#[inline]
+pub fn encode_zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+/// The inverse of [`encode_zigzag`].
+#[inline]
+pub fn decode_zigzag(value: u64) -> i64 {
+    (value >> 1) as i64 ^ -((value & 1) as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_round_trip_at_every_bit_width() {
+        for value in (0..64)
+            .flat_map(|shift| [1 << shift, (1 << shift) - 1])
+            .chain([u64::MAX])
+        {
+            let mut bytes = Vec::new();
+            write_varint(&mut bytes, value);
+            assert_eq!(read_varint(&mut bytes.as_slice()), Ok(value));
+            assert_eq!(encode_zigzag(decode_zigzag(value)), value);
+        }
+    }
+
+    #[test]
+    fn padded_and_overflowing_varints_are_invalid() {
+        let overflowing = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x02];
+        for mut bytes in [&[0x81, 0x00][..], &overflowing, &[0xff; 11]] {
+            assert_eq!(read_varint(&mut bytes), Err(DecodeError::Invalid("varint")));
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Ed25519 keys and domain-separated signatures.
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{DatabaseId, Hash, id::implement_hex};
+
+/// The purpose of a signature. A signature is valid in one domain of one database only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Domain {
+    /// A writer's signature of its log's length and chain hash.
+    Run = 1,
+    /// A confirmer's acknowledgment of a checkpoint.
+    Acknowledgment = 2,
+    /// A message between confirmers that another one may relay.
+    ConfirmerMessage = 3,
+    /// The answer to a quorum or readiness probe.
+    Probe = 4,
+    /// A confirmer's signature of a snapshot manifest.
+    Snapshot = 5,
+    /// A confirmer's report of confirmed outcomes.
+    Outcomes = 6,
+}
+
+impl Domain {
+    fn hash_message(self, database: &DatabaseId, message: &[u8]) -> Hash {
+        Hash::compute("kumo signature 1", &[&[self as u8], &database.0, message])
+    }
+}
+
+/// A member's public key.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey(pub [u8; 32]);
+implement_hex!(PublicKey, 32, "a public key (64 hex digits)");
+
+impl PublicKey {
+    /// Whether the bytes are a curve point that can verify signatures.
+    pub fn is_valid(&self) -> bool {
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| !key.is_weak())
+    }
+
+    /// Whether `signature` is this key's signature of `message`.
+    #[must_use]
+    pub fn verify(
+        &self,
+        domain: Domain,
+        database: &DatabaseId,
+        message: &[u8],
+        signature: &Signature,
+    ) -> bool {
+        let digest = domain.hash_message(database, message);
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.to_bytes());
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&digest.0, &signature).is_ok())
+    }
+}
+
+/// An Ed25519 signature.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signature([[u8; 32]; 2]);
+
+impl Signature {
+    /// Wraps the 64 bytes of a signature.
+    pub fn from_bytes(bytes: [u8; 64]) -> Self {
+        let (halves, _) = bytes.as_chunks();
+        Self([halves[0], halves[1]])
+    }
+
+    /// The 64 bytes of the signature.
+    pub fn to_bytes(&self) -> [u8; 64] {
+        std::array::from_fn(|index| self.0.as_flattened()[index])
+    }
+}
+
+impl std::fmt::Debug for Signature {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        Hash(self.0[0]).fmt(formatter)
+    }
+}
+
+/// A member's secret key.
+#[derive(Clone)]
+pub struct Keypair(SigningKey);
+
+impl Keypair {
+    /// Derives the key from 32 secret random bytes.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(SigningKey::from_bytes(&seed))
+    }
+
+    /// The secret bytes that the key was derived from.
+    pub fn seed(&self) -> [u8; 32] {
+        self.0.to_bytes()
+    }
+
+    /// The public half.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    /// Signs `message` for `domain` of `database`.
+    pub fn sign(&self, domain: Domain, database: &DatabaseId, message: &[u8]) -> Signature {
+        Signature::from_bytes(
+            self.0
+                .sign(&domain.hash_message(database, message).0)
+                .to_bytes(),
+        )
+    }
+}
+
+impl std::fmt::Debug for Keypair {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter
+            .debug_tuple("Keypair")
+            .field(&self.public_key())
+            .finish()
+    }
+}

@@ -1,0 +1,239 @@
+//! The canonical bytes of an entry.
+//!
+//! ```text
+//! timestamp_ms      zigzag varint
+//! checkpoint_count  varint
+//! head_count        varint
+//! heads             16-byte log id and varint length, each
+//! kind              1 byte
+//! body              the remaining bytes
+//! ```
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DecodeError, EntryId, Hash, Head, LogId, Signature,
+    codec::{self, check_limit, read_array, read_byte, read_varint, write_varint},
+};
+
+/// The largest entry, so that every entry fits in a run.
+pub const MAX_ENTRY_BYTES: usize = crate::MAX_RUN_BYTES;
+/// The most heads in one entry.
+pub const MAX_HEADS: usize = 16_384;
+
+/// An entry, borrowed from its canonical bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    /// The writer's wall clock, in milliseconds since 1970. It only breaks ties.
+    pub timestamp_ms: i64,
+    /// The number of checkpoints in the writer's view.
+    pub checkpoint_count: u64,
+    /// The heads of the writer's view.
+    pub heads: Heads<'a>,
+    /// What the entry says.
+    pub payload: Payload<'a>,
+}
+
+impl<'a> Entry<'a> {
+    /// Parses canonical bytes. The payload's body is not examined.
+    #[inline]
+    pub fn parse(mut bytes: &'a [u8]) -> Result<Self, DecodeError> {
+        let input = &mut bytes;
+        let timestamp_ms = codec::decode_zigzag(read_varint(input)?);
+        let checkpoint_count = read_varint(input)?;
+        let head_count = check_limit("head_count", read_varint(input)?, MAX_HEADS)?;
+        let head_bytes = *input;
+        for _ in 0..head_count {
+            read_head(input)?;
+        }
+        let heads = Heads {
+            bytes: &head_bytes[..head_bytes.len() - input.len()],
+            remaining: head_count,
+        };
+        let payload = Payload::from_parts(read_byte(input)?, bytes)?;
+        Ok(Self {
+            timestamp_ms,
+            checkpoint_count,
+            heads,
+            payload,
+        })
+    }
+}
+
+/// The parts of an entry that is about to be encoded.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryFields<'a> {
+    /// See [`Entry::timestamp_ms`].
+    pub timestamp_ms: i64,
+    /// See [`Entry::checkpoint_count`].
+    pub checkpoint_count: u64,
+    /// See [`Entry::heads`].
+    pub heads: &'a [Head],
+    /// See [`Entry::payload`].
+    pub payload: Payload<'a>,
+}
+
+impl EntryFields<'_> {
+    /// Appends the canonical bytes to `output`.
+    #[inline]
+    pub fn write(&self, output: &mut Vec<u8>) {
+        write_varint(output, codec::encode_zigzag(self.timestamp_ms));
+        write_varint(output, self.checkpoint_count);
+        write_varint(output, self.heads.len() as u64);
+        for head in self.heads {
+            output.extend_from_slice(&head.log.0);
+            write_varint(output, head.length);
+        }
+        let (kind, body) = self.payload.to_parts();
+        output.push(kind);
+        output.extend_from_slice(body);
+    }
+}
+
+/// An iterator over an entry's heads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Heads<'a> {
+    bytes: &'a [u8],
+    remaining: usize,
+}
+
+impl Iterator for Heads<'_> {
+    type Item = Head;
+
+    #[inline]
+    fn next(&mut self) -> Option<Head> {
+        self.remaining = self.remaining.checked_sub(1)?;
+        read_head(&mut self.bytes).ok()
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (self.remaining, Some(self.remaining))
+    }
+}
+
+impl ExactSizeIterator for Heads<'_> {}
+
+#[inline]
+fn read_head(input: &mut &[u8]) -> Result<Head, DecodeError> {
+    Ok(Head {
+        log: LogId(read_array(input)?),
+        length: read_varint(input)?,
+    })
+}
+
+/// The content of an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Payload<'a> {
+    /// An application operation. Needs the writer role.
+    Operation {
+        /// The application's encoding of the operation.
+        bytes: &'a [u8],
+        /// Whether the writer's view applied it.
+        writer_applied: bool,
+    },
+    /// An encoded list of membership changes. Needs the admin role.
+    Membership(&'a [u8]),
+    /// An encoded [`Anchor`]. Needs the confirmer role.
+    Anchor(&'a [u8]),
+    /// An encoded [`ForkProof`]. Needs the confirmer role.
+    ForkProof(&'a [u8]),
+    /// Nothing but dependencies. Any member may write one.
+    Empty,
+}
+
+impl<'a> Payload<'a> {
+    /// Builds a payload from its kind byte and body.
+    #[inline]
+    pub fn from_parts(kind: u8, body: &'a [u8]) -> Result<Self, DecodeError> {
+        match kind {
+            0 | 1 => Ok(Self::Operation {
+                bytes: body,
+                writer_applied: kind == 0,
+            }),
+            2 => Ok(Self::Membership(body)),
+            3 => Ok(Self::Anchor(body)),
+            4 => Ok(Self::ForkProof(body)),
+            5 if body.is_empty() => Ok(Self::Empty),
+            _ => Err(DecodeError::Invalid("entry kind")),
+        }
+    }
+
+    /// The kind byte and the body.
+    #[inline]
+    pub fn to_parts(&self) -> (u8, &'a [u8]) {
+        match *self {
+            Self::Operation {
+                bytes,
+                writer_applied,
+            } => (u8::from(!writer_applied), bytes),
+            Self::Membership(body) => (2, body),
+            Self::Anchor(body) => (3, body),
+            Self::ForkProof(body) => (4, body),
+            Self::Empty => (5, &[]),
+        }
+    }
+}
+
+/// A confirmer's record, made without a majority, that fixes the order of the work that it holds.
+///
+/// `parents` and `covered` restate the causal past that the entry's heads imply, so that anchored
+/// cuts follow from the anchors alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    /// The greatest weight among `parents`, plus the number of entries that this anchor is the first
+    /// to anchor.
+    pub weight: u64,
+    /// The unconfirmed anchors in the causal past that are in no other one's past.
+    pub parents: Vec<EntryId>,
+    /// The length of each log that this anchor is the first to anchor, by ascending log id. The
+    /// anchor's own entry is implied.
+    pub covered: Vec<Head>,
+}
+
+/// A writer's signature of its log at one length.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedHead {
+    /// The log and its signed length.
+    pub head: Head,
+    /// The chain hash at that length.
+    pub hash: Hash,
+    /// The writer's signature.
+    pub signature: Signature,
+}
+
+/// A confirmer's record that a writer signed two branches of one log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForkProof {
+    /// Identifies the forked log and its writer.
+    pub header: crate::LogHeader,
+    /// The end of a signed branch that contradicts the branch that the confirmer stores.
+    pub losing_branch: SignedHead,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_round_trips_and_its_truncated_header_is_invalid() {
+        let heads = [Head {
+            log: LogId([7; 16]),
+            length: 300,
+        }];
+        let fields = EntryFields {
+            timestamp_ms: -5,
+            checkpoint_count: 9,
+            heads: &heads,
+            payload: Payload::Empty,
+        };
+        let mut bytes = Vec::new();
+        fields.write(&mut bytes);
+        let entry = Entry::parse(&bytes).unwrap();
+        assert_eq!((entry.timestamp_ms, entry.checkpoint_count), (-5, 9));
+        assert_eq!(entry.heads.collect::<Vec<_>>(), heads);
+        assert_eq!(entry.payload, Payload::Empty);
+        for length in 0..bytes.len() {
+            assert!(Entry::parse(&bytes[..length]).is_err());
+        }
+    }
+}
