@@ -1,0 +1,280 @@
+//! The files of one node.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+use crate::marker;
+use crate::{DEFAULT_API_ADDRESS, Identity, Settings, SetupError, generate_random_bytes};
+
+const IDENTITY_FILE: &str = "identity.json";
+const TOKEN_FILE: &str = "api-token";
+const SETTINGS_FILE: &str = "kumo.toml";
+const DATA_DIRECTORY: &str = "data";
+const API_ADDRESS_FILE: &str = "api-address";
+
+/// A node's directory: `identity.json`, `api-token`, `kumo.toml`, and everything else under `data/`.
+///
+/// Deleting `data/`, or putting back an old copy of the whole directory, is safe while the node is
+/// stopped: it catches up from its peers before it votes.
+#[derive(Clone, Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    runtime_directory: PathBuf,
+}
+
+impl DataDirectory {
+    /// Refers to the directory at `path`, without accessing it.
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self {
+            path: path.into(),
+            runtime_directory: marker::get_default_runtime_directory(),
+        }
+    }
+
+    /// Keeps the boot marker under `runtime_directory`, as if that were `XDG_RUNTIME_DIR`. Every
+    /// use of one identity must have the same value, outside the data directory and its backups.
+    pub fn with_runtime_directory(self, runtime_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            runtime_directory: runtime_directory.into(),
+            ..self
+        }
+    }
+
+    /// The directory's path.
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// The path of `data/`.
+    pub fn data_path(&self) -> PathBuf {
+        self.path.join(DATA_DIRECTORY)
+    }
+
+    /// Whether the directory has an identity.
+    pub fn is_initialized(&self) -> bool {
+        self.path.join(IDENTITY_FILE).exists()
+    }
+
+    /// Creates the directory for a newly generated `identity`, with a random API token and a boot
+    /// marker that says that the key has never voted. An existing `kumo.toml` is kept.
+    pub fn initialize(&self, identity: &Identity, settings: &Settings) -> Result<(), SetupError> {
+        create_private_directory(&self.path)?;
+        let lock = self.lock();
+        let has_data =
+            fs::read_dir(self.data_path()).is_ok_and(|mut entries| entries.next().is_some());
+        if self.is_initialized() || has_data {
+            return Err(SetupError::AlreadyInitialized(self.path.clone()));
+        }
+        let _lock = lock?;
+        marker::create_marker(&self.runtime_directory, identity)?;
+        if !self.path.join(SETTINGS_FILE).exists() {
+            self.write_settings(settings)?;
+        }
+        let token = hex::encode(generate_random_bytes::<32>());
+        write_private_file(&self.path.join(TOKEN_FILE), &(token + "\n"))?;
+        // The identity comes last, so that an interrupted call can be repeated.
+        write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
+        sync_directory(&self.path.join(".."))
+    }
+
+    /// Reads `identity.json`.
+    pub fn read_identity(&self) -> Result<Identity, SetupError> {
+        let (path, text) = self.read_file(IDENTITY_FILE)?;
+        Identity::parse_json(&text).map_err(|cause| SetupError::invalid_file(&path, cause))
+    }
+
+    /// Reads `api-token`.
+    pub fn read_api_token(&self) -> Result<String, SetupError> {
+        let (path, text) = self.read_file(TOKEN_FILE)?;
+        match text.trim() {
+            "" => Err(SetupError::invalid_file(&path, "the token is empty")),
+            token => Ok(token.to_owned()),
+        }
+    }
+
+    /// Reads `kumo.toml`. A missing file gives the defaults.
+    pub fn read_settings(&self) -> Result<Settings, SetupError> {
+        if !self.path.join(SETTINGS_FILE).exists() {
+            return Ok(Settings::default());
+        }
+        let (path, text) = self.read_file(SETTINGS_FILE)?;
+        let mut settings: Settings =
+            toml::from_str(&text).map_err(|cause| SetupError::invalid_file(&path, cause))?;
+        settings.peers_file = settings.peers_file.map(|file| self.path.join(file));
+        Ok(settings)
+    }
+
+    /// Replaces `kumo.toml`.
+    pub fn write_settings(&self, settings: &Settings) -> Result<(), SetupError> {
+        let path = self.path.join(SETTINGS_FILE);
+        let text = settings
+            .to_toml()
+            .map_err(|cause| SetupError::invalid_file(&path, cause))?;
+        write_private_file(&path, &text)
+    }
+
+    /// Records the address that the running node's HTTP API is bound to.
+    pub fn write_api_address(&self, address: SocketAddr) -> Result<(), SetupError> {
+        let path = self.data_path().join(API_ADDRESS_FILE);
+        fs::write(&path, format!("{address}\n")).map_err(SetupError::for_file(&path))
+    }
+
+    /// Returns the address at which a local client reaches the HTTP API: the recorded one, or else
+    /// the configured one.
+    pub fn read_api_address(&self) -> Result<SocketAddr, SetupError> {
+        let recorded = fs::read_to_string(self.data_path().join(API_ADDRESS_FILE)).ok();
+        let mut address = match recorded.and_then(|text| text.trim().parse().ok()) {
+            Some(address) => address,
+            None => self.read_settings()?.api.unwrap_or(DEFAULT_API_ADDRESS),
+        };
+        if address.ip().is_unspecified() {
+            address.set_ip(if address.is_ipv4() {
+                Ipv4Addr::LOCALHOST.into()
+            } else {
+                Ipv6Addr::LOCALHOST.into()
+            });
+        }
+        Ok(address)
+    }
+
+    /// The path of the boot marker of `identity`, which is outside the directory.
+    pub fn get_marker_path(&self, identity: &Identity) -> PathBuf {
+        marker::get_marker_path(&self.runtime_directory, identity)
+    }
+
+    /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
+    pub(crate) fn lock(&self) -> Result<File, SetupError> {
+        let file = File::open(&self.path).map_err(SetupError::for_file(&self.path))?;
+        match file.try_lock() {
+            Ok(()) => Ok(file),
+            Err(TryLockError::WouldBlock) => Err(SetupError::Locked(self.path.clone())),
+            Err(TryLockError::Error(cause)) => Err(SetupError::for_file(&self.path)(cause)),
+        }
+    }
+
+    fn read_file(&self, name: &str) -> Result<(PathBuf, String), SetupError> {
+        let path = self.path.join(name);
+        match fs::read_to_string(&path) {
+            Ok(text) => Ok((path, text)),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound && !self.is_initialized() => {
+                Err(SetupError::NotInitialized(self.path.clone()))
+            }
+            Err(cause) => Err(SetupError::File { path, cause }),
+        }
+    }
+}
+
+/// Creates `path` and its missing parents with mode 0700.
+pub(crate) fn create_private_directory(path: &Path) -> Result<(), SetupError> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(path)
+        .map_err(SetupError::for_file(path))
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<(), SetupError> {
+    File::open(path)
+        .and_then(|directory| directory.sync_all())
+        .map_err(SetupError::for_file(path))
+}
+
+/// Replaces the file at `path` atomically and durably. Its mode is 0600.
+fn write_private_file(path: &Path, text: &str) -> Result<(), SetupError> {
+    let directory = path.parent().unwrap_or(Path::new("."));
+    let write = || {
+        let mut file = NamedTempFile::new_in(directory)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(path)?;
+        Ok(())
+    };
+    write().map_err(SetupError::for_file(path))?;
+    sync_directory(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn create_directory() -> (tempfile::TempDir, DataDirectory, Identity) {
+        let root = tempfile::tempdir().unwrap();
+        let directory = DataDirectory::new(root.path().join("node"))
+            .with_runtime_directory(root.path().join("run"));
+        let identity = Identity::generate_founder("hub", "ledger", 1).unwrap();
+        let settings = Settings {
+            site: Some("north".into()),
+            ..Settings::default()
+        };
+        directory.initialize(&identity, &settings).unwrap();
+        (root, directory, identity)
+    }
+
+    #[test]
+    fn initialize_writes_private_files_that_read_back() {
+        let (_root, directory, identity) = create_directory();
+        for name in [IDENTITY_FILE, TOKEN_FILE] {
+            let mode = fs::metadata(directory.path().join(name))
+                .unwrap()
+                .permissions()
+                .mode();
+            assert_eq!(mode & 0o777, 0o600, "{name}");
+        }
+        let stored = directory.read_identity().unwrap();
+        assert_eq!(
+            (stored.public_key(), &stored.genesis),
+            (identity.public_key(), &identity.genesis)
+        );
+        assert_eq!(directory.read_api_token().unwrap().len(), 64);
+        assert_eq!(
+            directory.read_settings().unwrap().site.as_deref(),
+            Some("north")
+        );
+    }
+
+    #[test]
+    fn initialize_never_replaces_an_identity() {
+        let (_root, directory, identity) = create_directory();
+        let result =
+            directory.initialize(&Identity::generate(identity.database), &Settings::default());
+        assert!(
+            matches!(result, Err(SetupError::AlreadyInitialized(_))),
+            "{result:?}"
+        );
+        assert_eq!(
+            directory.read_identity().unwrap().public_key(),
+            identity.public_key()
+        );
+    }
+
+    #[test]
+    fn lock_is_exclusive_until_dropped() {
+        let (_root, directory, _) = create_directory();
+        let lock = directory.lock().unwrap();
+        assert!(matches!(directory.lock(), Err(SetupError::Locked(_))));
+        drop(lock);
+        assert!(directory.lock().is_ok());
+    }
+
+    #[test]
+    fn unknown_setting_is_named() {
+        let (_root, directory, _) = create_directory();
+        fs::write(
+            directory.path().join(SETTINGS_FILE),
+            "lisen = \"127.0.0.1:1\"",
+        )
+        .unwrap();
+        let message = directory.read_settings().unwrap_err().to_string();
+        assert!(
+            message.contains("kumo.toml") && message.contains("lisen"),
+            "{message}"
+        );
+    }
+}

@@ -1,0 +1,148 @@
+//! A node's secret key and the database that it belongs to.
+
+use kumo_chain::{ChainState, Genesis, Member, Role};
+use kumo_log::{DatabaseId, Keypair, PublicKey, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::SetupError;
+
+const FORMAT_VERSION: u32 = 1;
+
+/// The content of `identity.json`. It survives a wipe of the node's data.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    /// The node's key.
+    pub keypair: Keypair,
+    /// The database that the key is meant for.
+    pub database: DatabaseId,
+    /// The database's first record. A node without it fetches it from a peer.
+    pub genesis: Option<Genesis>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct IdentityFile {
+    version: u32,
+    database_id: DatabaseId,
+    public_key: PublicKey,
+    secret_key: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    genesis: Option<String>,
+}
+
+impl Identity {
+    /// Generates a key for an existing database. An admin must add it as a member.
+    pub fn generate(database: DatabaseId) -> Self {
+        Self {
+            keypair: generate_keypair(),
+            database,
+            genesis: None,
+        }
+    }
+
+    /// Generates a key and a database of `application` whose only member, named `name`, is admin,
+    /// confirmer and writer.
+    pub fn generate_founder(
+        name: &str,
+        application: &str,
+        rules_version: u32,
+    ) -> Result<Self, SetupError> {
+        let keypair = generate_keypair();
+        let member = Member {
+            name: name.to_owned(),
+            key: keypair.public_key(),
+            roles: [Role::Admin, Role::Confirmer, Role::Writer].into(),
+        };
+        let genesis = create_genesis(application, rules_version, vec![member])?;
+        Ok(Self::from_genesis(keypair, genesis))
+    }
+
+    /// The identity of a node that knows its database's `genesis`. `keypair` must be newly
+    /// generated, and need not be a member yet.
+    pub fn from_genesis(keypair: Keypair, genesis: Genesis) -> Self {
+        Self {
+            keypair,
+            database: genesis.compute_id(),
+            genesis: Some(genesis),
+        }
+    }
+
+    /// The public half of the node's key.
+    pub fn public_key(&self) -> PublicKey {
+        self.keypair.public_key()
+    }
+
+    pub(crate) fn to_json(&self) -> String {
+        let file = IdentityFile {
+            version: FORMAT_VERSION,
+            database_id: self.database,
+            public_key: self.public_key(),
+            secret_key: hex::encode(self.keypair.seed()),
+            genesis: self
+                .genesis
+                .as_ref()
+                .map(|genesis| hex::encode(codec::encode(genesis))),
+        };
+        serde_json::to_string_pretty(&file).expect("the fields are strings and integers") + "\n"
+    }
+
+    pub(crate) fn parse_json(text: &str) -> Result<Self, String> {
+        let file: IdentityFile = serde_json::from_str(text).map_err(|error| error.to_string())?;
+        if file.version != FORMAT_VERSION {
+            return Err(format!(
+                "version is {}; this program reads version {FORMAT_VERSION}",
+                file.version
+            ));
+        }
+        let seed = hex::FromHex::from_hex(&file.secret_key)
+            .map_err(|_| "secret_key is not 64 hex digits")?;
+        let keypair = Keypair::from_seed(seed);
+        if keypair.public_key() != file.public_key {
+            return Err("secret_key does not match public_key".to_owned());
+        }
+        let parse_genesis = |text: String| {
+            let genesis: Option<Genesis> = hex::decode(text)
+                .ok()
+                .and_then(|bytes| codec::decode("genesis", &bytes).ok());
+            genesis
+                .filter(|genesis| genesis.compute_id() == file.database_id)
+                .ok_or("genesis does not match database_id")
+        };
+        let genesis = file.genesis.map(parse_genesis).transpose()?;
+        Ok(Self {
+            keypair,
+            database: file.database_id,
+            genesis,
+        })
+    }
+}
+
+/// Creates the first record of a new database. `members` needs an admin and a confirmer.
+pub fn create_genesis(
+    application: &str,
+    rules_version: u32,
+    members: Vec<Member>,
+) -> Result<Genesis, SetupError> {
+    let genesis = Genesis {
+        nonce: generate_random_bytes(),
+        application: application.to_owned(),
+        rules_version,
+        members,
+    };
+    ChainState::new(genesis.clone())?;
+    Ok(genesis)
+}
+
+/// Generates a member key.
+pub fn generate_keypair() -> Keypair {
+    Keypair::from_seed(generate_random_bytes())
+}
+
+/// Returns bytes from the operating system's random source.
+///
+/// # Panics
+/// If the system has no such source, since no key or nonce would be safe.
+pub fn generate_random_bytes<const LENGTH: usize>() -> [u8; LENGTH] {
+    let mut bytes = [0; LENGTH];
+    getrandom::fill(&mut bytes).expect("the operating system provides random bytes");
+    bytes
+}

@@ -1,0 +1,64 @@
+//! The content of `kumo.toml`.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+/// The address for peers when none is set.
+pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 7400);
+/// The address of the HTTP API when none is set.
+pub const DEFAULT_API_ADDRESS: SocketAddr =
+    SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 7401);
+
+const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overrides the setting with the same name.
+#
+# listen = "0.0.0.0:7400"        Address for peers.
+# api = "127.0.0.1:7401"         Address of the HTTP API and the console.
+# advertise = "192.0.2.1:7400"   Address that peers dial, if it differs from `listen`.
+# site = "camp-1"                Nodes of one site share a LAN, and one of them relays to the hubs.
+# peers = ["hub=192.0.2.2:7400"] Known nodes, as ADDRESS or SITE=ADDRESS.
+# peers_file = "peers.txt"       More of them, one per line. Relative to this directory.
+# discovery = true               Find nodes on the LAN with mDNS.
+"#;
+
+/// A node's network settings. `None` selects the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// The address for peers; [`DEFAULT_LISTEN_ADDRESS`] by default. Port 0 selects a free port.
+    pub listen: Option<SocketAddr>,
+    /// The address of the HTTP API of `kumo serve`; [`DEFAULT_API_ADDRESS`] by default.
+    pub api: Option<SocketAddr>,
+    /// The address that peers dial, if it differs from `listen`.
+    pub advertise: Option<String>,
+    /// The name of the node's LAN. One node of a site relays between it and the hubs.
+    pub site: Option<String>,
+    /// Known nodes, each as `ADDRESS` or `SITE=ADDRESS`.
+    #[serde(alias = "peer", skip_serializing_if = "Vec::is_empty")]
+    pub peers: Vec<String>,
+    /// A file with more known nodes, one per line.
+    pub peers_file: Option<PathBuf>,
+    /// Whether to find nodes on the LAN with mDNS; `true` by default.
+    pub discovery: Option<bool>,
+}
+
+impl Settings {
+    /// Returns these settings with each unset one taken from `fallback`. Both lists of peers are kept.
+    pub fn merge(self, fallback: Self) -> Self {
+        Self {
+            listen: self.listen.or(fallback.listen),
+            api: self.api.or(fallback.api),
+            advertise: self.advertise.or(fallback.advertise),
+            site: self.site.or(fallback.site),
+            peers: [self.peers, fallback.peers].concat(),
+            peers_file: self.peers_file.or(fallback.peers_file),
+            discovery: self.discovery.or(fallback.discovery),
+        }
+    }
+
+    pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
+        Ok(format!("{TEMPLATE}\n{}", toml::to_string(self)?))
+    }
+}
