@@ -1,0 +1,210 @@
+//! The interface between the engine and an application's rules.
+
+use std::ops::ControlFlow;
+
+use kumo_chain::{Membership, Role};
+use kumo_log::{EntryId, PublicKey};
+
+use crate::{Outcome, Reason, ViewError};
+
+/// An application's keys start with a byte below this one. The others belong to the engine.
+pub const FIRST_RESERVED_KEY_BYTE: u8 = 0xf0;
+
+/// Deterministic rules that fold operations into ordered rows.
+///
+/// No method may use a clock, floating point, randomness or hash iteration order, and none may panic:
+/// a stolen key can write any operation bytes.
+pub trait Application: Send + Sync + 'static {
+    /// The name that a database's genesis record pins.
+    fn name(&self) -> &'static str;
+
+    /// The newest version of the rules that this code implements. The engine stops applying at a
+    /// checkpoint that pins a newer one.
+    fn rules_version(&self) -> u32;
+
+    /// Every reason that [`apply`](Self::apply) gives, other than [`Reason::MALFORMED`].
+    fn reasons(&self) -> &'static [Reason];
+
+    /// Declares the keys that follow from `operation` alone. The engine reads the declared keys of a
+    /// whole batch at once, and the `n`th one is [`Slot::declared`]`(n)` in the transaction.
+    fn declare_keys(&self, operation: &[u8], keys: &mut KeyList);
+
+    /// Executes `operation`. The engine discards the transaction's writes if it is rejected.
+    ///
+    /// The result and the writes must depend only on the arguments and on the values of the
+    /// transaction's slots.
+    fn apply(
+        &self,
+        operation: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> Outcome;
+
+    /// Runs once on the writer's node, before the operation is signed. Returns other bytes for it if
+    /// it must record something that the writer sees. Writes to `transaction` are discarded.
+    fn prepare(
+        &self,
+        _operation: &[u8],
+        _context: &Context<'_>,
+        _transaction: &mut dyn Transaction,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Whether no merge can reject an unconfirmed operation, given the `confirmed` rows. It is asked
+    /// only about operations that the latest view applied with [`Transaction::mark_escrowed`].
+    fn is_guaranteed(
+        &self,
+        _operation: &[u8],
+        _context: &Context<'_>,
+        _confirmed: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        Ok(false)
+    }
+}
+
+/// What an operation may know about its entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    /// The entry's id.
+    pub id: EntryId,
+    /// The entry's writer.
+    pub writer: &'a Writer,
+}
+
+/// The member that wrote an entry, with its roles at the entry's position in the order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Writer {
+    /// The member's key.
+    pub key: PublicKey,
+    /// The member's name.
+    pub name: String,
+    /// Whether the member is an admin.
+    pub is_admin: bool,
+    /// Whether the member has lost the writer role. The engine rejects its operations by itself.
+    pub is_revoked: bool,
+}
+
+impl Writer {
+    /// Describes `key` for an entry that is ordered after exactly `checkpoint_count` checkpoints.
+    pub fn from_membership(membership: &Membership, key: PublicKey, checkpoint_count: u64) -> Self {
+        let roles = membership.get_roles_at(&key, checkpoint_count);
+        let member = membership.get_member(&key);
+        Self {
+            key,
+            name: member.map_or_else(String::new, |member| member.name.clone()),
+            is_admin: roles.contains(Role::Admin),
+            is_revoked: !roles.contains(Role::Writer),
+        }
+    }
+}
+
+/// A row that one operation accesses. It is valid in that operation's transaction only.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot(pub(crate) usize);
+
+impl Slot {
+    /// The slot of the `index`th key that [`Application::declare_keys`] declared.
+    #[inline]
+    pub const fn declared(index: usize) -> Self {
+        Self(index)
+    }
+}
+
+/// The rows as one operation sees them.
+///
+/// A key has 1 to 4,096 bytes, and starts below [`FIRST_RESERVED_KEY_BYTE`] unless it is the key of a
+/// [`Conflict`](crate::Conflict), which may be read and deleted. An operation that writes any other
+/// key, or uses a slot that it does not have, is rejected as [`Reason::MALFORMED`].
+pub trait Transaction {
+    /// Returns the slot of a key that depends on the value of another row. Unless an operation of the
+    /// same batch declared the key, this costs a point read.
+    fn resolve_key(&mut self, key: &[u8]) -> Slot;
+
+    /// The row's value, or `None` if there is no row.
+    fn get(&mut self, slot: Slot) -> Option<&[u8]>;
+
+    /// Sets the row's value. Values of up to 15 bytes are the fastest.
+    fn put(&mut self, slot: Slot, value: &[u8]);
+
+    /// Deletes the row, if there is one.
+    fn delete(&mut self, slot: Slot);
+
+    /// Records that the operation draws only on what was set aside for its writer. Its receipt is then
+    /// `guaranteed` once it is confirmed, or while [`Application::is_guaranteed`] says so.
+    fn mark_escrowed(&mut self);
+}
+
+/// The keys that operations declare.
+#[derive(Debug, Default)]
+pub struct KeyList {
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl KeyList {
+    /// Declares `key`.
+    #[inline]
+    pub fn push(&mut self, key: &[u8]) {
+        self.push_with(|output| output.extend_from_slice(key));
+    }
+
+    /// Declares the key that `write` appends to the buffer.
+    #[inline]
+    pub fn push_with(&mut self, write: impl FnOnce(&mut Vec<u8>)) {
+        write(&mut self.bytes);
+        self.ends.push(self.bytes.len());
+    }
+
+    /// The number of keys.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    /// Whether there are no keys.
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    /// The keys, in the order of their declaration.
+    #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        let mut start = 0;
+        let ends = self.ends.iter();
+        ends.map(move |&end| &self.bytes[std::mem::replace(&mut start, end)..end])
+    }
+
+    /// Removes all keys.
+    #[inline]
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+    }
+}
+
+/// Receives each key and value of a scan, and says whether to continue.
+pub type RowVisitor<'a> = dyn FnMut(&[u8], &[u8]) -> ControlFlow<()> + 'a;
+
+/// Read access to the rows of one view.
+pub trait Rows {
+    /// The value of `key`.
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError>;
+
+    /// Visits the rows with `start <= key < end` in ascending order. `None` is no upper bound.
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError>;
+}
+
+/// Whether an application may set a row with `key`.
+#[inline]
+pub(crate) fn is_application_key(key: &[u8]) -> bool {
+    key.len() <= kumo_store::view_store::MAX_KEY_BYTES
+        && key
+            .first()
+            .is_some_and(|&byte| byte < FIRST_RESERVED_KEY_BYTE)
+}

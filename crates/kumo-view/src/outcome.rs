@@ -1,0 +1,110 @@
+//! What the view did with an entry.
+
+use crate::Application;
+
+/// Why the view rejected an entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reason {
+    code: u8,
+    name: &'static str,
+}
+
+impl Reason {
+    /// The writer lost its role before the entry's position in the order.
+    pub const WRITER_REVOKED: Self = Self::from_parts(2, "writer_revoked");
+    /// The application cannot decode the operation.
+    pub const MALFORMED: Self = Self::from_parts(3, "malformed");
+    /// A confirmed membership entry or fork proof changed nothing.
+    pub const INVALID_CHANGE: Self = Self::from_parts(4, "invalid_change");
+    /// The greatest `number` of an application's reason.
+    pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
+
+    /// Defines a reason of an application. `number` is stored in views, so it must never change.
+    pub const fn new(number: u8, name: &'static str) -> Self {
+        assert!(number <= Self::MAX_NUMBER, "reason number is too large");
+        Self::from_parts(FIRST_APPLICATION_CODE + number, name)
+    }
+
+    /// The reason's name in the API.
+    pub const fn name(self) -> &'static str {
+        self.name
+    }
+
+    const fn from_parts(code: u8, name: &'static str) -> Self {
+        Self { code, name }
+    }
+}
+
+impl std::fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.pad(self.name)
+    }
+}
+
+const FIRST_APPLICATION_CODE: u8 = 16;
+
+/// The result of applying an entry. An entry that is not an operation changes no row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Outcome {
+    /// The entry took effect.
+    Applied,
+    /// The entry changed none of the application's rows, and keeps its position.
+    Rejected(Reason),
+}
+
+impl Outcome {
+    /// Whether the entry took effect.
+    #[inline]
+    pub fn is_applied(self) -> bool {
+        self == Self::Applied
+    }
+
+    /// The reason, if the entry was rejected.
+    pub fn reason(self) -> Option<Reason> {
+        match self {
+            Self::Applied => None,
+            Self::Rejected(reason) => Some(reason),
+        }
+    }
+}
+
+impl From<Result<(), Reason>> for Outcome {
+    #[inline]
+    fn from(result: Result<(), Reason>) -> Self {
+        result.map_or_else(Self::Rejected, |()| Self::Applied)
+    }
+}
+
+/// An outcome as it is stored and sent.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct OutcomeCode(pub u8);
+
+impl OutcomeCode {
+    pub(crate) const APPLIED: Self = Self(0);
+    pub(crate) const APPLIED_FROM_ESCROW: Self = Self(1);
+
+    #[inline]
+    pub(crate) const fn from_reason(reason: Reason) -> Self {
+        Self(reason.code)
+    }
+
+    #[inline]
+    pub(crate) fn is_applied(self) -> bool {
+        self.0 <= Self::APPLIED_FROM_ESCROW.0
+    }
+
+    /// Returns the outcome, with its reason's name from `application`.
+    pub fn decode(self, application: &dyn Application) -> Outcome {
+        if self.is_applied() {
+            return Outcome::Applied;
+        }
+        let built_in = [
+            Reason::WRITER_REVOKED,
+            Reason::MALFORMED,
+            Reason::INVALID_CHANGE,
+        ];
+        let mut reasons = built_in.iter().chain(application.reasons());
+        let reason = reasons.find(|reason| reason.code == self.0).copied();
+        Outcome::Rejected(reason.unwrap_or(Reason::from_parts(self.0, "unknown")))
+    }
+}
