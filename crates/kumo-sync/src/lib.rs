@@ -1,1 +1,3 @@
 //! Replication and relay selection.
+
+pub mod topology;

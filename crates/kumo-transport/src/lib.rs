@@ -1,1 +1,16 @@
 //! TCP and mutual TLS links between members.
+//!
+//! [`Transport::start`] listens, dials the peers that [`kumo_sync::topology`] selects, and reports
+//! each link and its messages as [`Event`] values.
+
+mod config;
+mod event;
+mod handle;
+
+pub use config::{ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file};
+pub use event::{Event, Permit};
+pub use handle::{LinkInfo, StartError, Transport};
+pub use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};
+
+/// The largest message on either lane.
+pub const MAX_MESSAGE_BYTES: usize = 20 << 20;

@@ -1,0 +1,71 @@
+//! The types that the topology, the transport and the replica share.
+
+use std::{collections::BTreeSet, fmt, sync::Arc};
+
+use kumo_log::PublicKey;
+use serde::{Deserialize, Serialize};
+
+/// Identifies one connection. A process never uses an id twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkId(pub u64);
+
+/// What the peer of a link is to this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LinkKind {
+    /// This node's route to the hubs or, with no hub reachable, to the root of its group. A node
+    /// has at most one, and a confirmer has none.
+    Upstream,
+    /// The peer's route leads through this node.
+    Downstream,
+    /// Both ends are confirmers.
+    Mesh,
+    /// Any other link, including every link to a key that is not a known member.
+    Lateral,
+}
+
+/// The priority class of a message. Messages of one lane arrive in the order sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Lane {
+    /// Small, urgent messages. They overtake bulk messages, also partly sent ones.
+    Control,
+    /// Large messages, sent under flow control.
+    Bulk,
+}
+
+/// The current members, as of the newest checkpoint held. Empty before the genesis is known.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct MemberSet {
+    /// The key of every current member, confirmers included.
+    pub members: BTreeSet<PublicKey>,
+    /// The confirmers of the current epoch.
+    pub confirmers: BTreeSet<PublicKey>,
+}
+
+/// Where a node accepts connections, as `HOST:PORT`.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Address(Arc<str>);
+
+impl Address {
+    /// Wraps `text`, which is resolved only when it is dialed.
+    pub fn new(text: &str) -> Self {
+        Self(text.into())
+    }
+
+    /// The address as `HOST:PORT`.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl From<std::net::SocketAddr> for Address {
+    fn from(address: std::net::SocketAddr) -> Self {
+        Self::new(&address.to_string())
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.pad(&self.0)
+    }
+}

@@ -1,0 +1,56 @@
+//! What a transport reports.
+
+use bytes::Bytes;
+use kumo_log::PublicKey;
+use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use tokio::sync::OwnedSemaphorePermit;
+
+/// A report from the transport. A link's events lie between its `LinkUp` and its `LinkDown`.
+#[derive(Debug)]
+pub enum Event {
+    /// A link is ready for messages. At most one link per peer is up at a time.
+    LinkUp {
+        /// The new link.
+        link: LinkId,
+        /// The peer's authenticated key. It need not be a member's.
+        peer: PublicKey,
+        /// What the peer is to this node.
+        kind: LinkKind,
+    },
+    /// The kind of a link has changed.
+    LinkKindChanged {
+        /// The link.
+        link: LinkId,
+        /// Its new kind.
+        kind: LinkKind,
+    },
+    /// A link has ended, for any reason. Messages in flight may be lost.
+    LinkDown {
+        /// The link.
+        link: LinkId,
+    },
+    /// A whole message has arrived.
+    Message {
+        /// The link that it arrived on.
+        link: LinkId,
+        /// The lane that it was sent on.
+        lane: Lane,
+        /// The message.
+        bytes: Bytes,
+        /// Drop this once the message is processed.
+        permit: Permit,
+    },
+    /// One bulk message has left the link's send queue.
+    BulkDrained {
+        /// The link.
+        link: LinkId,
+        /// The length of that message.
+        byte_count: usize,
+    },
+}
+
+/// A share of a link's receive budget. The link stops reading while its budget is used up.
+#[derive(Debug)]
+pub struct Permit {
+    pub(crate) _share: OwnedSemaphorePermit,
+}
