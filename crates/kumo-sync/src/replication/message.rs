@@ -1,0 +1,204 @@
+//! The messages that two replicas exchange over a link.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use kumo_chain::{Certificate, Checkpoint, Genesis};
+use kumo_log::{DatabaseId, DecodeError, Domain, Hash, Keypair, LogId, PublicKey, Signature, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::topology::Lane;
+
+/// The first byte of every encoded message.
+pub const PROTOCOL_VERSION: u8 = 1;
+
+/// A message between two replicas.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Sent when a link opens, and when the peer needs to know of a change.
+    Status(Status),
+    /// The first record, for a peer that lacks it.
+    Genesis(Genesis),
+    /// Asks for every checkpoint from `first_index` on, present and future.
+    Subscribe {
+        /// The subscriber's checkpoint count.
+        first_index: u64,
+        /// Whether packs may omit the entries that the subscriber is known to store.
+        allows_partial_packs: bool,
+    },
+    /// Ends a subscription.
+    Unsubscribe,
+    /// Consecutive certified checkpoints.
+    Checkpoints(Vec<CheckpointItem>),
+    /// Unconfirmed entries that the sender can supply.
+    Have(Vec<LogRange>),
+    /// Asks for unconfirmed entries.
+    Want {
+        /// Increases with each request on the link.
+        sequence: u64,
+        /// The requested entries.
+        ranges: Vec<LogRange>,
+    },
+    /// Follows the last batch for every `Want` up to `sequence`.
+    WantCompleted {
+        /// The last completed request.
+        sequence: u64,
+        /// What the sender can now supply of the requested logs.
+        ranges: Vec<LogRange>,
+    },
+    /// An encoded batch of signed runs.
+    Batch(Bytes),
+    /// An encoded batch of signed runs that contradict another branch of their log.
+    ForkEvidence(Bytes),
+    /// A message of the confirmation protocol.
+    Confirmer(Envelope),
+    /// Asks a confirmer for the pack, with this hash, of a checkpoint that it accepted.
+    PackRequest(Hash),
+    /// The answer to a `PackRequest`.
+    Pack(Bytes),
+    /// Asks confirmers, or one member, for a fresh signed answer.
+    Probe(Probe),
+    /// The answer to a `Probe`.
+    ProbeReply(ProbeReply),
+}
+
+impl Message {
+    /// The lane that the message travels on. Order holds within a lane only.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Checkpoints(_)
+            | Self::WantCompleted { .. }
+            | Self::Batch(_)
+            | Self::ForkEvidence(_)
+            | Self::Pack(_) => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+
+    /// The message's bytes.
+    pub fn encode(&self) -> Bytes {
+        codec::encode(&(PROTOCOL_VERSION, self)).into()
+    }
+
+    /// Parses the bytes of one message.
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+        match codec::read_byte(&mut bytes)? {
+            PROTOCOL_VERSION => codec::decode("message", bytes),
+            version => {
+                Err(DecodeError::UnsupportedVersion { format: "message", version: version.into() })
+            }
+        }
+    }
+}
+
+/// What a node has, and how near it is to a confirmer majority.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Whether the node lacks the genesis record.
+    pub needs_genesis: bool,
+    /// The number of checkpoints that the node holds.
+    pub checkpoint_count: u64,
+    /// The index from which it can supply checkpoints.
+    pub first_checkpoint_index: u64,
+    /// The number of links between the node and a confirmer that has a majority.
+    pub quorum_distance: Option<u8>,
+    /// That confirmer's leader.
+    pub leader: Option<PublicKey>,
+}
+
+/// One checkpoint and its entries.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointItem {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// Its pack.
+    pub pack: Bytes,
+    /// Whether `pack` omits logs whose entries the receiver stores.
+    pub is_partial: bool,
+    /// Verifies this checkpoint and the earlier ones of its epoch.
+    pub certificate: Option<Certificate>,
+}
+
+/// Consecutive entries of one log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRange {
+    /// The log.
+    pub log: LogId,
+    /// The entries' indexes.
+    pub indexes: Range<u64>,
+}
+
+/// A confirmer's message to another, which a third may relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Envelope {
+    /// From the link's peer, which TLS authenticates, to the receiver.
+    Direct(Bytes),
+    /// Signed by `sender`.
+    Relayed {
+        /// The author.
+        sender: PublicKey,
+        /// The final receiver.
+        recipient: PublicKey,
+        /// The encoded message.
+        body: Bytes,
+        /// The signature of `recipient` and `body`.
+        signature: Signature,
+    },
+}
+
+impl Envelope {
+    /// Signs `body` so that another confirmer can relay it to `recipient`.
+    pub fn sign(keypair: &Keypair, database: &DatabaseId, recipient: PublicKey, body: Bytes) -> Self {
+        let message = [&recipient.0[..], &body].concat();
+        let signature = keypair.sign(Domain::ConfirmerMessage, database, &message);
+        Self::Relayed { sender: keypair.public_key(), recipient, body, signature }
+    }
+
+    /// Returns the author and body of an envelope that arrived from `peer`, if it is authentic.
+    pub fn open(self, database: &DatabaseId, peer: PublicKey) -> Option<(PublicKey, Bytes)> {
+        match self {
+            Self::Direct(body) => Some((peer, body)),
+            Self::Relayed { sender, recipient, body, signature } => {
+                let message = [&recipient.0[..], &body].concat();
+                let is_signed =
+                    sender.verify(Domain::ConfirmerMessage, database, &message, &signature);
+                is_signed.then_some((sender, body))
+            }
+        }
+    }
+}
+
+/// A request for a fresh, signed answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Probe {
+    /// Random, and new for each probe.
+    pub nonce: [u8; 16],
+    /// The member that must show that it may become a confirmer, or `None` to ask every confirmer
+    /// whether it has a majority.
+    pub candidate: Option<PublicKey>,
+}
+
+/// A positive answer to a [`Probe`]. A negative one is silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProbeReply {
+    /// The request.
+    pub probe: Probe,
+    /// Who answers.
+    pub signer: PublicKey,
+    /// The signature of `probe`.
+    pub signature: Signature,
+}
+
+impl ProbeReply {
+    /// Answers `probe`.
+    pub fn sign(keypair: &Keypair, database: &DatabaseId, probe: Probe) -> Self {
+        let signature = keypair.sign(Domain::Probe, database, &codec::encode(&probe));
+        Self { probe, signer: keypair.public_key(), signature }
+    }
+
+    /// Whether the signature is `signer`'s.
+    #[must_use]
+    pub fn verify(&self, database: &DatabaseId) -> bool {
+        self.signer.verify(Domain::Probe, database, &codec::encode(&self.probe), &self.signature)
+    }
+}

@@ -1,0 +1,22 @@
+//! Replication of checkpoints and unconfirmed entries over any connected graph of links.
+//!
+//! [`Peers`] tracks what each peer has and where a confirmer majority is. [`Subscriptions`] moves
+//! checkpoints, [`EntryExchange`] moves unconfirmed entries, and [`ProbeRouter`] routes the round
+//! trips that precede a membership change. They decide what to send; the caller reads and stores the
+//! data.
+
+mod entries;
+mod message;
+mod peers;
+mod probes;
+mod subscriptions;
+#[cfg(test)]
+mod tests;
+
+pub use entries::{EntryExchange, LocalLogs};
+pub use message::{
+    CheckpointItem, Envelope, LogRange, Message, PROTOCOL_VERSION, Probe, ProbeReply, Status,
+};
+pub use peers::{Access, Peer, Peers, Transmit};
+pub use probes::ProbeRouter;
+pub use subscriptions::{Subscriber, Subscriptions};

@@ -1,0 +1,282 @@
+//! The open links, what their peers have, and the route to a confirmer majority.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kumo_chain::Membership;
+use kumo_log::PublicKey;
+
+use super::{Message, Status};
+use crate::topology::{Lane, LinkId, LinkKind};
+
+/// The bulk bytes that may wait on one link before no more are produced for it.
+const BULK_WINDOW_BYTES: usize = 256 << 10;
+/// A longer route counts as none, which ends a routing loop.
+const MAX_QUORUM_DISTANCE: u8 = 12;
+/// The shortest time between two reports of a changed checkpoint count.
+const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a peer's key may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access {
+    /// Not a member as far as this node knows. It may supply certified data, which may enrol it.
+    Unknown,
+    /// A removed member. It may also upload a bounded amount.
+    Removed,
+    /// A member.
+    Member,
+}
+
+impl Access {
+    /// The access that `membership` gives to `key`.
+    pub fn of(membership: Option<&Membership>, key: &PublicKey) -> Self {
+        match membership.and_then(|membership| membership.get_member(key)) {
+            None => Self::Unknown,
+            Some(member) if member.roles.is_empty() => Self::Removed,
+            Some(_) => Self::Member,
+        }
+    }
+}
+
+/// The other end of a link.
+#[derive(Debug)]
+pub struct Peer {
+    /// The key that the peer authenticated with.
+    pub key: PublicKey,
+    /// The link's place in the topology.
+    pub kind: LinkKind,
+    /// What the peer may do.
+    pub access: Access,
+    /// Its last report.
+    pub status: Option<Status>,
+    /// When the link opened.
+    pub opened_at: Duration,
+    /// The checkpoint count that the peer believes this node to have reached.
+    pub(super) reported_count: u64,
+    /// Whether the peer learns of new checkpoints by receiving them.
+    pub(super) is_subscribed: bool,
+    sent_status: Option<Status>,
+    next_status_at: Duration,
+    queued_bulk_bytes: usize,
+}
+
+impl Peer {
+    /// The number of checkpoints that the peer is known to have.
+    pub fn checkpoint_count(&self) -> u64 {
+        self.status.map_or(0, |status| status.checkpoint_count)
+    }
+
+    /// Whether more bulk data may be queued for the peer.
+    pub fn has_bulk_capacity(&self) -> bool {
+        self.queued_bulk_bytes < BULK_WINDOW_BYTES
+    }
+
+    fn quorum_distance(&self) -> Option<u8> {
+        self.status?.quorum_distance.filter(|_| self.access == Access::Member)
+    }
+}
+
+/// An encoded message for one link.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    /// The link.
+    pub link: LinkId,
+    /// The lane on that link.
+    pub lane: Lane,
+    /// The encoded [`Message`].
+    pub bytes: Bytes,
+}
+
+/// Every open link, and the messages that wait to be sent.
+#[derive(Debug, Default)]
+pub struct Peers {
+    peers: BTreeMap<LinkId, Peer>,
+    local: Status,
+    route: Option<LinkId>,
+    outbox: VecDeque<Transmit>,
+}
+
+impl Peers {
+    /// Adds a link, or changes its kind.
+    pub fn insert(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        key: PublicKey,
+        kind: LinkKind,
+        access: Access,
+    ) {
+        let peer = self.peers.entry(link).or_insert(Peer {
+            key,
+            kind,
+            access,
+            status: None,
+            opened_at: now,
+            reported_count: 0,
+            is_subscribed: false,
+            sent_status: None,
+            next_status_at: now,
+            queued_bulk_bytes: 0,
+        });
+        peer.kind = kind;
+    }
+
+    /// Removes a link.
+    pub fn remove(&mut self, link: LinkId) {
+        self.peers.remove(&link);
+        self.route = self.route.filter(|route| *route != link);
+    }
+
+    /// The peer of `link`.
+    pub fn get(&self, link: LinkId) -> Option<&Peer> {
+        self.peers.get(&link)
+    }
+
+    pub(super) fn get_mut(&mut self, link: LinkId) -> Option<&mut Peer> {
+        self.peers.get_mut(&link)
+    }
+
+    /// Every link and its peer.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (LinkId, &Peer)> {
+        self.peers.iter().map(|(link, peer)| (*link, peer))
+    }
+
+    /// The newest link to `key`.
+    pub fn find_link(&self, key: &PublicKey) -> Option<LinkId> {
+        self.iter().rfind(|(_, peer)| peer.key == *key).map(|(link, _)| link)
+    }
+
+    /// This node's own status, as of the last [`Self::advance`].
+    pub fn local_status(&self) -> &Status {
+        &self.local
+    }
+
+    /// The link towards a confirmer majority, unless this node is part of one or knows of none.
+    pub fn route(&self) -> Option<LinkId> {
+        self.route
+    }
+
+    /// Whether `link` leads towards the confirmers.
+    pub fn is_upward(&self, link: LinkId) -> bool {
+        self.route == Some(link)
+            || self.get(link).is_some_and(|peer| peer.kind == LinkKind::Upstream)
+    }
+
+    /// Whether the peer of `link` is to receive unconfirmed entries. They always flow towards and
+    /// between confirmers, and elsewhere only while they cannot be confirmed.
+    pub fn shares_entries_with(&self, link: LinkId) -> bool {
+        self.get(link).is_some_and(|peer| {
+            let has_no_quorum = self.local.quorum_distance.is_none()
+                && peer.status.is_some_and(|status| status.quorum_distance.is_none());
+            peer.access == Access::Member
+                && (peer.kind == LinkKind::Mesh || self.is_upward(link) || has_no_quorum)
+        })
+    }
+
+    /// Derives every peer's access from `membership`.
+    pub fn update_access(&mut self, membership: &Membership) {
+        for peer in self.peers.values_mut() {
+            let access = Access::of(Some(membership), &peer.key);
+            if access != peer.access {
+                (peer.access, peer.sent_status) = (access, None);
+            }
+        }
+    }
+
+    /// Records a peer's report.
+    pub fn handle_status(&mut self, link: LinkId, status: Status) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            let checkpoint_count = status.checkpoint_count.max(peer.checkpoint_count());
+            peer.status = Some(Status { checkpoint_count, ..status });
+        }
+    }
+
+    /// Records that the peer of `link` has at least `checkpoint_count` checkpoints.
+    pub fn raise_checkpoint_count(&mut self, link: LinkId, checkpoint_count: u64) {
+        if let Some(status) = self.get(link).and_then(|peer| peer.status) {
+            self.handle_status(link, Status { checkpoint_count, ..status });
+        }
+    }
+
+    /// Records that `byte_count` bytes of bulk messages have left the queue of `link`.
+    pub fn handle_drained(&mut self, link: LinkId, byte_count: usize) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.queued_bulk_bytes = peer.queued_bulk_bytes.saturating_sub(byte_count);
+        }
+    }
+
+    /// Queues `message` for `link`.
+    pub fn send(&mut self, link: LinkId, message: &Message) {
+        self.send_encoded(link, message.lane(), message.encode());
+    }
+
+    /// Queues an encoded message for `link`.
+    pub fn send_encoded(&mut self, link: LinkId, lane: Lane, bytes: Bytes) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            if lane == Lane::Bulk {
+                peer.queued_bulk_bytes += bytes.len();
+            }
+            self.outbox.push_back(Transmit { link, lane, bytes });
+        }
+    }
+
+    /// Takes the next queued message.
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.outbox.pop_front()
+    }
+
+    /// Chooses the route and reports changes to the peers. `local` has a `quorum_distance` only if this
+    /// node is a confirmer with a majority. Returns when to call again.
+    pub fn advance(&mut self, now: Duration, local: Status) -> Duration {
+        self.select_route(local);
+        let mut deadline = Duration::MAX;
+        let mut reports = Vec::new();
+        for (&link, peer) in &mut self.peers {
+            let status = match peer.access {
+                // The route is told of no quorum, so that two nodes never route through each other.
+                Access::Member if self.route == Some(link) => {
+                    Status { quorum_distance: None, leader: None, ..self.local }
+                }
+                Access::Member => self.local,
+                _ => Status { needs_genesis: self.local.needs_genesis, ..Status::default() },
+            };
+            let is_urgent = peer.sent_status.is_none_or(|sent| {
+                Status { checkpoint_count: sent.checkpoint_count, ..status } != sent
+            });
+            let is_ahead = status.checkpoint_count > peer.reported_count.max(peer.checkpoint_count());
+            let is_unreported = status.checkpoint_count > peer.reported_count;
+            // A peer that streams checkpoints here skips those that arrived from elsewhere.
+            let is_useful = if peer.kind == LinkKind::Upstream { is_unreported } else { is_ahead };
+            let is_due = is_useful && !peer.is_subscribed;
+            if is_urgent || (is_due && now >= peer.next_status_at) {
+                peer.sent_status = Some(status);
+                peer.reported_count = status.checkpoint_count;
+                peer.next_status_at = now + STATUS_INTERVAL;
+                reports.push((link, status));
+            } else if is_due {
+                deadline = deadline.min(peer.next_status_at);
+            }
+        }
+        for (link, status) in reports {
+            self.send(link, &Message::Status(status));
+        }
+        deadline
+    }
+
+    fn select_route(&mut self, local: Status) {
+        let candidates = self.iter().filter_map(|(link, peer)| {
+            let distance = peer.quorum_distance().filter(|d| *d < MAX_QUORUM_DISTANCE)?;
+            let rank = (peer.kind != LinkKind::Upstream, distance, self.route != Some(link));
+            Some((rank, link, distance, peer.status?.leader))
+        });
+        (self.route, self.local) = match candidates.min() {
+            Some((_, link, distance, leader)) if local.quorum_distance.is_none() => {
+                (Some(link), Status { quorum_distance: Some(distance + 1), leader, ..local })
+            }
+            _ => (None, local),
+        };
+    }
+}

@@ -1,0 +1,195 @@
+//! Which peers this node takes checkpoints from, and which it streams them to.
+//!
+//! A node keeps a standing subscription to its upstream peer, so that new checkpoints cost no request.
+//! If another peer is ahead and nothing arrives, it subscribes there too until it has caught up.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{Access, Message, Peer, Peers};
+use crate::topology::{LinkId, LinkKind};
+
+/// How long a peer may be ahead, with no progress here, before it is asked.
+const LAG_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long an auxiliary source may deliver nothing before the next peer is tried. It doubles with
+/// each such change, so that a slow link completes a large message.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A peer that receives this node's checkpoints.
+#[derive(Clone, Copy, Debug)]
+pub struct Subscriber {
+    /// The index of the next checkpoint to send.
+    pub next_index: u64,
+    /// Whether packs may omit entries that the peer stores.
+    pub allows_partial_packs: bool,
+    /// When checkpoints were last sent.
+    pub sent_at: Duration,
+}
+
+/// The subscriptions of one node, in both directions.
+#[derive(Debug, Default)]
+pub struct Subscriptions {
+    subscribers: BTreeMap<LinkId, Subscriber>,
+    standing_source: Option<LinkId>,
+    auxiliary_source: Option<LinkId>,
+    /// When a checkpoint last arrived, or when no peer was last known to be ahead.
+    progress_at: Duration,
+    checkpoint_count: u64,
+    was_behind: bool,
+    stall_count: u32,
+}
+
+impl Subscriptions {
+    /// Forgets a closed link.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.subscribers.remove(&link);
+        self.standing_source.take_if(|source| *source == link);
+        self.auxiliary_source.take_if(|source| *source == link);
+    }
+
+    /// Starts or restarts a peer's subscription.
+    pub fn handle_subscribe(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        first_index: u64,
+        allows_partial_packs: bool,
+    ) {
+        let Some(peer) = peers.get_mut(link) else { return };
+        peer.is_subscribed = true;
+        let subscriber =
+            Subscriber { next_index: first_index, allows_partial_packs, sent_at: Duration::ZERO };
+        self.subscribers.insert(link, subscriber);
+        peers.raise_checkpoint_count(link, first_index);
+    }
+
+    /// Ends a peer's subscription.
+    pub fn handle_unsubscribe(&mut self, peers: &mut Peers, link: LinkId) {
+        self.subscribers.remove(&link);
+        if let Some(peer) = peers.get_mut(link) {
+            peer.is_subscribed = false;
+        }
+    }
+
+    /// Whether the peer of `link` has subscribed.
+    pub fn has_subscriber(&self, link: LinkId) -> bool {
+        self.subscribers.contains_key(&link)
+    }
+
+    /// Whether this node has subscribed to the peer of `link`.
+    pub fn is_source(&self, link: LinkId) -> bool {
+        [self.standing_source, self.auxiliary_source].contains(&Some(link))
+    }
+
+    /// The subscribers that lack a checkpoint which this node can supply, and have room for it.
+    pub fn get_lagging_subscribers(&self, peers: &Peers) -> Vec<(LinkId, Subscriber)> {
+        let local = peers.local_status();
+        let select = |(&link, subscriber): (&LinkId, &Subscriber)| {
+            let peer = peers.get(link)?;
+            let next_index = subscriber.next_index.max(peer.checkpoint_count());
+            let is_available =
+                (local.first_checkpoint_index..local.checkpoint_count).contains(&next_index);
+            (is_available && peer.access == Access::Member && peer.has_bulk_capacity())
+                .then_some((link, Subscriber { next_index, ..*subscriber }))
+        };
+        self.subscribers.iter().filter_map(select).collect()
+    }
+
+    /// Records that the checkpoints below `next_index` were sent on `link`.
+    pub fn record_sent(&mut self, now: Duration, peers: &mut Peers, link: LinkId, next_index: u64) {
+        if let (Some(subscriber), Some(peer)) = (self.subscribers.get_mut(&link), peers.get_mut(link))
+        {
+            (subscriber.next_index, subscriber.sent_at) = (next_index, now);
+            peer.reported_count = peer.reported_count.max(next_index);
+        }
+    }
+
+    /// Records that the checkpoints below `checkpoint_count` arrived on `link`.
+    pub fn record_received(&mut self, peers: &mut Peers, link: LinkId, checkpoint_count: u64) {
+        peers.raise_checkpoint_count(link, checkpoint_count);
+        if let Some(peer) = peers.get_mut(link) {
+            peer.reported_count = peer.reported_count.max(checkpoint_count);
+        }
+    }
+
+    /// Asks the source on `link` to continue from `first_index`, with whole packs.
+    pub fn restart_source(&self, peers: &mut Peers, link: LinkId, first_index: u64) {
+        peers.send(link, &Message::Subscribe { first_index, allows_partial_packs: false });
+    }
+
+    /// Ends the auxiliary subscription, because checkpoints arrive another way.
+    pub fn end_auxiliary(&mut self, peers: &mut Peers) {
+        replace_source(&mut self.auxiliary_source, None, peers);
+    }
+
+    /// Ends both subscriptions. The next [`Self::advance`] opens them again.
+    pub fn end_all(&mut self, peers: &mut Peers) {
+        replace_source(&mut self.standing_source, None, peers);
+        self.end_auxiliary(peers);
+    }
+
+    /// Chooses the sources. Returns when to call again.
+    pub fn advance(&mut self, now: Duration, peers: &mut Peers) -> Duration {
+        let local = *peers.local_status();
+        if local.needs_genesis {
+            return Duration::MAX;
+        }
+        let can_supply = |peer: &Peer| {
+            peer.status.is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
+        };
+        let upward = peers.iter().filter(|(link, peer)| {
+            peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peer)
+        });
+        let standing = upward.map(|(link, _)| link).max_by_key(|link| {
+            (peers.route() == Some(*link), self.standing_source == Some(*link))
+        });
+        if standing.is_some() && standing == self.auxiliary_source {
+            self.end_auxiliary(peers);
+        }
+        replace_source(&mut self.standing_source, standing, peers);
+
+        let ahead = peers.iter().filter(|(link, peer)| {
+            Some(*link) != standing
+                && peer.checkpoint_count() > local.checkpoint_count
+                && can_supply(peer)
+        });
+        let ahead: Vec<_> = ahead.map(|(link, _)| link).collect();
+        let has_progressed = local.checkpoint_count != self.checkpoint_count;
+        let has_fallen_behind = !ahead.is_empty() && !self.was_behind;
+        if has_progressed || has_fallen_behind {
+            (self.progress_at, self.stall_count) = (now, 0);
+        }
+        (self.checkpoint_count, self.was_behind) = (local.checkpoint_count, !ahead.is_empty());
+        self.select_auxiliary(now, peers, &ahead)
+    }
+
+    fn select_auxiliary(&mut self, now: Duration, peers: &mut Peers, ahead: &[LinkId]) -> Duration {
+        let timeout = match self.auxiliary_source {
+            None if ahead.is_empty() => return Duration::MAX,
+            None => LAG_TIMEOUT,
+            Some(_) => (STALL_TIMEOUT * (1 << self.stall_count.min(8))).min(MAX_STALL_TIMEOUT),
+        };
+        if now < self.progress_at + timeout {
+            return self.progress_at + timeout;
+        }
+        let following = ahead.iter().find(|link| Some(**link) > self.auxiliary_source);
+        let next = following.or(ahead.first()).copied();
+        self.stall_count += u32::from(self.auxiliary_source.is_some());
+        self.progress_at = now;
+        replace_source(&mut self.auxiliary_source, next, peers);
+        now + STALL_TIMEOUT
+    }
+}
+
+fn replace_source(source: &mut Option<LinkId>, next: Option<LinkId>, peers: &mut Peers) {
+    if *source == next {
+        return;
+    }
+    if let Some(link) = std::mem::replace(source, next) {
+        peers.send(link, &Message::Unsubscribe);
+    }
+    if let Some(link) = next {
+        let first_index = peers.local_status().checkpoint_count;
+        peers.send(link, &Message::Subscribe { first_index, allows_partial_packs: true });
+    }
+}
