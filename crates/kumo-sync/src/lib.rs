@@ -1,3 +1,4 @@
 //! Replication and relay selection.
 
+pub mod replication;
 pub mod topology;

@@ -81,7 +81,9 @@ impl Session {
     }
 
     fn record_offer(&mut self, range: LogRange, due_at: Duration) {
-        let Some(state) = self.get_log(range.log) else { return };
+        let Some(state) = self.get_log(range.log) else {
+            return;
+        };
         state.known_length = state.known_length.max(range.indexes.end);
         state.offer = range.indexes;
         self.missing.entry(range.log).or_insert(due_at);
@@ -126,7 +128,9 @@ impl EntryExchange {
     pub fn set_confirmer(&mut self, is_confirmer: bool) {
         if is_confirmer != self.is_confirmer {
             self.is_confirmer = is_confirmer;
-            self.sessions.values_mut().for_each(|session| session.is_sharing = false);
+            self.sessions
+                .values_mut()
+                .for_each(|session| session.is_sharing = false);
         }
     }
 
@@ -139,15 +143,29 @@ impl EntryExchange {
 
     /// Checks every unmet offer again, since confirmed or stored lengths have jumped.
     pub fn recheck_offers(&mut self) {
-        self.sessions.values_mut().for_each(|session| session.request_at = Duration::ZERO);
+        self.sessions
+            .values_mut()
+            .for_each(|session| session.request_at = Duration::ZERO);
     }
 
     /// Records what the peer of `link` can supply.
-    pub fn handle_have(&mut self, now: Duration, peers: &Peers, link: LinkId, ranges: Vec<LogRange>) {
+    pub fn handle_have(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        link: LinkId,
+        ranges: Vec<LogRange>,
+    ) {
         let Some(peer) = peers.get(link) else { return };
-        let due_at = if peer.kind == LinkKind::Mesh { now + MESH_DELAY } else { now };
+        let due_at = if peer.kind == LinkKind::Mesh {
+            now + MESH_DELAY
+        } else {
+            now
+        };
         let session = self.sessions.entry(link).or_default();
-        ranges.into_iter().for_each(|range| session.record_offer(range, due_at));
+        ranges
+            .into_iter()
+            .for_each(|range| session.record_offer(range, due_at));
     }
 
     /// Queues the entries that a member asked for.
@@ -159,7 +177,11 @@ impl EntryExchange {
         local: &impl LocalLogs,
     ) {
         let session = self.sessions.entry(link).or_default();
-        let mut logs = session.open_want.take().map(|(_, logs)| logs).unwrap_or_default();
+        let mut logs = session
+            .open_want
+            .take()
+            .map(|(_, logs)| logs)
+            .unwrap_or_default();
         for LogRange { log, indexes } in ranges {
             let available = local.get_available(&log);
             if available.contains(&indexes.start) && !indexes.is_empty() {
@@ -182,13 +204,17 @@ impl EntryExchange {
         ranges: Vec<LogRange>,
         local: &impl LocalLogs,
     ) {
-        let Some(session) = self.sessions.get_mut(&link) else { return };
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
         let mut ranges: BTreeMap<_, _> = ranges.into_iter().map(|r| (r.log, r.indexes)).collect();
-        let completed = self
-            .requests
-            .extract_if(.., |_, request| request.link == link && request.sequence <= sequence);
+        let completed = self.requests.extract_if(.., |_, request| {
+            request.link == link && request.sequence <= sequence
+        });
         let is_unmet = |(log, request): &(LogId, Request)| {
-            local.get_first_missing(log).is_some_and(|index| index < request.end)
+            local
+                .get_first_missing(log)
+                .is_some_and(|index| index < request.end)
         };
         let unmet: Vec<_> = completed.filter(is_unmet).collect();
         if unmet.is_empty() {
@@ -212,23 +238,41 @@ impl EntryExchange {
     pub fn record_received(&mut self, now: Duration, link: LinkId, head: Head, is_stored: bool) {
         let session = self.sessions.entry(link).or_default();
         session.progress_at = now;
-        let Some(state) = session.get_log(head.log) else { return };
+        let Some(state) = session.get_log(head.log) else {
+            return;
+        };
         state.known_length = state.known_length.max(head.length);
         if !is_stored && head.length > state.offer.end {
-            let range = LogRange { log: head.log, indexes: state.offer.start..head.length };
+            let range = LogRange {
+                log: head.log,
+                indexes: state.offer.start..head.length,
+            };
             session.record_offer(range, now + session.retry_delay);
         }
     }
 
     /// Records that `log` grew, by entries from `source` or by local ones.
-    pub fn record_stored(&mut self, now: Duration, peers: &Peers, log: LogId, source: Option<LinkId>) {
-        let is_from_mesh =
-            source.and_then(|link| peers.get(link)).is_some_and(|peer| peer.kind == LinkKind::Mesh);
+    pub fn record_stored(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        log: LogId,
+        source: Option<LinkId>,
+    ) {
+        let is_from_mesh = source
+            .and_then(|link| peers.get(link))
+            .is_some_and(|peer| peer.kind == LinkKind::Mesh);
         for (&link, session) in &mut self.sessions {
-            let Some(peer) = peers.get(link) else { continue };
+            let Some(peer) = peers.get(link) else {
+                continue;
+            };
             let is_mesh = peer.kind == LinkKind::Mesh;
             if let Some(due_at) = session.missing.get_mut(&log) {
-                *due_at = if is_mesh { now + MESH_DELAY } else { (*due_at).min(now) };
+                *due_at = if is_mesh {
+                    now + MESH_DELAY
+                } else {
+                    (*due_at).min(now)
+                };
                 session.request_at = session.request_at.min(*due_at);
             }
             if !session.is_sharing || Some(link) == source {
@@ -250,7 +294,9 @@ impl EntryExchange {
         let mut logs = None;
         for (&link, session) in &mut self.sessions {
             if session.is_sharing && self.is_confirmer && is_downward(peers, link) {
-                session.unpushed.extend(logs.get_or_insert_with(|| local.list_logs()).iter());
+                session
+                    .unpushed
+                    .extend(logs.get_or_insert_with(|| local.list_logs()).iter());
             }
         }
     }
@@ -261,14 +307,22 @@ impl EntryExchange {
         for session in self.sessions.values_mut() {
             session.pending.remove(&log);
             if let Some(state) = session.logs.remove(&log) {
-                session.record_offer(LogRange { log, indexes: state.offer }, Duration::ZERO);
+                session.record_offer(
+                    LogRange {
+                        log,
+                        indexes: state.offer,
+                    },
+                    Duration::ZERO,
+                );
             }
         }
     }
 
     /// The length of `log` that the peer of `link` stores once the queued messages have arrived.
     pub fn get_known_length(&self, link: LinkId, log: &LogId) -> u64 {
-        let Some(session) = self.sessions.get(&link) else { return 0 };
+        let Some(session) = self.sessions.get(&link) else {
+            return 0;
+        };
         match session.pending.get(log) {
             Some(pending) => pending.start,
             None => session.logs.get(log).map_or(0, |state| state.known_length),
@@ -277,12 +331,20 @@ impl EntryExchange {
 
     /// Whether the peer of `link` is known to have an entry that it has not seen confirmed.
     pub fn is_awaiting_confirmation(&self, link: LinkId) -> bool {
-        self.sessions.get(&link).is_some_and(|session| !session.logs.is_empty())
+        self.sessions
+            .get(&link)
+            .is_some_and(|session| !session.logs.is_empty())
     }
 
     /// Forgets what the peer of `link` has of logs that are now wholly confirmed.
     pub fn forget_confirmed(&mut self, link: LinkId, local: &impl LocalLogs) {
-        let Some(Session { logs, missing, pending, .. }) = self.sessions.get_mut(&link) else {
+        let Some(Session {
+            logs,
+            missing,
+            pending,
+            ..
+        }) = self.sessions.get_mut(&link)
+        else {
             return;
         };
         logs.retain(|log, state| {
@@ -324,11 +386,21 @@ impl EntryExchange {
             return Duration::MAX;
         };
         let is_downward = is_downward(peers, link);
-        update_sharing(session, peer, peers.shares_entries_with(link), is_downward, local);
+        update_sharing(
+            session,
+            peer,
+            peers.shares_entries_with(link),
+            is_downward,
+            local,
+        );
         let is_anchored_only = self.is_confirmer && is_downward;
         let get_shared = |log: &LogId| {
             let available = local.get_available(log);
-            let limit = if is_anchored_only { local.get_anchored_length(log) } else { u64::MAX };
+            let limit = if is_anchored_only {
+                local.get_anchored_length(log)
+            } else {
+                u64::MAX
+            };
             available.start..available.end.min(limit)
         };
         for log in std::mem::take(&mut session.unpushed) {
@@ -363,7 +435,9 @@ impl EntryExchange {
     }
 
     fn send_batches(&mut self, peers: &mut Peers, link: LinkId, local: &mut impl LocalLogs) {
-        let Some(session) = self.sessions.get_mut(&link) else { return };
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
         while !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity) {
             match local.take_batch(&mut session.pending) {
                 Some(batch) => peers.send(link, &Message::Batch(batch)),
@@ -371,7 +445,10 @@ impl EntryExchange {
             }
         }
         if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
-            let describe = |log| LogRange { log, indexes: local.get_available(&log) };
+            let describe = |log| LogRange {
+                log,
+                indexes: local.get_available(&log),
+            };
             let ranges = logs.into_iter().map(describe).collect();
             peers.send(link, &Message::WantCompleted { sequence, ranges });
         }
@@ -385,16 +462,26 @@ impl EntryExchange {
         link: LinkId,
         local: &impl LocalLogs,
     ) -> Duration {
-        let request_at = self.sessions.get(&link).map_or(Duration::MAX, |s| s.request_at);
+        let request_at = self
+            .sessions
+            .get(&link)
+            .map_or(Duration::MAX, |s| s.request_at);
         if now < request_at {
             return request_at;
         }
-        let Some(mut session) = self.sessions.remove(&link) else { return Duration::MAX };
+        let Some(mut session) = self.sessions.remove(&link) else {
+            return Duration::MAX;
+        };
         let sequence = session.want_count + 1;
         let (mut ranges, mut request_at) = (Vec::new(), Duration::MAX);
         session.missing.retain(|log, due_at| {
-            let offer = session.logs.get(log).map_or(0..0, |state| state.offer.clone());
-            let Some(mut start) = local.get_first_missing(log).filter(|start| *start < offer.end)
+            let offer = session
+                .logs
+                .get(log)
+                .map_or(0..0, |state| state.offer.clone());
+            let Some(mut start) = local
+                .get_first_missing(log)
+                .filter(|start| *start < offer.end)
             else {
                 return false;
             };
@@ -410,8 +497,18 @@ impl EntryExchange {
             if now < ready_at {
                 request_at = request_at.min(ready_at);
             } else if offer.contains(&start) {
-                ranges.push(LogRange { log: *log, indexes: start..offer.end });
-                self.requests.insert(*log, Request { link, sequence, end: offer.end });
+                ranges.push(LogRange {
+                    log: *log,
+                    indexes: start..offer.end,
+                });
+                self.requests.insert(
+                    *log,
+                    Request {
+                        link,
+                        sequence,
+                        end: offer.end,
+                    },
+                );
             }
             true
         });
@@ -427,7 +524,10 @@ impl EntryExchange {
 
 /// Whether `link` leads away from the confirmers.
 fn is_downward(peers: &Peers, link: LinkId) -> bool {
-    !peers.is_upward(link) && peers.get(link).is_some_and(|peer| peer.kind != LinkKind::Mesh)
+    !peers.is_upward(link)
+        && peers
+            .get(link)
+            .is_some_and(|peer| peer.kind != LinkKind::Mesh)
 }
 
 /// Announces the backlog when sharing begins, and abandons the transfer when it ends.

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, Checkpoint, Genesis};
-use kumo_log::{DatabaseId, DecodeError, Domain, Hash, Keypair, LogId, PublicKey, Signature, codec};
+use kumo_log::{
+    DatabaseId, DecodeError, Domain, Hash, Keypair, LogId, PublicKey, Signature, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::topology::Lane;
@@ -84,9 +86,10 @@ impl Message {
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         match codec::read_byte(&mut bytes)? {
             PROTOCOL_VERSION => codec::decode("message", bytes),
-            version => {
-                Err(DecodeError::UnsupportedVersion { format: "message", version: version.into() })
-            }
+            version => Err(DecodeError::UnsupportedVersion {
+                format: "message",
+                version: version.into(),
+            }),
         }
     }
 }
@@ -148,17 +151,32 @@ pub enum Envelope {
 
 impl Envelope {
     /// Signs `body` so that another confirmer can relay it to `recipient`.
-    pub fn sign(keypair: &Keypair, database: &DatabaseId, recipient: PublicKey, body: Bytes) -> Self {
+    pub fn sign(
+        keypair: &Keypair,
+        database: &DatabaseId,
+        recipient: PublicKey,
+        body: Bytes,
+    ) -> Self {
         let message = [&recipient.0[..], &body].concat();
         let signature = keypair.sign(Domain::ConfirmerMessage, database, &message);
-        Self::Relayed { sender: keypair.public_key(), recipient, body, signature }
+        Self::Relayed {
+            sender: keypair.public_key(),
+            recipient,
+            body,
+            signature,
+        }
     }
 
     /// Returns the author and body of an envelope that arrived from `peer`, if it is authentic.
     pub fn open(self, database: &DatabaseId, peer: PublicKey) -> Option<(PublicKey, Bytes)> {
         match self {
             Self::Direct(body) => Some((peer, body)),
-            Self::Relayed { sender, recipient, body, signature } => {
+            Self::Relayed {
+                sender,
+                recipient,
+                body,
+                signature,
+            } => {
                 let message = [&recipient.0[..], &body].concat();
                 let is_signed =
                     sender.verify(Domain::ConfirmerMessage, database, &message, &signature);
@@ -193,12 +211,21 @@ impl ProbeReply {
     /// Answers `probe`.
     pub fn sign(keypair: &Keypair, database: &DatabaseId, probe: Probe) -> Self {
         let signature = keypair.sign(Domain::Probe, database, &codec::encode(&probe));
-        Self { probe, signer: keypair.public_key(), signature }
+        Self {
+            probe,
+            signer: keypair.public_key(),
+            signature,
+        }
     }
 
     /// Whether the signature is `signer`'s.
     #[must_use]
     pub fn verify(&self, database: &DatabaseId) -> bool {
-        self.signer.verify(Domain::Probe, database, &codec::encode(&self.probe), &self.signature)
+        self.signer.verify(
+            Domain::Probe,
+            database,
+            &codec::encode(&self.probe),
+            &self.signature,
+        )
     }
 }

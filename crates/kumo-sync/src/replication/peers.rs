@@ -75,7 +75,9 @@ impl Peer {
     }
 
     fn quorum_distance(&self) -> Option<u8> {
-        self.status?.quorum_distance.filter(|_| self.access == Access::Member)
+        self.status?
+            .quorum_distance
+            .filter(|_| self.access == Access::Member)
     }
 }
 
@@ -146,7 +148,9 @@ impl Peers {
 
     /// The newest link to `key`.
     pub fn find_link(&self, key: &PublicKey) -> Option<LinkId> {
-        self.iter().rfind(|(_, peer)| peer.key == *key).map(|(link, _)| link)
+        self.iter()
+            .rfind(|(_, peer)| peer.key == *key)
+            .map(|(link, _)| link)
     }
 
     /// This node's own status, as of the last [`Self::advance`].
@@ -162,7 +166,9 @@ impl Peers {
     /// Whether `link` leads towards the confirmers.
     pub fn is_upward(&self, link: LinkId) -> bool {
         self.route == Some(link)
-            || self.get(link).is_some_and(|peer| peer.kind == LinkKind::Upstream)
+            || self
+                .get(link)
+                .is_some_and(|peer| peer.kind == LinkKind::Upstream)
     }
 
     /// Whether the peer of `link` is to receive unconfirmed entries. They always flow towards and
@@ -170,7 +176,9 @@ impl Peers {
     pub fn shares_entries_with(&self, link: LinkId) -> bool {
         self.get(link).is_some_and(|peer| {
             let has_no_quorum = self.local.quorum_distance.is_none()
-                && peer.status.is_some_and(|status| status.quorum_distance.is_none());
+                && peer
+                    .status
+                    .is_some_and(|status| status.quorum_distance.is_none());
             peer.access == Access::Member
                 && (peer.kind == LinkKind::Mesh || self.is_upward(link) || has_no_quorum)
         })
@@ -190,14 +198,23 @@ impl Peers {
     pub fn handle_status(&mut self, link: LinkId, status: Status) {
         if let Some(peer) = self.peers.get_mut(&link) {
             let checkpoint_count = status.checkpoint_count.max(peer.checkpoint_count());
-            peer.status = Some(Status { checkpoint_count, ..status });
+            peer.status = Some(Status {
+                checkpoint_count,
+                ..status
+            });
         }
     }
 
     /// Records that the peer of `link` has at least `checkpoint_count` checkpoints.
     pub fn raise_checkpoint_count(&mut self, link: LinkId, checkpoint_count: u64) {
         if let Some(status) = self.get(link).and_then(|peer| peer.status) {
-            self.handle_status(link, Status { checkpoint_count, ..status });
+            self.handle_status(
+                link,
+                Status {
+                    checkpoint_count,
+                    ..status
+                },
+            );
         }
     }
 
@@ -237,19 +254,32 @@ impl Peers {
         for (&link, peer) in &mut self.peers {
             let status = match peer.access {
                 // The route is told of no quorum, so that two nodes never route through each other.
-                Access::Member if self.route == Some(link) => {
-                    Status { quorum_distance: None, leader: None, ..self.local }
-                }
+                Access::Member if self.route == Some(link) => Status {
+                    quorum_distance: None,
+                    leader: None,
+                    ..self.local
+                },
                 Access::Member => self.local,
-                _ => Status { needs_genesis: self.local.needs_genesis, ..Status::default() },
+                _ => Status {
+                    needs_genesis: self.local.needs_genesis,
+                    ..Status::default()
+                },
             };
             let is_urgent = peer.sent_status.is_none_or(|sent| {
-                Status { checkpoint_count: sent.checkpoint_count, ..status } != sent
+                Status {
+                    checkpoint_count: sent.checkpoint_count,
+                    ..status
+                } != sent
             });
-            let is_ahead = status.checkpoint_count > peer.reported_count.max(peer.checkpoint_count());
+            let is_ahead =
+                status.checkpoint_count > peer.reported_count.max(peer.checkpoint_count());
             let is_unreported = status.checkpoint_count > peer.reported_count;
             // A peer that streams checkpoints here skips those that arrived from elsewhere.
-            let is_useful = if peer.kind == LinkKind::Upstream { is_unreported } else { is_ahead };
+            let is_useful = if peer.kind == LinkKind::Upstream {
+                is_unreported
+            } else {
+                is_ahead
+            };
             let is_due = is_useful && !peer.is_subscribed;
             if is_urgent || (is_due && now >= peer.next_status_at) {
                 peer.sent_status = Some(status);
@@ -268,14 +298,25 @@ impl Peers {
 
     fn select_route(&mut self, local: Status) {
         let candidates = self.iter().filter_map(|(link, peer)| {
-            let distance = peer.quorum_distance().filter(|d| *d < MAX_QUORUM_DISTANCE)?;
-            let rank = (peer.kind != LinkKind::Upstream, distance, self.route != Some(link));
+            let distance = peer
+                .quorum_distance()
+                .filter(|d| *d < MAX_QUORUM_DISTANCE)?;
+            let rank = (
+                peer.kind != LinkKind::Upstream,
+                distance,
+                self.route != Some(link),
+            );
             Some((rank, link, distance, peer.status?.leader))
         });
         (self.route, self.local) = match candidates.min() {
-            Some((_, link, distance, leader)) if local.quorum_distance.is_none() => {
-                (Some(link), Status { quorum_distance: Some(distance + 1), leader, ..local })
-            }
+            Some((_, link, distance, leader)) if local.quorum_distance.is_none() => (
+                Some(link),
+                Status {
+                    quorum_distance: Some(distance + 1),
+                    leader,
+                    ..local
+                },
+            ),
             _ => (None, local),
         };
     }

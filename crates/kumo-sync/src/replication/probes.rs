@@ -50,6 +50,9 @@ impl ProbeRouter {
     }
 
     fn find_origin(&self, probe: &Probe) -> Option<Option<LinkId>> {
-        self.origins.iter().rfind(|(known, _)| known == probe).map(|(_, origin)| *origin)
+        self.origins
+            .iter()
+            .rfind(|(known, _)| known == probe)
+            .map(|(_, origin)| *origin)
     }
 }

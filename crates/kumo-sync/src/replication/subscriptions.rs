@@ -55,10 +55,15 @@ impl Subscriptions {
         first_index: u64,
         allows_partial_packs: bool,
     ) {
-        let Some(peer) = peers.get_mut(link) else { return };
+        let Some(peer) = peers.get_mut(link) else {
+            return;
+        };
         peer.is_subscribed = true;
-        let subscriber =
-            Subscriber { next_index: first_index, allows_partial_packs, sent_at: Duration::ZERO };
+        let subscriber = Subscriber {
+            next_index: first_index,
+            allows_partial_packs,
+            sent_at: Duration::ZERO,
+        };
         self.subscribers.insert(link, subscriber);
         peers.raise_checkpoint_count(link, first_index);
     }
@@ -89,15 +94,21 @@ impl Subscriptions {
             let next_index = subscriber.next_index.max(peer.checkpoint_count());
             let is_available =
                 (local.first_checkpoint_index..local.checkpoint_count).contains(&next_index);
-            (is_available && peer.access == Access::Member && peer.has_bulk_capacity())
-                .then_some((link, Subscriber { next_index, ..*subscriber }))
+            (is_available && peer.access == Access::Member && peer.has_bulk_capacity()).then_some((
+                link,
+                Subscriber {
+                    next_index,
+                    ..*subscriber
+                },
+            ))
         };
         self.subscribers.iter().filter_map(select).collect()
     }
 
     /// Records that the checkpoints below `next_index` were sent on `link`.
     pub fn record_sent(&mut self, now: Duration, peers: &mut Peers, link: LinkId, next_index: u64) {
-        if let (Some(subscriber), Some(peer)) = (self.subscribers.get_mut(&link), peers.get_mut(link))
+        if let (Some(subscriber), Some(peer)) =
+            (self.subscribers.get_mut(&link), peers.get_mut(link))
         {
             (subscriber.next_index, subscriber.sent_at) = (next_index, now);
             peer.reported_count = peer.reported_count.max(next_index);
@@ -114,7 +125,13 @@ impl Subscriptions {
 
     /// Asks the source on `link` to continue from `first_index`, with whole packs.
     pub fn restart_source(&self, peers: &mut Peers, link: LinkId, first_index: u64) {
-        peers.send(link, &Message::Subscribe { first_index, allows_partial_packs: false });
+        peers.send(
+            link,
+            &Message::Subscribe {
+                first_index,
+                allows_partial_packs: false,
+            },
+        );
     }
 
     /// Ends the auxiliary subscription, because checkpoints arrive another way.
@@ -135,13 +152,17 @@ impl Subscriptions {
             return Duration::MAX;
         }
         let can_supply = |peer: &Peer| {
-            peer.status.is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
+            peer.status
+                .is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)
         };
         let upward = peers.iter().filter(|(link, peer)| {
             peers.is_upward(*link) && peer.kind != LinkKind::Mesh && can_supply(peer)
         });
         let standing = upward.map(|(link, _)| link).max_by_key(|link| {
-            (peers.route() == Some(*link), self.standing_source == Some(*link))
+            (
+                peers.route() == Some(*link),
+                self.standing_source == Some(*link),
+            )
         });
         if standing.is_some() && standing == self.auxiliary_source {
             self.end_auxiliary(peers);
@@ -172,7 +193,9 @@ impl Subscriptions {
         if now < self.progress_at + timeout {
             return self.progress_at + timeout;
         }
-        let following = ahead.iter().find(|link| Some(**link) > self.auxiliary_source);
+        let following = ahead
+            .iter()
+            .find(|link| Some(**link) > self.auxiliary_source);
         let next = following.or(ahead.first()).copied();
         self.stall_count += u32::from(self.auxiliary_source.is_some());
         self.progress_at = now;
@@ -190,6 +213,12 @@ fn replace_source(source: &mut Option<LinkId>, next: Option<LinkId>, peers: &mut
     }
     if let Some(link) = next {
         let first_index = peers.local_status().checkpoint_count;
-        peers.send(link, &Message::Subscribe { first_index, allows_partial_packs: true });
+        peers.send(
+            link,
+            &Message::Subscribe {
+                first_index,
+                allows_partial_packs: true,
+            },
+        );
     }
 }

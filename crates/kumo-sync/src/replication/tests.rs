@@ -33,7 +33,13 @@ impl LocalLogs for Lengths {
         let (log, indexes) = pending.pop_first()?;
         let end = indexes.end.min(indexes.start + 100);
         pending.extend((end < indexes.end).then_some((log, end..indexes.end)));
-        Some(codec::encode(&LogRange { log, indexes: indexes.start..end }).into())
+        Some(
+            codec::encode(&LogRange {
+                log,
+                indexes: indexes.start..end,
+            })
+            .into(),
+        )
     }
 }
 
@@ -53,10 +59,12 @@ impl Node {
             Message::Status(status) => self.peers.handle_status(link, status),
             Message::Have(ranges) => self.exchange.handle_have(now, &self.peers, link, ranges),
             Message::Want { sequence, ranges } => {
-                self.exchange.handle_want(link, sequence, ranges, &self.logs);
+                self.exchange
+                    .handle_want(link, sequence, ranges, &self.logs);
             }
             Message::WantCompleted { sequence, ranges } => {
-                self.exchange.handle_want_completed(now, link, sequence, ranges, &self.logs);
+                self.exchange
+                    .handle_want_completed(now, link, sequence, ranges, &self.logs);
             }
             Message::Batch(bytes) => {
                 let LogRange { log, indexes } = codec::decode("range", &bytes).unwrap();
@@ -64,10 +72,19 @@ impl Node {
                 let length = self.logs.0.entry(log).or_default();
                 let is_stored = indexes.start <= *length && self.batches_to_refuse == 0;
                 self.batches_to_refuse = self.batches_to_refuse.saturating_sub(1);
-                self.exchange.record_received(now, link, Head { log, length: indexes.end }, is_stored);
+                self.exchange.record_received(
+                    now,
+                    link,
+                    Head {
+                        log,
+                        length: indexes.end,
+                    },
+                    is_stored,
+                );
                 if is_stored && indexes.end > *length {
                     *length = indexes.end;
-                    self.exchange.record_stored(now, &self.peers, log, Some(link));
+                    self.exchange
+                        .record_stored(now, &self.peers, log, Some(link));
                 }
             }
             other => panic!("unexpected message {other:?}"),
@@ -86,14 +103,20 @@ impl Network {
     fn new(node_count: usize, links: &[(usize, usize)]) -> Self {
         let mut nodes: Vec<_> = (0..node_count).map(|_| Node::default()).collect();
         for &(child, parent) in links {
-            for (node, peer, kind) in
-                [(child, parent, LinkKind::Upstream), (parent, child, LinkKind::Downstream)]
-            {
+            for (node, peer, kind) in [
+                (child, parent, LinkKind::Upstream),
+                (parent, child, LinkKind::Downstream),
+            ] {
                 let (link, key) = (LinkId(peer as u64), PublicKey([peer as u8; 32]));
-                nodes[node].peers.insert(Duration::ZERO, link, key, kind, Access::Member);
+                nodes[node]
+                    .peers
+                    .insert(Duration::ZERO, link, key, kind, Access::Member);
             }
         }
-        Self { nodes, now: Duration::ZERO }
+        Self {
+            nodes,
+            now: Duration::ZERO,
+        }
     }
 
     fn run_until_idle(&mut self) {
@@ -102,30 +125,54 @@ impl Network {
             for index in 0..self.nodes.len() {
                 let node = &mut self.nodes[index];
                 let quorum_distance = node.has_majority.then_some(0);
-                node.peers.advance(self.now, Status { quorum_distance, ..Status::default() });
-                node.exchange.advance(self.now, &mut node.peers, &mut node.logs);
-                while let Some(Transmit { link, bytes, .. }) = self.nodes[index].peers.poll_transmit()
+                node.peers.advance(
+                    self.now,
+                    Status {
+                        quorum_distance,
+                        ..Status::default()
+                    },
+                );
+                node.exchange
+                    .advance(self.now, &mut node.peers, &mut node.logs);
+                while let Some(Transmit { link, bytes, .. }) =
+                    self.nodes[index].peers.poll_transmit()
                 {
                     self.nodes[index].peers.handle_drained(link, bytes.len());
                     let message = Message::decode(&bytes).unwrap();
-                    self.nodes[link.0 as usize].handle_message(self.now, LinkId(index as u64), message);
+                    self.nodes[link.0 as usize].handle_message(
+                        self.now,
+                        LinkId(index as u64),
+                        message,
+                    );
                 }
             }
         }
     }
 
     fn get_lengths(&self) -> Vec<u64> {
-        self.nodes.iter().map(|node| node.logs.get_available(&LOG).end).collect()
+        self.nodes
+            .iter()
+            .map(|node| node.logs.get_available(&LOG).end)
+            .collect()
     }
 }
 
 #[test]
 fn backlog_stored_by_several_peers_is_transferred_once() {
     let mut network = Network::new(4, &[(1, 0), (2, 0), (3, 0)]);
-    (1..4).for_each(|index| drop(network.nodes[index].logs.0.insert(LOG, 8000)));
+    for node in &mut network.nodes[1..] {
+        node.logs.0.insert(LOG, 8000);
+    }
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [8000; 4]);
-    assert_eq!(network.nodes.iter().map(|node| node.received_count).sum::<u64>(), 8000);
+    assert_eq!(
+        network
+            .nodes
+            .iter()
+            .map(|node| node.received_count)
+            .sum::<u64>(),
+        8000
+    );
 }
 
 #[test]
@@ -135,7 +182,10 @@ fn entries_flow_away_from_confirmers_only_without_a_majority() {
     network.nodes[2].logs.0.insert(LOG, 5);
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [5, 5, 5, 0]);
-    assert_eq!(network.nodes[3].peers.local_status().quorum_distance, Some(2));
+    assert_eq!(
+        network.nodes[3].peers.local_status().quorum_distance,
+        Some(2)
+    );
 
     network.nodes[0].has_majority = false;
     network.run_until_idle();
@@ -148,10 +198,20 @@ fn route_to_a_lost_majority_ends_in_a_cycle_of_links() {
     let mut network = Network::new(4, &[(1, 0), (2, 1), (3, 2), (1, 3)]);
     network.nodes[0].has_majority = true;
     network.run_until_idle();
-    assert!(network.nodes.iter().all(|node| node.peers.local_status().quorum_distance.is_some()));
+    assert!(
+        network
+            .nodes
+            .iter()
+            .all(|node| node.peers.local_status().quorum_distance.is_some())
+    );
     network.nodes[0].has_majority = false;
     network.run_until_idle();
-    assert!(network.nodes.iter().all(|node| node.peers.local_status().quorum_distance.is_none()));
+    assert!(
+        network
+            .nodes
+            .iter()
+            .all(|node| node.peers.local_status().quorum_distance.is_none())
+    );
 }
 
 #[test]
