@@ -5,11 +5,18 @@
 //! crash may lose the newest ingestions. It never exposes part of one, and damaged data gives
 //! [`ViewStoreError::Corrupt`] instead of a wrong or missing row.
 
+mod block;
+mod disk;
+mod filter;
 mod memory;
+mod scan;
+mod table;
+mod version;
 
 use std::io;
 use std::sync::Arc;
 
+pub use disk::DiskViewStore;
 pub use memory::MemoryViewStore;
 
 /// Maximum key length in bytes.
@@ -26,11 +33,16 @@ pub trait ViewStore: Send {
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError>;
 
-    /// Runs one step of compaction, and returns whether there was any to do.
+    /// Runs one step of compaction, then [`Self::sync`], and returns whether there was any work.
     ///
     /// The store has no threads of its own: call this after ingestions, when idle, until it
     /// returns `false`. Reads get slower with each ingestion that is not compacted.
     fn compact(&mut self) -> Result<bool, ViewStoreError>;
+
+    /// Makes all committed ingestions durable. Call it before pruning the history behind them.
+    fn sync(&mut self) -> Result<(), ViewStoreError> {
+        Ok(())
+    }
 
     /// Returns the size of the store's live data in bytes.
     fn size_bytes(&self) -> u64;
@@ -46,7 +58,7 @@ pub trait ViewStore: Send {
 pub enum IngestionMode {
     /// They stay.
     Update,
-    /// They are deleted in the same atomic step.
+    /// They are deleted in the same atomic step. The commit waits until it is durable.
     Replace,
 }
 
@@ -105,6 +117,17 @@ pub enum ViewStoreError {
     /// An ingested key was empty or longer than [`MAX_KEY_BYTES`].
     #[error("key length {0} is outside 1..={MAX_KEY_BYTES}")]
     KeyLength(usize),
+}
+
+impl ViewStoreError {
+    /// Copies a read error, so that a failed cursor can report it on every call.
+    fn duplicate(&self) -> Self {
+        match self {
+            Self::Corrupt(problem) => Self::Corrupt(problem.clone()),
+            Self::Io(error) => io::Error::new(error.kind(), error.to_string()).into(),
+            other => io::Error::other(other.to_string()).into(),
+        }
+    }
 }
 
 /// Checks that `key` may be ingested after `previous_key`, which is empty for the first key.

@@ -1,0 +1,267 @@
+//! Both view stores against a `BTreeMap`, and the disk store under crashes and corruption.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use kumo_store::view_store::{
+    DiskViewStore, IngestionMode, MAX_KEY_BYTES, MemoryViewStore, StoreSnapshot, ViewStore,
+    ViewStoreError,
+};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tempfile::tempdir;
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+/// Small enough that a few thousand rows make many base tables.
+const TABLE_BYTES: u64 = 4096;
+
+fn open_store(directory: &Path) -> DiskViewStore {
+    DiskViewStore::open_with_table_size(directory, TABLE_BYTES).unwrap()
+}
+
+/// Keys use few distinct bytes, so that many are prefixes of each other.
+fn generate_key(random: &mut ChaCha8Rng) -> Vec<u8> {
+    (0..random.random_range(1..8))
+        .map(|_| [0, 1, b'a', 255][random.random_range(0..4)])
+        .collect()
+}
+
+fn generate_changes(random: &mut ChaCha8Rng, count: usize, delete_ratio: f64) -> Changes {
+    (0..count)
+        .map(|_| {
+            let max_length = if random.random_bool(0.01) { 3000 } else { 30 };
+            let value = vec![random.random(); random.random_range(0..max_length)];
+            let is_put = !random.random_bool(delete_ratio);
+            (generate_key(random), is_put.then_some(value))
+        })
+        .collect()
+}
+
+fn ingest_changes(
+    store: &mut dyn ViewStore,
+    rows: &mut Rows,
+    mode: IngestionMode,
+    changes: &Changes,
+) {
+    if mode == IngestionMode::Replace {
+        rows.clear();
+    }
+    let mut ingestion = store.begin_ingestion(mode).unwrap();
+    for (key, value) in changes {
+        ingestion.write(key, value.as_deref()).unwrap();
+        match value {
+            Some(value) => rows.insert(key.clone(), value.clone()),
+            None => rows.remove(key),
+        };
+    }
+    ingestion.commit().unwrap();
+}
+
+fn read_range(
+    snapshot: &dyn StoreSnapshot,
+    start: &[u8],
+    end: Option<&[u8]>,
+) -> Result<Vec<(Vec<u8>, Vec<u8>)>, ViewStoreError> {
+    let mut cursor = snapshot.range(start, end);
+    let mut rows = Vec::new();
+    while let Some((key, value)) = cursor.next_row()? {
+        rows.push((key.to_vec(), value.to_vec()));
+    }
+    Ok(rows)
+}
+
+fn read_all(snapshot: &dyn StoreSnapshot) -> Result<Rows, ViewStoreError> {
+    Ok(read_range(snapshot, &[], None)?.into_iter().collect())
+}
+
+fn assert_matches_model(snapshot: &dyn StoreSnapshot, rows: &Rows, random: &mut ChaCha8Rng) {
+    assert_eq!(&read_all(snapshot).unwrap(), rows);
+    let (start, end) = (generate_key(random), generate_key(random));
+    let mut expected: Vec<_> = rows.clone().into_iter().collect();
+    expected.retain(|(key, _)| (&start..&end).contains(&key));
+    assert_eq!(read_range(snapshot, &start, Some(&end)).unwrap(), expected);
+    assert_eq!(snapshot.get(&start).unwrap().as_ref(), rows.get(&start));
+
+    let mut keys: Vec<_> = (0..random.random_range(0..300))
+        .map(|_| generate_key(random))
+        .collect();
+    keys.sort();
+    let keys: Vec<&[u8]> = keys.iter().map(Vec::as_slice).collect();
+    let mut values = vec![None; keys.len()];
+    let mut visit = |index: usize, value: &[u8]| {
+        assert_eq!(values[index].replace(value.to_vec()), None);
+    };
+    snapshot.get_sorted(&keys, &mut visit).unwrap();
+    let expected: Vec<_> = keys.iter().map(|key| rows.get(*key).cloned()).collect();
+    assert_eq!(values, expected);
+}
+
+fn run_random_history(store: &mut dyn ViewStore, seed: u64) -> Rows {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
+    let mut rows = Rows::new();
+    let mut old = (store.snapshot(), rows.clone());
+    for step in 0..120 {
+        let count = [0, 3, 3, 40, 40, 1500][random.random_range(0..6)];
+        let delete_ratio = if (60..90).contains(&step) { 1.0 } else { 0.2 };
+        let changes = generate_changes(&mut random, count, delete_ratio);
+        let mode = match random.random_range(0..60) {
+            0 => IngestionMode::Replace,
+            _ => IngestionMode::Update,
+        };
+        ingest_changes(store, &mut rows, mode, &changes);
+        for _ in 0..random.random_range(0..=seed) {
+            store.compact().unwrap();
+        }
+        assert_matches_model(&*store.snapshot(), &rows, &mut random);
+        if step % 20 == 0 {
+            assert_matches_model(&*old.0, &old.1, &mut random);
+            old = (store.snapshot(), rows.clone());
+        }
+    }
+    rows
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    }
+}
+
+#[test]
+fn memory_store_matches_model() {
+    run_random_history(&mut MemoryViewStore::new(), 0);
+}
+
+#[test]
+fn disk_store_matches_model_and_reopens() {
+    for seed in 0..5 {
+        let directory = tempdir().unwrap();
+        let rows = run_random_history(&mut open_store(directory.path()), seed);
+        let store = open_store(directory.path());
+        assert_eq!(store.discarded_corruption(), None);
+        assert_eq!(read_all(&*store.snapshot()).unwrap(), rows, "seed {seed}");
+    }
+}
+
+#[test]
+fn invalid_keys_and_dropped_ingestions_change_nothing() {
+    let directory = tempdir().unwrap();
+    let stores: [&mut dyn ViewStore; 2] = [
+        &mut MemoryViewStore::new(),
+        &mut open_store(directory.path()),
+    ];
+    for store in stores {
+        let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
+        ingestion
+            .write(&[5; MAX_KEY_BYTES], Some(&[0; 9000]))
+            .unwrap();
+        for key in [&[5; MAX_KEY_BYTES][..], &[4]] {
+            let result = ingestion.write(key, None);
+            assert!(matches!(result, Err(ViewStoreError::UnsortedKey { .. })));
+        }
+        for key in [&[6; MAX_KEY_BYTES + 1][..], &[]] {
+            let result = ingestion.write(key, None);
+            assert!(matches!(result, Err(ViewStoreError::KeyLength(_))));
+        }
+        drop(ingestion);
+        assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
+    }
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+}
+
+#[test]
+fn crash_at_any_step_restores_the_last_synced_rows() {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    let directory = tempdir().unwrap();
+    let mut store = open_store(directory.path());
+    let (mut rows, mut synced_rows) = (Rows::new(), Rows::new());
+    for step in 0..60 {
+        if step % 4 == 0 {
+            let changes = generate_changes(&mut random, 800, 0.3);
+            ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
+        } else {
+            store.compact().unwrap();
+            synced_rows = rows.clone();
+        }
+        let crashed = tempdir().unwrap();
+        copy_directory(directory.path(), crashed.path());
+        let mut recovered = open_store(crashed.path());
+        while step % 5 == 0 && recovered.compact().unwrap() {}
+        assert_eq!(read_all(&*recovered.snapshot()).unwrap(), synced_rows);
+    }
+}
+
+#[test]
+fn corruption_gives_an_error_or_an_empty_store_and_never_a_wrong_row() {
+    let mut random = ChaCha8Rng::seed_from_u64(9);
+    let directory = tempdir().unwrap();
+    let mut rows = Rows::new();
+    for count in [1500, 100, 20] {
+        let changes = generate_changes(&mut random, count, 0.2);
+        let mut store = open_store(directory.path());
+        ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
+    }
+    let mut file_names: Vec<_> = fs::read_dir(directory.path())
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name())
+        .collect();
+    file_names.sort();
+    for trial in 0..150 {
+        let damaged = tempdir().unwrap();
+        copy_directory(directory.path(), damaged.path());
+        let path = damaged.path().join(&file_names[trial % file_names.len()]);
+        let mut bytes = fs::read(&path).unwrap();
+        let offset = random.random_range(0..bytes.len());
+        match random.random_range(0..4) {
+            0 => bytes.truncate(offset),
+            _ => bytes[offset] ^= 1 << random.random_range(0..8),
+        }
+        fs::write(path, bytes).unwrap();
+
+        let mut store = open_store(damaged.path());
+        let snapshot = store.snapshot();
+        if store.discarded_corruption().is_none() {
+            assert!(matches!(
+                read_all(&*snapshot),
+                Err(ViewStoreError::Corrupt(_))
+            ));
+            for (key, expected) in &rows {
+                assert!(
+                    snapshot.get(key).is_err() || snapshot.get(key).unwrap().unwrap() == *expected
+                );
+            }
+            store.clear().unwrap();
+        }
+        assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
+    }
+}
+
+#[test]
+fn compaction_bounds_disk_use_under_overwrites() {
+    let directory = tempdir().unwrap();
+    let mut store = open_store(directory.path());
+    for round in 0..100_u32 {
+        let changes = (0..5000_u32)
+            .filter(|index| round == 0 || index % 10 == round % 10)
+            .map(|index| (index.to_be_bytes().to_vec(), Some(vec![round as u8; 16])))
+            .collect();
+        ingest_changes(
+            &mut store,
+            &mut Rows::new(),
+            IngestionMode::Update,
+            &changes,
+        );
+        while store.compact().unwrap() {}
+        let disk_bytes: u64 = fs::read_dir(directory.path())
+            .unwrap()
+            .map(|entry| entry.unwrap().metadata().unwrap().len())
+            .sum();
+        assert!(
+            disk_bytes < 5000 * 20 * 17 / 10,
+            "{disk_bytes} bytes in round {round}"
+        );
+    }
+}
