@@ -76,6 +76,17 @@ impl StoreError {
     pub fn is_not_found(&self) -> bool {
         matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
     }
+
+    pub(crate) fn new_invalid_checkpoint(index: u64, reason: impl ToString) -> Self {
+        let reason = reason.to_string();
+        Self::InvalidCheckpoint { index, reason }
+    }
+
+    /// Turns the error into one that ends all writes.
+    pub(crate) fn into_stopped(self) -> Self {
+        let cause = self.to_string();
+        Self::Stopped { cause }
+    }
 }
 
 /// Adds the operation and the path to an I/O error.

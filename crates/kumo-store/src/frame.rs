@@ -78,9 +78,10 @@ impl FrameFile {
     pub fn append(&self, frames: &FrameBuffer) -> Result<u64, StoreError> {
         let result = self.file.write_at(frames.offset, &frames.bytes);
         if let Err(error) = result.context("write", &self.path) {
-            let cause = error.to_string();
-            let truncation = self.truncate(frames.offset);
-            return Err(truncation.map_or(StoreError::Stopped { cause }, |()| error));
+            return Err(match self.truncate(frames.offset) {
+                Ok(()) => error,
+                Err(_) => error.into_stopped(),
+            });
         }
         Ok(frames.get_end())
     }
@@ -249,11 +250,6 @@ impl<'a> FrameScanner<'a> {
         }
         Ok(&self.buffer[(offset - self.buffer_offset) as usize..][..length])
     }
-}
-
-/// Serializes a value of this crate's own formats.
-pub(crate) fn encode_value(value: &impl serde::Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("serialization to a vector cannot fail")
 }
 
 fn compute_header_checksum(offset: u64, fields: &[u8]) -> [u8; 4] {

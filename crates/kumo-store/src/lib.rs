@@ -1,13 +1,26 @@
 //! Write-ahead log, history, view store and snapshots.
+//!
+//! [`Storage`] holds everything that a node must not lose: the confirmed history, the unconfirmed
+//! entries and small keyed records. [`view_store`] holds the view, which can be rebuilt.
 
 pub mod blob;
 mod boot_marker;
 mod error;
 mod frame;
 pub mod fs;
+mod history;
+mod report;
+mod storage;
+mod sync_job;
 pub mod view_store;
+mod wal;
 
 pub use boot_marker::{BootMarker, FileBootMarker, MAX_MARKER_LENGTH, MemoryBootMarker};
 pub use error::StoreError;
 pub use frame::MAX_PAYLOAD_LENGTH;
 pub use fs::{DiskFileSystem, FileSystem, MemoryFileSystem};
+pub use history::{CertifiedHeader, HistoryReader, HistoryRecord};
+pub use report::{DamagedRange, RecoveryReport};
+pub use storage::{Storage, StorageConfig};
+pub use sync_job::{SyncJob, SyncResult};
+pub use wal::RecordChange;

@@ -1,0 +1,286 @@
+//! The confirmed history: certified checkpoints and their packs, in segment files.
+//!
+//! Each segment starts with the chain state before its first checkpoint. Opening therefore replays
+//! one segment, pruning removes whole files, and a snapshot jump is just a new segment.
+
+mod reader;
+mod recovery;
+mod segment;
+
+use std::sync::Arc;
+
+use kumo_chain::ChainState;
+use kumo_log::codec;
+use parking_lot::RwLock;
+
+use crate::blob::write_frames_atomically;
+use crate::error::{IoContext, StoreError};
+use crate::frame::{FrameBuffer, FrameFile};
+use crate::sync_job::{SyncPoint, SyncTarget};
+pub use reader::HistoryReader;
+use reader::OpenSegment;
+pub use segment::{CertifiedHeader, HistoryRecord};
+use segment::{DIRECTORY, STATE_FRAME, SegmentInfo, SegmentKind};
+
+/// A segment is at least this many times as large as the chain state that starts it.
+const MIN_SEGMENT_TO_STATE_RATIO: u64 = 4;
+/// A full segment is sealed when it is next fully synced, which costs no fsync. At this multiple
+/// of its limit it is synced and sealed at once.
+const FORCED_SEAL_RATIO: u64 = 4;
+
+/// When a segment is full.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SegmentLimits {
+    pub byte_count: u64,
+    pub checkpoint_count: u64,
+}
+
+/// The appending side of the history.
+pub(crate) struct History {
+    reader: HistoryReader,
+    limits: SegmentLimits,
+    chain: Option<ChainState>,
+    /// The first index of the newest segment whose chain state is durable.
+    durable_state_index: u64,
+    has_unsynced_records: bool,
+    has_unsynced_directory: bool,
+}
+
+impl History {
+    pub fn reader(&self) -> &HistoryReader {
+        &self.reader
+    }
+
+    pub fn chain(&self) -> Option<&ChainState> {
+        self.chain.as_ref()
+    }
+
+    /// Appends `records` atomically, and returns the chain state after each.
+    pub fn append_records(
+        &mut self,
+        records: &[HistoryRecord],
+    ) -> Result<Vec<ChainState>, StoreError> {
+        let previous_chain = self.chain.clone().ok_or(StoreError::NoGenesis)?;
+        let mut chains: Vec<ChainState> = Vec::with_capacity(records.len());
+        for HistoryRecord { checkpoint, .. } in records {
+            let next = chains.last().unwrap_or(&previous_chain).apply(checkpoint);
+            chains.push(next.map_err(|e| StoreError::new_invalid_checkpoint(checkpoint.index, e))?);
+        }
+        let Some(chain) = chains.last() else {
+            return Ok(chains);
+        };
+        self.seal_if_full()?;
+        let (info, active) = match self.get_active() {
+            Some(active) => active,
+            None => self.create_segment(&previous_chain)?,
+        };
+        let mut frames = FrameBuffer::new(info.byte_count);
+        let rows = records.iter().map(|record| record.push_frames(&mut frames));
+        let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
+        let byte_count = active.file.append(&frames)?;
+        active.rows.write().extend(rows);
+
+        let mut catalog = self.reader.catalog.lock();
+        let info = catalog.segments.last_mut().expect("active segment");
+        info.indexes.end = chain.checkpoint_count();
+        info.positions.end = chain.confirmed_length();
+        info.byte_count = byte_count;
+        catalog.checkpoint_count = chain.checkpoint_count();
+        self.chain = Some(chain.clone());
+        self.has_unsynced_records = true;
+        Ok(chains)
+    }
+
+    /// Continues the history after `chain`, which is the genesis state or a later snapshot's.
+    pub fn restart_at(&mut self, chain: ChainState) -> Result<(), StoreError> {
+        self.seal_active()?;
+        self.create_segment(&chain)?;
+        self.reader.catalog.lock().checkpoint_count = chain.checkpoint_count();
+        self.chain = Some(chain);
+        Ok(())
+    }
+
+    /// Durably stores consecutive `records` that end where a stored checkpoint begins.
+    pub fn backfill(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+        let (Some(first), Some(last)) = (records.first(), records.last()) else {
+            return Ok(());
+        };
+        self.verify_backfill(records)?;
+        let slices = pack::decode(&first.pack)
+            .map_err(|error| StoreError::new_invalid_checkpoint(first.checkpoint.index, error))?;
+        let entry_count: usize = slices.iter().map(|slice| slice.entries.len()).sum();
+        let mut frames = FrameBuffer::new(0);
+        for record in records {
+            record.push_frames(&mut frames)?;
+        }
+        let first_position = first.checkpoint.confirmed_length - entry_count as u64;
+        let info = SegmentInfo {
+            kind: SegmentKind::Backfilled,
+            indexes: first.checkpoint.index..last.checkpoint.index + 1,
+            positions: first_position..last.checkpoint.confirmed_length,
+            byte_count: frames.get_end(),
+        };
+        // The active segment must stay the last one in the catalog.
+        let active = self.get_active();
+        if active.is_some_and(|(active, _)| info.indexes.end > active.indexes.start) {
+            self.seal_active()?;
+        }
+        let path = info.format_path();
+        write_frames_atomically(&*self.reader.file_system, &path, &frames)?;
+
+        let catalog = &mut *self.reader.catalog.lock();
+        catalog.cache.retain(|(other, _)| *other != path);
+        let damaged_indexes = &mut catalog.damaged_indexes;
+        damaged_indexes.retain(|index| !info.indexes.contains(index));
+        let segments = &mut catalog.segments;
+        match segments.binary_search_by_key(&info.get_sort_key(), SegmentInfo::get_sort_key) {
+            Ok(segment_index) => segments[segment_index] = info,
+            Err(segment_index) => segments.insert(segment_index, info),
+        }
+        Ok(())
+    }
+
+    /// Removes the segments that hold only checkpoints before `first_index`. The newest segment
+    /// whose chain state is durable stays, with everything after it.
+    pub fn prune(&mut self, first_index: u64) -> Result<(), StoreError> {
+        let mut catalog = self.reader.catalog.lock();
+        let limit = first_index.min(self.durable_state_index);
+        let is_obsolete =
+            |info: &mut SegmentInfo| info.indexes.end <= limit && info.indexes.start < limit;
+        let obsolete: Vec<_> = catalog.segments.extract_if(.., is_obsolete).collect();
+        let paths: Vec<_> = obsolete.iter().map(SegmentInfo::format_path).collect();
+        catalog.cache.retain(|(path, _)| !paths.contains(path));
+        let first_stored = catalog.segments.first().map_or(0, |i| i.indexes.start);
+        catalog.damaged_indexes.retain(|i| *i >= first_stored);
+        drop(catalog);
+        let file_system = &self.reader.file_system;
+        let remove = |path: &String| file_system.remove_file(path).context("remove", path);
+        paths.iter().try_for_each(remove)
+    }
+
+    /// Adds the unsynced files to `targets`, and their extent to `point`.
+    pub fn begin_sync(&mut self, targets: &mut Vec<SyncTarget>, point: &mut SyncPoint) {
+        if std::mem::take(&mut self.has_unsynced_records)
+            && let Some((_, active)) = self.get_active()
+        {
+            targets.push(SyncTarget::File(active.file.clone()));
+        }
+        if std::mem::take(&mut self.has_unsynced_directory) {
+            targets.push(SyncTarget::Directory(DIRECTORY));
+        }
+        let active = self.get_active();
+        point.state_index = active.map_or(self.durable_state_index, |(info, _)| info.indexes.start);
+        if let Some(chain) = &self.chain {
+            point.checkpoint_count = chain.checkpoint_count();
+            point.confirmed_length = chain.confirmed_length();
+        }
+    }
+
+    pub fn finish_sync(&mut self, point: &SyncPoint) {
+        self.durable_state_index = point.state_index;
+        self.reader.catalog.lock().durable_checkpoint_count = point.checkpoint_count;
+    }
+
+    fn verify_backfill(&self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+        let chain = self.chain.as_ref().ok_or(StoreError::NoGenesis)?;
+        let last_index = records.last().map_or(0, |record| record.checkpoint.index);
+        let end = last_index.saturating_add(1);
+        let mut expected_hash = if end == chain.checkpoint_count() {
+            chain.last_hash()
+        } else {
+            self.reader.read_parent_hash(end)?
+        };
+        for record in records.iter().rev() {
+            let checkpoint = &record.checkpoint;
+            let fail = |reason| StoreError::new_invalid_checkpoint(checkpoint.index, reason);
+            if checkpoint.compute_hash() != expected_hash {
+                return Err(fail("its hash is not the next checkpoint's parent"));
+            }
+            if pack::compute_hash(&record.pack).ok() != Some(checkpoint.pack_hash) {
+                return Err(fail("its pack does not match pack_hash"));
+            }
+            expected_hash = checkpoint.parent;
+        }
+        Ok(())
+    }
+
+    fn get_active(&self) -> Option<(SegmentInfo, Arc<OpenSegment>)> {
+        let catalog = self.reader.catalog.lock();
+        Some((catalog.segments.last()?.clone(), catalog.active.clone()?))
+    }
+
+    fn seal_if_full(&mut self) -> Result<(), StoreError> {
+        let Some((info, active)) = self.get_active() else {
+            return Ok(());
+        };
+        let state_bytes = active.rows.read().first().map(|row| row.offset);
+        let fill_ratio = u64::max(
+            info.byte_count / self.limits.byte_count,
+            (info.indexes.end - info.indexes.start) / self.limits.checkpoint_count,
+        );
+        let is_durable = self.reader.durable_checkpoint_count() == info.indexes.end;
+        if state_bytes.is_some_and(|bytes| info.byte_count >= bytes * MIN_SEGMENT_TO_STATE_RATIO)
+            && fill_ratio >= if is_durable { 1 } else { FORCED_SEAL_RATIO }
+        {
+            self.seal_active()?;
+        }
+        Ok(())
+    }
+
+    /// Makes the active segment durable and immutable.
+    fn seal_active(&mut self) -> Result<(), StoreError> {
+        let Some((mut info, active)) = self.get_active() else {
+            return Ok(());
+        };
+        let file_system = &*self.reader.file_system;
+        if self.reader.durable_checkpoint_count() < info.indexes.end || info.indexes.is_empty() {
+            let file = SyncTarget::File(active.file.clone());
+            for target in [file, SyncTarget::Directory(DIRECTORY)] {
+                target.sync(file_system).map_err(StoreError::into_stopped)?;
+            }
+        }
+        let active_path = info.format_path();
+        info.kind = SegmentKind::Sealed;
+        let renaming = file_system.rename_file(&active_path, &info.format_path());
+        renaming.context("rename", &active_path)?;
+        let mut catalog = self.reader.catalog.lock();
+        catalog.active = None;
+        catalog.cache_segment(info.format_path(), active);
+        catalog.segments.pop();
+        catalog
+            .segments
+            .retain(|other| other.get_sort_key() != info.get_sort_key());
+        catalog.segments.push(info);
+        catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
+        Ok(())
+    }
+
+    fn create_segment(
+        &mut self,
+        chain: &ChainState,
+    ) -> Result<(SegmentInfo, Arc<OpenSegment>), StoreError> {
+        let mut info = SegmentInfo::new_active(chain);
+        let file = FrameFile::create(&*self.reader.file_system, &info.format_path())?;
+        let mut frames = FrameBuffer::new(0);
+        frames.push_frame(STATE_FRAME, &[&codec::encode(chain)])?;
+        info.byte_count = file.append(&frames)?;
+        let rows = RwLock::default();
+        let active = Arc::new(OpenSegment { file, rows });
+        let mut catalog = self.reader.catalog.lock();
+        catalog.segments.push(info.clone());
+        catalog.active = Some(Arc::clone(&active));
+        self.has_unsynced_records = true;
+        self.has_unsynced_directory = true;
+        Ok((info, active))
+    }
+}
+
+mod pack {
+    use kumo_log::{DecodeError, Hash, Slice};
+    pub fn decode(_: &[u8]) -> Result<Vec<Slice>, DecodeError> {
+        todo!("use kumo_log::pack")
+    }
+    pub fn compute_hash(_: &[u8]) -> Result<Hash, DecodeError> {
+        todo!("use kumo_log::pack")
+    }
+}

@@ -1,0 +1,252 @@
+//! Opens the history: replays the segments after the newest intact chain state.
+
+use std::sync::Arc;
+
+use kumo_chain::ChainState;
+use parking_lot::{Mutex, RwLock};
+
+use super::reader::{Catalog, OpenSegment};
+use super::segment::{self, BODY_FRAME, DIRECTORY, IndexRow, SegmentInfo, SegmentKind};
+use super::{History, HistoryReader, SegmentLimits};
+use crate::blob::TEMPORARY_SUFFIX;
+use crate::error::{IoContext, StoreError};
+use crate::frame::{FrameFile, FrameScanner, Scanned};
+use crate::fs::FileSystem;
+
+impl History {
+    /// Opens the history, which held `durable_count` checkpoints at the last known sync. All that
+    /// it holds afterwards is durable. `genesis_state` is used if no stored state is intact.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        limits: SegmentLimits,
+        genesis_state: Option<ChainState>,
+        durable_count: u64,
+    ) -> Result<Self, StoreError> {
+        let mut segments = list_segments(&*file_system)?;
+        let has_files = !segments.is_empty();
+        let (base_index, chain) = match find_newest_state(&*file_system, &segments)? {
+            Some((base_index, chain)) => (base_index, Some(chain)),
+            None => (0, genesis_state),
+        };
+        let mut recovery = Recovery {
+            file_system: &*file_system,
+            durable_count,
+            catalog: Catalog::default(),
+            chain,
+        };
+        let durable_state_index = recovery.get_checkpoint_count();
+        let later_segments = segments.split_off(base_index);
+        for info in segments {
+            recovery.keep_earlier_segment(info)?;
+        }
+        let later_count = later_segments.len();
+        for (number, info) in later_segments.into_iter().enumerate() {
+            recovery.replay_segment(info, number + 1 == later_count)?;
+        }
+        if has_files {
+            let syncing = file_system.sync_directory(DIRECTORY);
+            syncing.context("sync", DIRECTORY)?;
+        }
+        let checkpoint_count = recovery.get_checkpoint_count();
+        let (mut catalog, chain) = (recovery.catalog, recovery.chain);
+        catalog.checkpoint_count = checkpoint_count;
+        catalog.durable_checkpoint_count = checkpoint_count;
+        catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
+        catalog.segments.dedup_by_key(|info| info.get_sort_key());
+        let catalog = Arc::new(Mutex::new(catalog));
+        Ok(Self {
+            reader: HistoryReader {
+                file_system,
+                catalog,
+            },
+            limits,
+            chain,
+            durable_state_index,
+            has_unsynced_records: false,
+            has_unsynced_directory: false,
+        })
+    }
+}
+
+struct Recovery<'a> {
+    file_system: &'a dyn FileSystem,
+    durable_count: u64,
+    catalog: Catalog,
+    chain: Option<ChainState>,
+}
+
+/// The longest usable prefix of a segment.
+struct Replay {
+    chain: ChainState,
+    rows: Vec<IndexRow>,
+    end_offset: u64,
+    damaged_indexes: Vec<u64>,
+}
+
+impl Recovery<'_> {
+    fn get_checkpoint_count(&self) -> u64 {
+        self.chain.as_ref().map_or(0, ChainState::checkpoint_count)
+    }
+
+    /// Catalogs a segment that is not replayed. An active one lost its rename to a power loss.
+    fn keep_earlier_segment(&mut self, mut info: SegmentInfo) -> Result<(), StoreError> {
+        if info.kind == SegmentKind::Active {
+            let file = FrameFile::open(self.file_system, &info.format_path())?;
+            let indexes = info.indexes.start..self.get_checkpoint_count();
+            if let Some(row) = segment::build_index(&file, &indexes)?.last() {
+                (info.indexes.end, info.positions.end) = (row.index + 1, row.confirmed_length);
+            }
+            return self.seal_segment(&file, info);
+        }
+        self.catalog.segments.push(info);
+        Ok(())
+    }
+
+    fn replay_segment(&mut self, mut info: SegmentInfo, is_last: bool) -> Result<(), StoreError> {
+        let checkpoint_count = self.get_checkpoint_count();
+        let is_behind = info.indexes.start < checkpoint_count;
+        if is_behind && info.indexes.end <= checkpoint_count {
+            return self.keep_earlier_segment(info);
+        }
+        let file = FrameFile::open(self.file_system, &info.format_path())?;
+        let chain = self.chain.clone().filter(|_| {
+            info.indexes.start == checkpoint_count && info.kind != SegmentKind::Backfilled
+        });
+        let Some(chain) = chain else {
+            return self.quarantine_segment(&info);
+        };
+        let is_active = info.kind == SegmentKind::Active;
+        let replay = replay_frames(&file, chain, self.durable_count.max(info.indexes.end))?;
+        info.indexes.end = replay.chain.checkpoint_count();
+        info.positions.end = replay.chain.confirmed_length();
+        self.catalog.damaged_indexes.extend(replay.damaged_indexes);
+        self.chain = Some(replay.chain);
+
+        // After damage the file is sealed whole, because the rest of it may be the only copy.
+        let is_intact = info.indexes.end >= self.durable_count;
+        if !(is_active && is_last && is_intact && segment::read_state(&file)?.is_some()) {
+            return self.seal_segment(&file, info);
+        }
+        if replay.end_offset < info.byte_count {
+            file.truncate(replay.end_offset)?;
+            info.byte_count = replay.end_offset;
+        }
+        file.sync()?;
+        let rows = RwLock::new(replay.rows);
+        self.catalog.active = Some(Arc::new(OpenSegment { file, rows }));
+        self.catalog.segments.push(info);
+        Ok(())
+    }
+
+    fn seal_segment(&mut self, file: &FrameFile, mut info: SegmentInfo) -> Result<(), StoreError> {
+        info.kind = SegmentKind::Sealed;
+        let (path, sealed_path) = (file.get_path(), info.format_path());
+        if path != sealed_path {
+            file.sync()?;
+            let renaming = self.file_system.rename_file(path, &sealed_path);
+            renaming.context("rename", path)?;
+        }
+        self.catalog.segments.push(info);
+        Ok(())
+    }
+
+    /// Takes a segment that does not connect to the chain out of use. An unsynced one is removed.
+    fn quarantine_segment(&mut self, info: &SegmentInfo) -> Result<(), StoreError> {
+        let path = info.format_path();
+        if self.get_checkpoint_count() >= self.durable_count && info.kind == SegmentKind::Active {
+            return self.file_system.remove_file(&path).context("remove", &path);
+        }
+        let new_path = format!("{path}.damaged");
+        let renaming = self.file_system.rename_file(&path, &new_path);
+        renaming.context("rename", &path)
+    }
+}
+
+fn list_segments(file_system: &dyn FileSystem) -> Result<Vec<SegmentInfo>, StoreError> {
+    let creation = file_system.create_directory(DIRECTORY);
+    creation.context("create", DIRECTORY)?;
+    let listing = file_system.list_directory(DIRECTORY);
+    let mut segments = Vec::new();
+    for entry in listing.context("list", DIRECTORY)? {
+        if entry.name.ends_with(TEMPORARY_SUFFIX) {
+            let path = format!("{DIRECTORY}/{}", entry.name);
+            file_system.remove_file(&path).context("remove", &path)?;
+        }
+        segments.extend(SegmentInfo::parse_name(&entry.name, entry.length));
+    }
+    segments.sort_by_key(SegmentInfo::get_sort_key);
+    Ok(segments)
+}
+
+/// Returns the index in `segments` of the last one with an intact chain state, and that state.
+fn find_newest_state(
+    file_system: &dyn FileSystem,
+    segments: &[SegmentInfo],
+) -> Result<Option<(usize, ChainState)>, StoreError> {
+    for (segment_index, info) in segments.iter().enumerate().rev() {
+        let file = FrameFile::open(file_system, &info.format_path())?;
+        if let Some(chain) = segment::read_state(&file)? {
+            return Ok(Some((segment_index, chain)));
+        }
+    }
+    Ok(None)
+}
+
+/// Applies a segment's headers to `chain` until one is missing.
+///
+/// An invalid body ends the replay from checkpoint `torn_from` on; before it, the body is damaged
+/// and can be refetched. The result ends at a certificate or at `torn_from`, so that a torn commit
+/// is undone whole.
+fn replay_frames(
+    file: &FrameFile,
+    mut chain: ChainState,
+    torn_from: u64,
+) -> Result<Replay, StoreError> {
+    let mut scanner = FrameScanner::new(file)?;
+    let mut replay = Replay {
+        chain: chain.clone(),
+        rows: Vec::new(),
+        end_offset: 0,
+        damaged_indexes: Vec::new(),
+    };
+    while let Some(scanned) = scanner.scan_next()? {
+        let Scanned::Frame(frame) = scanned else {
+            continue;
+        };
+        if frame.offset == 0 && frame.kind == segment::STATE_FRAME {
+            replay.end_offset = frame.get_end();
+        }
+        if frame.kind != segment::HEADER_FRAME {
+            continue;
+        }
+        let header = scanner.read_payload(&frame)?;
+        let Some((checkpoint, certificate)) = header.and_then(segment::decode_header) else {
+            break;
+        };
+        let Ok(next_chain) = chain.apply(&checkpoint) else {
+            break;
+        };
+        let (body_end, is_body_intact) = match scanner.scan_next()? {
+            Some(Scanned::Frame(body)) if body.kind == BODY_FRAME => {
+                (body.get_end(), scanner.read_payload(&body)?.is_some())
+            }
+            Some(Scanned::Invalid(range)) => (range.end, false),
+            _ => break,
+        };
+        if !is_body_intact {
+            if checkpoint.index >= torn_from {
+                break;
+            }
+            replay.damaged_indexes.push(checkpoint.index);
+        }
+        chain = next_chain;
+        replay.rows.push(IndexRow::new(&checkpoint, frame.offset));
+        if certificate.is_some() || chain.checkpoint_count() == torn_from {
+            (replay.chain, replay.end_offset) = (chain.clone(), body_end);
+        }
+    }
+    let checkpoint_count = replay.chain.checkpoint_count();
+    replay.rows.retain(|row| row.index < checkpoint_count);
+    replay.damaged_indexes.retain(|i| *i < checkpoint_count);
+    Ok(replay)
+}

@@ -1,0 +1,188 @@
+//! One history file: its name, its frames and its index.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use kumo_chain::{Certificate, ChainState, Checkpoint};
+use kumo_log::{SignedHead, codec};
+
+use crate::error::StoreError;
+use crate::frame::{FrameBuffer, FrameFile, FrameScanner, Scanned};
+
+pub(super) const DIRECTORY: &str = "history";
+/// The frame kind whose payload is the [`ChainState`] before a segment's first checkpoint.
+pub(super) const STATE_FRAME: u8 = 3;
+/// The frame kind whose payload is a [`CertifiedHeader`].
+pub(super) const HEADER_FRAME: u8 = 4;
+/// The frame kind that follows each header: the audit signatures, then the pack.
+pub(super) const BODY_FRAME: u8 = 5;
+
+/// A checkpoint, and the certificate that names it if there is one.
+pub type CertifiedHeader = (Checkpoint, Option<Certificate>);
+
+/// A confirmed checkpoint with its entries.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HistoryRecord {
+    /// The checkpoint.
+    pub checkpoint: Checkpoint,
+    /// The encoded pack of its entries.
+    pub pack: Bytes,
+    /// `None` if a later checkpoint's certificate confirmed this one.
+    pub certificate: Option<Certificate>,
+    /// The writers' signatures of the entries. Only confirmers keep them.
+    pub audit_signatures: Vec<SignedHead>,
+}
+
+impl HistoryRecord {
+    /// Adds the record's frames and returns its index row.
+    pub(super) fn push_frames(&self, frames: &mut FrameBuffer) -> Result<IndexRow, StoreError> {
+        let header = codec::encode(&(&self.checkpoint, &self.certificate));
+        let offset = frames.push_frame(HEADER_FRAME, &[&header])?;
+        let audit_signatures = codec::encode(&self.audit_signatures);
+        frames.push_frame(BODY_FRAME, &[&audit_signatures, &self.pack])?;
+        Ok(IndexRow::new(&self.checkpoint, offset))
+    }
+}
+
+/// Locates one record in its segment.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct IndexRow {
+    pub index: u64,
+    pub confirmed_length: u64,
+    pub offset: u64,
+}
+
+impl IndexRow {
+    pub fn new(checkpoint: &Checkpoint, offset: u64) -> Self {
+        Self {
+            index: checkpoint.index,
+            confirmed_length: checkpoint.confirmed_length,
+            offset,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum SegmentKind {
+    /// Immutable, fetched out of order, without a chain state.
+    Backfilled,
+    /// Immutable and synced.
+    Sealed,
+    /// Appended to. Its end may be torn.
+    Active,
+}
+
+/// What the directory listing says about a segment, so that opening reads no sealed file.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct SegmentInfo {
+    pub kind: SegmentKind,
+    /// The checkpoint indexes.
+    pub indexes: Range<u64>,
+    /// The positions of their entries in the order.
+    pub positions: Range<u64>,
+    pub byte_count: u64,
+}
+
+impl SegmentInfo {
+    /// An empty active segment that starts after `chain`.
+    pub fn new_active(chain: &ChainState) -> Self {
+        Self {
+            kind: SegmentKind::Active,
+            indexes: chain.checkpoint_count()..chain.checkpoint_count(),
+            positions: chain.confirmed_length()..chain.confirmed_length(),
+            byte_count: 0,
+        }
+    }
+
+    pub fn format_path(&self) -> String {
+        let Self {
+            indexes, positions, ..
+        } = self;
+        let start = format!("{DIRECTORY}/{:016x}-{:x}", indexes.start, positions.start);
+        let end = format!("{:x}-{:x}", indexes.end, positions.end);
+        match self.kind {
+            SegmentKind::Active => format!("{start}.active"),
+            SegmentKind::Sealed => format!("{start}-{end}.sealed"),
+            SegmentKind::Backfilled => format!("{start}-{end}.backfilled"),
+        }
+    }
+
+    pub fn parse_name(name: &str, byte_count: u64) -> Option<Self> {
+        let (stem, extension) = name.split_once('.')?;
+        let numbers = stem.split('-').map(|n| u64::from_str_radix(n, 16).ok());
+        let numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
+        let (kind, end) = match (extension, &numbers[..]) {
+            ("active", [_, _]) => (SegmentKind::Active, &numbers[..]),
+            ("sealed", [_, _, _, _]) => (SegmentKind::Sealed, &numbers[2..]),
+            ("backfilled", [_, _, _, _]) => (SegmentKind::Backfilled, &numbers[2..]),
+            _ => return None,
+        };
+        Some(Self {
+            kind,
+            indexes: numbers[0]..end[0],
+            positions: numbers[1]..end[1],
+            byte_count,
+        })
+    }
+
+    pub fn get_sort_key(&self) -> (u64, SegmentKind, u64) {
+        (self.indexes.start, self.kind, self.indexes.end)
+    }
+}
+
+pub(super) fn decode_header(payload: &[u8]) -> Option<CertifiedHeader> {
+    codec::decode("checkpoint header", payload).ok()
+}
+
+/// Reads the header at `offset`, and returns it with the offset of its body.
+pub(super) fn read_header(
+    file: &FrameFile,
+    offset: u64,
+) -> Result<(CertifiedHeader, u64), StoreError> {
+    let (frame, payload) = file.read_frame(offset)?;
+    let header = decode_header(&payload).ok_or_else(|| file.create_damage_error(offset))?;
+    Ok((header, frame.get_end()))
+}
+
+pub(super) fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord, StoreError> {
+    let ((checkpoint, certificate), body_offset) = read_header(file, offset)?;
+    let (_, body) = file.read_frame(body_offset)?;
+    let (audit_signatures, pack) = codec::decode_prefix("audit signatures", &body)
+        .map_err(|_| file.create_damage_error(body_offset))?;
+    Ok(HistoryRecord {
+        checkpoint,
+        pack: body.slice_ref(pack),
+        certificate,
+        audit_signatures,
+    })
+}
+
+/// Reads the chain state at the start of a segment, or `None` if it is torn or damaged.
+pub(super) fn read_state(file: &FrameFile) -> Result<Option<ChainState>, StoreError> {
+    match file.read_frame(0) {
+        Ok((frame, payload)) if frame.kind == STATE_FRAME => {
+            Ok(codec::decode("chain state", &payload).ok())
+        }
+        Ok(_) | Err(StoreError::Damaged { .. }) => Ok(None),
+        Err(error) => Err(error),
+    }
+}
+
+/// Lists the intact headers of the checkpoints in `indexes`, skipping over their bodies.
+pub(super) fn build_index(
+    file: &FrameFile,
+    indexes: &Range<u64>,
+) -> Result<Vec<IndexRow>, StoreError> {
+    let mut rows = Vec::new();
+    let mut scanner = FrameScanner::new(file)?;
+    while let Some(scanned) = scanner.scan_next()? {
+        if let Scanned::Frame(frame) = scanned
+            && frame.kind == HEADER_FRAME
+            && let Some((checkpoint, _)) = scanner.read_payload(&frame)?.and_then(decode_header)
+            && indexes.contains(&checkpoint.index)
+        {
+            rows.push(IndexRow::new(&checkpoint, frame.offset));
+        }
+    }
+    Ok(rows)
+}

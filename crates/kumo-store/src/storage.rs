@@ -1,0 +1,292 @@
+//! The facade that the replica uses for all of its durable state.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kumo_chain::{ChainState, Genesis};
+use kumo_log::codec;
+
+use crate::error::StoreError;
+use crate::fs::FileSystem;
+use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
+use crate::report::RecoveryReport;
+use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
+use crate::wal::{RecordChange, Wal, WalScan};
+
+/// The record that holds a second copy of the genesis record. Callers' keys must not start with 0.
+const GENESIS_KEY: &[u8] = b"\0genesis";
+
+/// Size limits of [`Storage`]. The simulator makes them small, to reach every path often.
+#[derive(Clone, Copy, Debug)]
+pub struct StorageConfig {
+    /// The smallest size of a full WAL segment, and the dead bytes that compaction tolerates.
+    pub wal_segment_bytes: u64,
+    /// The size of a full history segment, which is the unit of pruning.
+    pub history_segment_bytes: u64,
+    /// The checkpoints in a full history segment, which opening replays.
+    pub history_segment_checkpoints: u64,
+    /// The bytes of unconfirmed batches above which the oldest are read from the WAL on demand.
+    pub tail_memory_bytes: u64,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            wal_segment_bytes: 1 << 20,
+            history_segment_bytes: 4 << 20,
+            history_segment_checkpoints: 4096,
+            tail_memory_bytes: 32 << 20,
+        }
+    }
+}
+
+/// The chain state, the graph of unconfirmed entries, the history and the keyed records.
+///
+/// Changes are visible at once, and durable only after a [`SyncJob`] that began later. After a
+/// crash, the storage holds a prefix of its changes. A change that fails with
+/// [`StoreError::Io`] has no effect and may be retried; after [`StoreError::Stopped`], every
+/// change fails until the storage is opened again.
+pub struct Storage {
+    file_system: Arc<dyn FileSystem>,
+    wal: Wal,
+    history: History,
+    report: RecoveryReport,
+    sequence: u64,
+    /// The last sequence number that a sync job covers.
+    syncing_sequence: u64,
+    durable: SyncPoint,
+    stop_cause: Option<String>,
+}
+
+impl Storage {
+    /// Opens or creates the storage. All that it holds afterwards is durable.
+    pub fn open(
+        file_system: Arc<dyn FileSystem>,
+        config: StorageConfig,
+    ) -> Result<Self, StoreError> {
+        let scan = WalScan::read(Arc::clone(&file_system))?;
+        let durable_count = scan.get_durable_checkpoint_count();
+        let genesis = scan.find_value(GENESIS_KEY);
+        let genesis = genesis.and_then(|bytes| codec::decode("genesis", bytes).ok());
+        let genesis_state = genesis.and_then(|genesis| ChainState::new(genesis).ok());
+        let limits = SegmentLimits {
+            byte_count: config.history_segment_bytes,
+            checkpoint_count: config.history_segment_checkpoints,
+        };
+        let mut history = History::open(
+            Arc::clone(&file_system),
+            limits,
+            genesis_state,
+            durable_count,
+        )?;
+        let mut durable = SyncPoint::default();
+        history.begin_sync(&mut Vec::new(), &mut durable);
+        let mut report = RecoveryReport {
+            lost_checkpoint_count: durable_count.saturating_sub(durable.checkpoint_count),
+            ..RecoveryReport::default()
+        };
+        let wal = scan.recover(
+            durable.checkpoint_count,
+            config.wal_segment_bytes,
+            &mut report,
+        )?;
+        for problem in report.describe_problems() {
+            tracing::error!("{problem}");
+        }
+        Ok(Self {
+            file_system,
+            wal,
+            history,
+            report,
+            sequence: 0,
+            syncing_sequence: 0,
+            durable,
+            stop_cause: None,
+        })
+    }
+
+    /// The damage that [`open`](Self::open) found. The caller must act on it before its first
+    /// sync or [`maintain`](Self::maintain), after which a restart may not report it again.
+    pub fn recovery_report(&self) -> &RecoveryReport {
+        &self.report
+    }
+
+    /// The file system, for blobs.
+    pub fn file_system(&self) -> &Arc<dyn FileSystem> {
+        &self.file_system
+    }
+
+    /// The state after the last committed checkpoint, or `None` before a genesis is installed.
+    pub fn chain(&self) -> Option<&ChainState> {
+        self.history.chain()
+    }
+
+    /// The reader of committed checkpoints. Clone it for another thread.
+    pub fn history(&self) -> &HistoryReader {
+        self.history.reader()
+    }
+
+    /// Starts the chain at `genesis`, which the caller has checked against the database id.
+    /// Does nothing if there is a chain.
+    pub fn install_genesis(&mut self, genesis: Genesis) -> Result<(), StoreError> {
+        if self.chain().is_some() {
+            return Ok(());
+        }
+        let bytes = codec::encode(&genesis);
+        let chain = ChainState::new(genesis);
+        let chain = chain.map_err(|error| StoreError::new_invalid_checkpoint(0, error))?;
+        self.put_record(GENESIS_KEY, bytes)?;
+        self.apply_change(|storage| storage.history.restart_at(chain))
+    }
+
+    /// Atomically appends consecutive checkpoints, whose certificate and packs the caller has
+    /// verified. The last one should carry the certificate.
+    pub fn commit_checkpoints(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+        self.apply_change(|storage| storage.history.append_records(records).map(drop))
+    }
+
+    /// Stores the checkpoints from `records[0]` up to one that is stored, to refill pruned or
+    /// damaged history; see [`HistoryReader::find_missing_range`]. Checks their hashes and packs,
+    /// but not their certificates. Blocks until they are durable.
+    pub fn backfill_history(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+        self.run_write(|storage| storage.history.backfill(records))
+    }
+
+    /// Removes checkpoints before `first_index`, in whole segments.
+    pub fn prune_history(&mut self, first_index: u64) -> Result<(), StoreError> {
+        self.run_write(|storage| storage.history.prune(first_index))
+    }
+
+    /// The value of the record `key`. Records are kept in memory too.
+    pub fn get_record(&self, key: &[u8]) -> Option<&Bytes> {
+        self.wal.get_record(key)
+    }
+
+    /// The keys and values of the records whose key starts with `prefix`, by ascending key.
+    pub fn iter_records(&self, prefix: &[u8]) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        self.wal.iter_records(prefix)
+    }
+
+    /// Sets the record `key`. Keys that start with a zero byte are reserved.
+    pub fn put_record(&mut self, key: &[u8], value: impl Into<Bytes>) -> Result<(), StoreError> {
+        self.change_records(vec![RecordChange::put(key, value)])
+    }
+
+    /// Deletes the record `key` if it exists.
+    pub fn delete_record(&mut self, key: &[u8]) -> Result<(), StoreError> {
+        if self.get_record(key).is_none() {
+            return Ok(());
+        }
+        self.change_records(vec![RecordChange::delete(key)])
+    }
+
+    /// Applies `changes` atomically.
+    pub fn change_records(&mut self, changes: Vec<RecordChange>) -> Result<(), StoreError> {
+        self.apply_change(|storage| storage.wal.change_records(changes))
+    }
+
+    /// Counts the changes since [`open`](Self::open). A change is durable once
+    /// [`durable_sequence`](Self::durable_sequence) reaches the value that this had after it.
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    /// The last sequence number that survives a power loss.
+    pub fn durable_sequence(&self) -> u64 {
+        self.durable.sequence
+    }
+
+    /// The confirmed length that survives a power loss.
+    pub fn durable_confirmed_length(&self) -> u64 {
+        self.durable.confirmed_length
+    }
+
+    /// The error that ended all writes, if there was one.
+    pub fn stop_cause(&self) -> Option<&str> {
+        self.stop_cause.as_deref()
+    }
+
+    /// The bytes that the WAL takes on disk.
+    pub fn get_wal_bytes(&self) -> u64 {
+        self.wal.get_total_bytes()
+    }
+
+    /// Whether there are changes that no sync job covers. Disk space is reclaimed only by syncs,
+    /// so the caller should run one soon even if nothing waits for it.
+    pub fn needs_sync(&self) -> bool {
+        self.sequence > self.syncing_sequence && self.stop_cause.is_none()
+    }
+
+    /// Returns the job that makes every change so far durable. Run one job at a time, and pass its
+    /// result to [`finish_sync`](Self::finish_sync). Changes may continue meanwhile.
+    pub fn begin_sync(&mut self) -> SyncJob {
+        let mut targets = Vec::new();
+        let mut point = SyncPoint {
+            sequence: self.sequence,
+            ..SyncPoint::default()
+        };
+        self.history.begin_sync(&mut targets, &mut point);
+        self.wal.begin_sync(&mut targets, &mut point);
+        self.syncing_sequence = self.sequence;
+        SyncJob {
+            file_system: Arc::clone(&self.file_system),
+            targets,
+            point,
+        }
+    }
+
+    /// Records a finished job and returns the new [`durable_sequence`](Self::durable_sequence).
+    /// A failed job stops the storage.
+    pub fn finish_sync(&mut self, sync: SyncResult) -> Result<u64, StoreError> {
+        self.run_write(|_| sync.result.map_err(StoreError::into_stopped))?;
+        self.durable = sync.point;
+        self.history.finish_sync(&sync.point);
+        // The data is durable even if a full disk refuses the watermark.
+        if let Err(error) = self.run_write(|storage| storage.wal.finish_sync(&sync.point)) {
+            tracing::warn!("cannot update the WAL after a sync: {error}");
+        }
+        Ok(sync.point.sequence)
+    }
+
+    /// Makes every change durable on this thread. No other job may be outstanding.
+    pub fn sync_now(&mut self) -> Result<(), StoreError> {
+        let result = self.begin_sync().run();
+        self.finish_sync(result).map(drop)
+    }
+
+    /// Does one bounded step of background work, and returns whether more is ready. It is cheap
+    /// when there is none; call it after each sync.
+    pub fn maintain(&mut self) -> Result<bool, StoreError> {
+        self.run_write(|storage| storage.wal.write_watermark())?;
+        if self.wal.needs_compaction() {
+            self.apply_change(|storage| storage.wal.compact_step())?;
+        }
+        Ok(self.wal.needs_compaction())
+    }
+
+    /// Runs a write that the next sync must cover.
+    fn apply_change<T>(
+        &mut self,
+        write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let value = self.run_write(write)?;
+        self.sequence += 1;
+        let checkpoint_count = self.chain().map_or(0, ChainState::checkpoint_count);
+        self.wal.set_checkpoint_count(checkpoint_count);
+        Ok(value)
+    }
+
+    fn run_write<T>(
+        &mut self,
+        write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        if let Some(cause) = self.stop_cause.clone() {
+            return Err(StoreError::Stopped { cause });
+        }
+        write(self).inspect_err(|error| {
+            if let StoreError::Stopped { cause } = error {
+                self.stop_cause = Some(cause.clone());
+            }
+        })
+    }
+}

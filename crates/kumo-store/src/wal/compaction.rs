@@ -1,0 +1,123 @@
+//! Reclaims WAL space: copies the oldest segment's live data to the end, then removes the segment.
+//!
+//! Segments are removed oldest first, so a deletion record never disappears before the value
+//! that it deletes.
+
+use bytes::Bytes;
+
+use super::{RecordChange, Wal};
+use crate::error::{IoContext, StoreError};
+
+/// The bytes that one step copies before it returns.
+const STEP_BYTES: usize = 1 << 20;
+
+/// What is left to copy from one segment.
+pub(super) struct Compaction {
+    segment: u64,
+    batch_ids: Vec<u64>,
+    keys: Vec<Bytes>,
+}
+
+impl Wal {
+    /// Returns whether [`compact_step`](Self::compact_step) has work.
+    pub fn needs_compaction(&self) -> bool {
+        let segment = self.watermark.first_segment;
+        // Recovery reads a gap before `first_segment` as a removal, so the name must be durable.
+        if segment >= self.watermark.durable_position.segment {
+            return false;
+        }
+        let obsolete_segments = self.segments.range(..segment);
+        let obsolete_bytes: u64 = obsolete_segments.map(|(_, segment)| segment.length).sum();
+        let allowed_bytes = 2 * self.live_bytes + self.min_segment_bytes;
+        self.compaction.is_some()
+            || self.last_damaged_segment >= Some(segment)
+            || self.total_bytes - obsolete_bytes > allowed_bytes
+    }
+
+    /// Copies about [`STEP_BYTES`] of live data. A later sync removes the emptied segment.
+    ///
+    /// An unreadable batch is released, and its error returned: a restart recovers without it.
+    pub fn compact_step(&mut self) -> Result<(), StoreError> {
+        let mut compaction = match self.compaction.take() {
+            Some(compaction) => compaction,
+            None => self.begin_compaction(),
+        };
+        self.copy_records(&mut compaction)?;
+        self.copy_batches(&mut compaction)?;
+        if compaction.batch_ids.is_empty() && compaction.keys.is_empty() {
+            self.watermark.first_segment = compaction.segment + 1;
+            self.is_watermark_written = false;
+            if let Err(error) = self.write_watermark() {
+                self.watermark.first_segment = compaction.segment;
+                return Err(error);
+            }
+            self.request_sync();
+        } else {
+            self.compaction = Some(compaction);
+        }
+        Ok(())
+    }
+
+    /// Removes obsolete segments. A damaged one is renamed instead, for manual recovery.
+    pub(super) fn remove_segments_before(&mut self, first: u64) -> Result<(), StoreError> {
+        while let Some(entry) = self.segments.first_entry().filter(|e| *e.key() < first) {
+            let path = entry.get().file.get_path();
+            if entry.get().is_damaged {
+                let new_path = format!("{path}.damaged");
+                let renaming = self.file_system.rename_file(path, &new_path);
+                renaming.context("rename", path)?;
+            } else {
+                self.file_system.remove_file(path).context("remove", path)?;
+            }
+            self.total_bytes -= entry.remove().length;
+        }
+        Ok(())
+    }
+
+    fn begin_compaction(&self) -> Compaction {
+        let segment = self.watermark.first_segment;
+        let batches = self.batches.values().rev();
+        let batches = batches.filter(|batch| batch.location.lock().1.segment <= segment);
+        let records = self.records.iter();
+        let records = records.filter(|(_, record)| record.segment <= segment);
+        Compaction {
+            segment,
+            batch_ids: batches.map(|batch| batch.id).collect(),
+            keys: records.map(|(key, _)| key.clone()).collect(),
+        }
+    }
+
+    fn copy_records(&mut self, compaction: &mut Compaction) -> Result<(), StoreError> {
+        let (mut changes, mut byte_count) = (Vec::new(), 0);
+        while byte_count < STEP_BYTES
+            && let Some(key) = compaction.keys.pop()
+        {
+            let record = self.records.get(&key);
+            if let Some(record) = record.filter(|record| record.segment <= compaction.segment) {
+                byte_count += key.len() + record.value.len();
+                let value = Some(record.value.clone());
+                changes.push(RecordChange { key, value });
+            }
+        }
+        if changes.is_empty() {
+            return Ok(());
+        }
+        self.change_records(changes)
+    }
+
+    fn copy_batches(&mut self, compaction: &mut Compaction) -> Result<(), StoreError> {
+        let mut byte_count = 0;
+        while byte_count < STEP_BYTES
+            && let Some(id) = compaction.batch_ids.pop()
+        {
+            let Some(batch) = self.batches.get(&id) else {
+                continue;
+            };
+            let bytes = batch.read_bytes()?;
+            let position = self.append_write(Some(id), &bytes, Vec::new())?;
+            self.index_batch(id, bytes.len() as u64, position);
+            byte_count += bytes.len();
+        }
+        Ok(())
+    }
+}

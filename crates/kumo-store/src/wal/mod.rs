@@ -1,0 +1,274 @@
+//! The write-ahead log: batches of unconfirmed entries and small keyed records.
+//!
+//! Appends go to the page cache, and one sync covers all of them (group commit). A batch stays in
+//! its segment until it is released, so the WAL is also where a long tail is read back from.
+
+mod compaction;
+mod format;
+mod recovery;
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kumo_log::codec;
+use parking_lot::Mutex;
+
+use crate::error::StoreError;
+use crate::frame::{FrameBuffer, FrameFile};
+use crate::fs::FileSystem;
+use crate::sync_job::{SyncPoint, SyncTarget};
+pub use format::RecordChange;
+pub(crate) use format::WalPosition;
+use format::{DIRECTORY, WATERMARK_FRAME, WRITE_FRAME, Watermark, Write};
+pub(crate) use recovery::WalScan;
+
+/// Segments grow with the WAL so that about this many files are open.
+const TARGET_SEGMENT_COUNT: u64 = 16;
+/// The estimated encoding overhead of one record, which counts as live bytes.
+const RECORD_OVERHEAD_BYTES: u64 = 64;
+
+pub(crate) struct Wal {
+    file_system: Arc<dyn FileSystem>,
+    min_segment_bytes: u64,
+    segments: BTreeMap<u64, Segment>,
+    batches: BTreeMap<u64, Arc<StoredBatch>>,
+    records: BTreeMap<Bytes, Record>,
+    next_batch_id: u64,
+    total_bytes: u64,
+    live_bytes: u64,
+    checkpoint_count: u64,
+    watermark: Watermark,
+    is_watermark_written: bool,
+    /// The first segment with writes that no sync job covers.
+    first_unsynced_segment: Option<u64>,
+    has_unsynced_directory: bool,
+    /// Segments up to this one are compacted even if they are mostly live.
+    last_damaged_segment: Option<u64>,
+    compaction: Option<compaction::Compaction>,
+}
+
+struct Segment {
+    file: FrameFile,
+    length: u64,
+    is_damaged: bool,
+}
+
+struct Record {
+    value: Bytes,
+    segment: u64,
+}
+
+/// A batch in the WAL. It stays readable after compaction moves it or removes its segment.
+#[derive(Debug)]
+pub(crate) struct StoredBatch {
+    pub id: u64,
+    byte_count: u64,
+    location: Mutex<(FrameFile, WalPosition)>,
+}
+
+impl StoredBatch {
+    /// Reads the batch's encoded bytes and verifies their checksum.
+    pub fn read_bytes(&self) -> Result<Bytes, StoreError> {
+        let (file, position) = self.location.lock().clone();
+        let (_, payload) = file.read_frame(position.offset)?;
+        match codec::decode_prefix::<Write>("WAL write", &payload) {
+            Ok((write, bytes)) if write.batch_id == Some(self.id) => Ok(payload.slice_ref(bytes)),
+            _ => Err(file.create_damage_error(position.offset)),
+        }
+    }
+}
+
+impl Wal {
+    /// Appends a batch and `changes` atomically.
+    pub fn append_batch(
+        &mut self,
+        bytes: &[u8],
+        changes: Vec<RecordChange>,
+    ) -> Result<Arc<StoredBatch>, StoreError> {
+        let id = self.next_batch_id;
+        let position = self.append_write(Some(id), bytes, changes)?;
+        Ok(self.index_batch(id, bytes.len() as u64, position))
+    }
+
+    /// Appends `changes` atomically.
+    pub fn change_records(&mut self, changes: Vec<RecordChange>) -> Result<(), StoreError> {
+        self.append_write(None, &[], changes).map(drop)
+    }
+
+    /// Lets compaction drop a batch. Its bytes are removed only after a later sync.
+    pub fn release_batch(&mut self, id: u64) {
+        if let Some(batch) = self.batches.remove(&id) {
+            self.live_bytes -= batch.byte_count + RECORD_OVERHEAD_BYTES;
+        }
+    }
+
+    pub fn get_batch(&self, id: u64) -> Option<&Arc<StoredBatch>> {
+        self.batches.get(&id)
+    }
+
+    /// The live batches in arrival order.
+    pub fn iter_batches(&self) -> impl Iterator<Item = &Arc<StoredBatch>> {
+        self.batches.values()
+    }
+
+    pub fn get_record(&self, key: &[u8]) -> Option<&Bytes> {
+        self.records.get(key).map(|record| &record.value)
+    }
+
+    pub fn iter_records(&self, prefix: &[u8]) -> impl Iterator<Item = (&Bytes, &Bytes)> {
+        let range = (Bound::Included(prefix), Bound::Unbounded);
+        let records = self.records.range::<[u8], _>(range);
+        records
+            .take_while(move |(key, _)| key.starts_with(prefix))
+            .map(|(key, record)| (key, &record.value))
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        self.total_bytes
+    }
+
+    /// Records that later writes depend on `checkpoint_count` checkpoints of the history.
+    pub fn set_checkpoint_count(&mut self, checkpoint_count: u64) {
+        self.checkpoint_count = checkpoint_count;
+    }
+
+    /// Adds the unsynced files to `targets`, and their extent to `point`.
+    pub fn begin_sync(&mut self, targets: &mut Vec<SyncTarget>, point: &mut SyncPoint) {
+        if let Some(first) = self.first_unsynced_segment.take() {
+            let segments = self.segments.range(first..);
+            targets.extend(segments.map(|(_, segment)| SyncTarget::File(segment.file.clone())));
+            point.wal_position = self.get_end();
+        }
+        if std::mem::take(&mut self.has_unsynced_directory) {
+            targets.push(SyncTarget::Directory(DIRECTORY));
+        }
+        point.first_wal_segment = self.watermark.first_segment;
+    }
+
+    /// Records a completed sync, and removes the segments that it made obsolete.
+    pub fn finish_sync(&mut self, point: &SyncPoint) -> Result<(), StoreError> {
+        let previous = self.watermark;
+        self.watermark.durable_position = point.wal_position.max(previous.durable_position);
+        self.watermark.durable_checkpoint_count = point.checkpoint_count;
+        self.is_watermark_written &= self.watermark == previous;
+        let removal = self.remove_segments_before(point.first_wal_segment);
+        self.write_watermark().and(removal)
+    }
+
+    /// Appends the watermark if it changed. It needs no sync of its own.
+    pub fn write_watermark(&mut self) -> Result<(), StoreError> {
+        if self.is_watermark_written {
+            return Ok(());
+        }
+        let (segment, mut frames) = self.prepare_append()?;
+        if frames.get_end() == self.segments[&segment].length {
+            frames.push_frame(WATERMARK_FRAME, &[&codec::encode(&self.watermark)])?;
+        }
+        self.append_frames(segment, &frames)?;
+        self.is_watermark_written = true;
+        Ok(())
+    }
+
+    fn append_write(
+        &mut self,
+        batch_id: Option<u64>,
+        batch_bytes: &[u8],
+        changes: Vec<RecordChange>,
+    ) -> Result<WalPosition, StoreError> {
+        let write = Write {
+            checkpoint_count: self.checkpoint_count,
+            batch_id,
+            changes,
+        };
+        let (segment, mut frames) = self.prepare_append()?;
+        let offset = frames.push_frame(WRITE_FRAME, &[&codec::encode(&write), batch_bytes])?;
+        self.append_frames(segment, &frames)?;
+        self.request_sync();
+        self.index_changes(write.changes, segment);
+        Ok(WalPosition { segment, offset })
+    }
+
+    /// Makes the next sync job cover everything appended so far.
+    fn request_sync(&mut self) {
+        let first = self.watermark.durable_position.segment;
+        self.first_unsynced_segment.get_or_insert(first);
+    }
+
+    /// Returns the segment to append to, and a buffer that already holds its first frame if needed.
+    fn prepare_append(&mut self) -> Result<(u64, FrameBuffer), StoreError> {
+        let mut end = self.get_end();
+        let is_full = end.offset >= self.get_segment_limit();
+        if is_full || self.segments.is_empty() || self.last_damaged_segment >= Some(end.segment) {
+            let segment = end.segment + u64::from(!self.segments.is_empty());
+            let file = FrameFile::create(&*self.file_system, &format::format_path(segment))?;
+            let (length, is_damaged) = (0, false);
+            let created = Segment {
+                file,
+                length,
+                is_damaged,
+            };
+            self.segments.insert(segment, created);
+            self.has_unsynced_directory = true;
+            self.watermark.previous_segment_length = end.offset;
+            end = WalPosition { segment, offset: 0 };
+        }
+        let mut frames = FrameBuffer::new(end.offset);
+        if end.offset == 0 {
+            frames.push_frame(WATERMARK_FRAME, &[&codec::encode(&self.watermark)])?;
+        }
+        Ok((end.segment, frames))
+    }
+
+    fn append_frames(&mut self, segment: u64, frames: &FrameBuffer) -> Result<(), StoreError> {
+        let segment = self.segments.get_mut(&segment).expect("prepared segment");
+        let length = segment.file.append(frames)?;
+        self.total_bytes += length - segment.length;
+        segment.length = length;
+        Ok(())
+    }
+
+    fn get_end(&self) -> WalPosition {
+        let (segment, offset) = match self.segments.last_key_value() {
+            Some((&number, segment)) => (number, segment.length),
+            None => (0, 0),
+        };
+        WalPosition { segment, offset }
+    }
+
+    fn get_segment_limit(&self) -> u64 {
+        (self.live_bytes / TARGET_SEGMENT_COUNT).max(self.min_segment_bytes)
+    }
+
+    fn index_batch(&mut self, id: u64, byte_count: u64, position: WalPosition) -> Arc<StoredBatch> {
+        let location = (self.segments[&position.segment].file.clone(), position);
+        if let Some(batch) = self.batches.get(&id) {
+            *batch.location.lock() = location;
+            return Arc::clone(batch);
+        }
+        let batch = Arc::new(StoredBatch {
+            id,
+            byte_count,
+            location: Mutex::new(location),
+        });
+        self.batches.insert(id, Arc::clone(&batch));
+        self.live_bytes += byte_count + RECORD_OVERHEAD_BYTES;
+        self.next_batch_id = self.next_batch_id.max(id + 1);
+        batch
+    }
+
+    fn index_changes(&mut self, changes: Vec<RecordChange>, segment: u64) {
+        for RecordChange { key, value } in changes {
+            let key_bytes = key.len() as u64 + RECORD_OVERHEAD_BYTES;
+            let previous = match value {
+                Some(value) => {
+                    self.live_bytes += key_bytes + value.len() as u64;
+                    self.records.insert(key, Record { value, segment })
+                }
+                None => self.records.remove(&key),
+            };
+            self.live_bytes -= previous.map_or(0, |record| key_bytes + record.value.len() as u64);
+        }
+    }
+}
