@@ -3,11 +3,13 @@
 //! A writer's log is a hash chain of [`Entry`] values. One signature over the chain hash verifies a
 //! whole [`Run`].
 
+pub mod batch;
 pub mod codec;
 mod crypto;
 mod entry;
 pub mod field;
 mod id;
+pub mod pack;
 mod run;
 mod slice;
 

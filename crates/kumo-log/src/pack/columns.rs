@@ -1,0 +1,308 @@
+//! The column layout: entries split into one column for each header field and operation tag.
+//!
+//! An entry's **shape** is its kind byte followed by the tags of its fields. A body that is not a
+//! sequence of fields is stored whole, and its shape is the kind byte with [`OPAQUE_FLAG`].
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+
+use super::SliceBounds;
+use super::chunks::{Compression, Content, read_stream};
+use super::integers::{IntegerReader, IntegerWriter};
+use super::values::{ValueReader, ValueWriter};
+use crate::{
+    DecodeError, EntriesBuilder, Entry, LogId, MAX_HEADS, Payload, Slice,
+    codec::{check_limit, encode_zigzag, write_varint},
+    field::{self, FIRST_BYTES_TAG, Value},
+};
+
+const OPAQUE_FLAG: u8 = 0x80;
+const TAG_COUNT: usize = 256;
+
+/// The values that the next entry's header is coded relative to.
+#[derive(Default)]
+struct PreviousHeader {
+    timestamp_ms: u64,
+    checkpoint_count: u64,
+}
+
+/// Appends the columns of `slices` to `content`.
+pub(super) fn write_columns(slices: &[Slice], content: &mut Content) {
+    let mut headers = HeaderWriter::new(slices);
+    let mut bodies = BodyWriter::new();
+    for entry in slices.iter().flat_map(|slice| slice.entries.iter()) {
+        headers.push(&entry);
+        bodies.push(&entry.payload);
+    }
+    headers.finish(content);
+    bodies.finish(content);
+}
+
+/// Reads `entry_count` entries of at most `byte_count` bytes in total.
+pub(super) fn read_columns(
+    input: &mut &[u8],
+    bounds: &[SliceBounds],
+    entry_count: usize,
+    byte_count: usize,
+) -> Result<EntriesBuilder, DecodeError> {
+    let mut headers = HeaderReader::parse(input, bounds)?;
+    let mut bodies = BodyReader::parse(input, byte_count)?;
+    // The slack keeps a constant-length copy of the last value from growing the buffer.
+    let mut builder = EntriesBuilder::with_capacity(entry_count, byte_count + 64);
+    for _ in 0..entry_count {
+        builder.push_with(|output| {
+            headers.copy_next(output)?;
+            bodies.copy_next(output, byte_count)
+        })?;
+    }
+    Ok(builder)
+}
+
+#[derive(Default)]
+struct HeaderWriter {
+    previous: PreviousHeader,
+    timestamps: IntegerWriter,
+    checkpoint_counts: IntegerWriter,
+    head_counts: IntegerWriter,
+    head_logs: IntegerWriter,
+    head_lengths: IntegerWriter,
+    /// Each log's index, and its last referenced length. The slices' logs come first.
+    logs: HashMap<LogId, (u64, u64)>,
+    log_count: u64,
+    /// The referenced logs that have no slice, in order of first reference.
+    other_logs: Vec<u8>,
+}
+
+impl HeaderWriter {
+    fn new(slices: &[Slice]) -> Self {
+        let indexed = slices
+            .iter()
+            .zip(0..)
+            .map(|(slice, index)| (slice.log, (index, slice.start)));
+        Self {
+            logs: indexed.collect(),
+            log_count: slices.len() as u64,
+            ..Self::default()
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, entry: &Entry<'_>) {
+        let previous = &mut self.previous;
+        (self.timestamps).push_delta(&mut previous.timestamp_ms, entry.timestamp_ms as u64);
+        (self.checkpoint_counts).push_delta(&mut previous.checkpoint_count, entry.checkpoint_count);
+        self.head_counts.push(entry.heads.len() as u64);
+        for head in entry.heads {
+            let (index, previous_length) = self.logs.entry(head.log).or_insert_with(|| {
+                self.other_logs.extend_from_slice(&head.log.0);
+                self.log_count += 1;
+                (self.log_count - 1, 0)
+            });
+            self.head_logs.push(*index);
+            self.head_lengths.push_delta(previous_length, head.length);
+        }
+    }
+
+    fn finish(&self, content: &mut Content) {
+        content.write_stream(&self.other_logs, Compression::None);
+        self.timestamps.finish(content);
+        self.checkpoint_counts.finish(content);
+        self.head_counts.finish(content);
+        self.head_logs.finish(content);
+        self.head_lengths.finish(content);
+    }
+}
+
+struct HeaderReader<'a> {
+    previous: PreviousHeader,
+    /// Each log with its last referenced length.
+    logs: Vec<(LogId, u64)>,
+    timestamps: IntegerReader<'a>,
+    checkpoint_counts: IntegerReader<'a>,
+    head_counts: IntegerReader<'a>,
+    head_logs: IntegerReader<'a>,
+    head_lengths: IntegerReader<'a>,
+}
+
+impl<'a> HeaderReader<'a> {
+    fn parse(input: &mut &'a [u8], bounds: &[SliceBounds]) -> Result<Self, DecodeError> {
+        let other_logs = read_stream(input)?.as_chunks().0.iter();
+        let slice_logs = bounds.iter().map(|bounds| (bounds.log, bounds.start));
+        Ok(Self {
+            previous: PreviousHeader::default(),
+            logs: slice_logs
+                .chain(other_logs.map(|log| (LogId(*log), 0)))
+                .collect(),
+            timestamps: IntegerReader::parse(input)?,
+            checkpoint_counts: IntegerReader::parse(input)?,
+            head_counts: IntegerReader::parse(input)?,
+            head_logs: IntegerReader::parse(input)?,
+            head_lengths: IntegerReader::parse(input)?,
+        })
+    }
+
+    /// Appends the next entry's bytes up to its kind.
+    #[inline(always)]
+    fn copy_next(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let previous = &mut self.previous;
+        let timestamp_ms = self.timestamps.read_delta(&mut previous.timestamp_ms)?;
+        write_varint(output, encode_zigzag(timestamp_ms as i64));
+        let checkpoint_count = self
+            .checkpoint_counts
+            .read_delta(&mut previous.checkpoint_count)?;
+        write_varint(output, checkpoint_count);
+        let head_count = check_limit("head_count", self.head_counts.read()?, MAX_HEADS)?;
+        write_varint(output, head_count as u64);
+        for _ in 0..head_count {
+            let index = usize::try_from(self.head_logs.read()?).unwrap_or(usize::MAX);
+            let (log, previous_length) =
+                (self.logs.get_mut(index)).ok_or(DecodeError::Invalid("head log index"))?;
+            output.extend_from_slice(&log.0);
+            write_varint(output, self.head_lengths.read_delta(previous_length)?);
+        }
+        Ok(())
+    }
+}
+
+enum FieldWriter<'a> {
+    Integer(IntegerWriter),
+    Bytes(ValueWriter<'a>),
+}
+
+struct BodyWriter<'a> {
+    /// The shapes of all entries, concatenated, and where each one ends.
+    shape_bytes: Vec<u8>,
+    shape_ends: Vec<u32>,
+    opaque_bodies: ValueWriter<'a>,
+    columns: [Option<Box<FieldWriter<'a>>>; TAG_COUNT],
+    /// The fields of the current entry.
+    fields: Vec<(u8, Value<'a>)>,
+}
+
+impl<'a> BodyWriter<'a> {
+    fn new() -> Self {
+        Self {
+            shape_bytes: Vec::new(),
+            shape_ends: Vec::new(),
+            opaque_bodies: ValueWriter::default(),
+            columns: [const { None }; TAG_COUNT],
+            fields: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, payload: &Payload<'a>) {
+        let (kind, body) = payload.to_parts();
+        if matches!(payload, Payload::Operation { .. }) && self.split_fields(body).is_ok() {
+            self.shape_bytes.push(kind);
+            for &(tag, value) in &self.fields {
+                self.shape_bytes.push(tag);
+                let column = self.columns[usize::from(tag)].get_or_insert_with(|| {
+                    Box::new(match value {
+                        Value::Integer(_) => FieldWriter::Integer(IntegerWriter::default()),
+                        Value::Bytes(_) => FieldWriter::Bytes(ValueWriter::default()),
+                    })
+                });
+                match (&mut **column, value) {
+                    (FieldWriter::Integer(column), Value::Integer(value)) => column.push(value),
+                    (FieldWriter::Bytes(column), Value::Bytes(value)) => column.push(value),
+                    _ => unreachable!("a field's tag determines the type of its value"),
+                }
+            }
+        } else {
+            self.shape_bytes.push(kind | OPAQUE_FLAG);
+            self.opaque_bodies.push(body);
+        }
+        self.shape_ends.push(self.shape_bytes.len() as u32);
+    }
+
+    #[inline]
+    fn split_fields(&mut self, mut body: &'a [u8]) -> Result<(), DecodeError> {
+        self.fields.clear();
+        while !body.is_empty() {
+            self.fields.push(field::read_field(&mut body)?);
+        }
+        Ok(())
+    }
+
+    fn finish(&self, content: &mut Content) {
+        let (mut shapes, mut start) = (ValueWriter::default(), 0);
+        for &end in &self.shape_ends {
+            shapes.push(&self.shape_bytes[start..end as usize]);
+            start = end as usize;
+        }
+        shapes.finish(content);
+        self.opaque_bodies.finish(content);
+        let columns: BTreeMap<u8, &FieldWriter<'_>> = (0..=u8::MAX)
+            .filter_map(|tag| Some((tag, self.columns[usize::from(tag)].as_deref()?)))
+            .collect();
+        let tags: Vec<u8> = columns.keys().copied().collect();
+        content.write_stream(&tags, Compression::None);
+        for column in columns.values() {
+            match column {
+                FieldWriter::Integer(column) => column.finish(content),
+                FieldWriter::Bytes(column) => column.finish(content),
+            }
+        }
+    }
+}
+
+enum FieldReader<'a> {
+    Integer(IntegerReader<'a>),
+    Bytes(ValueReader<'a>),
+}
+
+struct BodyReader<'a> {
+    shapes: ValueReader<'a>,
+    opaque_bodies: ValueReader<'a>,
+    columns: [Option<Box<FieldReader<'a>>>; TAG_COUNT],
+}
+
+impl<'a> BodyReader<'a> {
+    fn parse(input: &mut &'a [u8], byte_count: usize) -> Result<Self, DecodeError> {
+        // Each distinct value, and each distinct shape, occurs in at least one entry.
+        let byte_budget = &mut (2 * byte_count);
+        let shapes = ValueReader::parse(input, None, byte_budget)?;
+        let opaque_bodies = ValueReader::parse(input, None, byte_budget)?;
+        let mut columns = [const { None }; TAG_COUNT];
+        let tags = read_stream(input)?;
+        check_limit("column_count", tags.len() as u64, TAG_COUNT)?;
+        for &tag in tags {
+            columns[usize::from(tag)] = Some(Box::new(if tag < FIRST_BYTES_TAG {
+                FieldReader::Integer(IntegerReader::parse(input)?)
+            } else {
+                FieldReader::Bytes(ValueReader::parse(input, Some(tag), byte_budget)?)
+            }));
+        }
+        Ok(Self {
+            shapes,
+            opaque_bodies,
+            columns,
+        })
+    }
+
+    /// Appends the next entry's kind and body, and fails once `output` exceeds `byte_count`.
+    #[inline(always)]
+    fn copy_next(&mut self, output: &mut Vec<u8>, byte_count: usize) -> Result<(), DecodeError> {
+        let shape = self.shapes.read()?;
+        let (&kind, tags) = shape.split_first().ok_or(DecodeError::Invalid("shape"))?;
+        output.push(kind & !OPAQUE_FLAG);
+        let body_start = output.len();
+        if kind & OPAQUE_FLAG != 0 {
+            self.opaque_bodies.copy_next(output)?;
+        }
+        for &tag in tags {
+            match self.columns[usize::from(tag)].as_deref_mut() {
+                Some(FieldReader::Bytes(column)) => column.copy_next(output)?,
+                Some(FieldReader::Integer(column)) => {
+                    field::write_integer(output, tag, column.read()?)
+                }
+                None => return Err(DecodeError::Invalid("field tag")),
+            }
+            check_limit("entry_bytes", output.len() as u64, byte_count)?;
+        }
+        check_limit("entry_bytes", output.len() as u64, byte_count)?;
+        Payload::from_parts(kind & !OPAQUE_FLAG, &output[body_start..]).map(drop)
+    }
+}

@@ -1,0 +1,180 @@
+//! A column of byte strings, as references into a dictionary.
+//!
+//! Frequent values (sites, items) are numbered by frequency, so that their codes compress well.
+//! The others (identifiers, notes) are listed in order of first use, and a repetition is coded as a
+//! distance in that list, which is small for an identifier that is used a few times in a row.
+
+use std::cmp::Reverse;
+
+use hashbrown::HashMap;
+
+use super::chunks::Content;
+use super::integers::{IntegerReader, IntegerWriter};
+use super::literals::{LiteralWriter, read_literals};
+use crate::{
+    DecodeError,
+    codec::{check_limit, read_varint, write_varint},
+    field,
+};
+
+const MIN_FREQUENT_USES: u32 = 5;
+/// The code of the first use of an infrequent value.
+const FIRST_USE_CODE: u64 = 0;
+/// The code of a later use of an infrequent value; its distance is in a separate column.
+const REPETITION_CODE: u64 = 1;
+const FIRST_FREQUENT_CODE: u64 = 2;
+/// Values up to this size are copied with a constant length, which needs no call to `memcpy`.
+const SHORT_COPY_BYTES: usize = 48;
+
+#[derive(Default)]
+pub(super) struct ValueWriter<'a> {
+    indexes: HashMap<&'a [u8], u32>,
+    /// Each distinct value with its use count, in order of first use.
+    values: Vec<(&'a [u8], u32)>,
+    /// An index into `values` for each use.
+    uses: Vec<u32>,
+}
+
+impl<'a> ValueWriter<'a> {
+    #[inline]
+    pub fn push(&mut self, value: &'a [u8]) {
+        let index = *self.indexes.entry(value).or_insert_with(|| {
+            self.values.push((value, 0));
+            self.values.len() as u32 - 1
+        });
+        self.values[index as usize].1 += 1;
+        self.uses.push(index);
+    }
+
+    pub fn finish(&self, content: &mut Content) {
+        let mut frequent: Vec<usize> = (0..self.values.len())
+            .filter(|&index| self.values[index].1 >= MIN_FREQUENT_USES)
+            .collect();
+        // Values of similar frequency are sorted, so that neighbours share a prefix.
+        frequent.sort_unstable_by_key(|&index| {
+            let (value, use_count) = self.values[index];
+            (Reverse(use_count.ilog2()), value)
+        });
+        let mut literals = LiteralWriter::default();
+        let mut literal_indexes = vec![None; self.values.len()];
+        for (literal_index, &index) in frequent.iter().enumerate() {
+            literals.push(self.values[index].0);
+            literal_indexes[index] = Some(literal_index as u32);
+        }
+
+        let frequent_count = frequent.len() as u32;
+        let mut literal_count = frequent_count;
+        let (mut codes, mut distances) = (IntegerWriter::default(), IntegerWriter::default());
+        for &index in &self.uses {
+            match literal_indexes[index as usize] {
+                Some(literal_index) if literal_index < frequent_count => {
+                    codes.push(FIRST_FREQUENT_CODE + u64::from(literal_index));
+                }
+                Some(literal_index) => {
+                    codes.push(REPETITION_CODE);
+                    distances.push((literal_count - 1 - literal_index).into());
+                }
+                None => {
+                    codes.push(FIRST_USE_CODE);
+                    literals.push(self.values[index as usize].0);
+                    literal_indexes[index as usize] = Some(literal_count);
+                    literal_count += 1;
+                }
+            }
+        }
+        write_varint(&mut content.bytes, frequent_count.into());
+        codes.finish(content);
+        distances.finish(content);
+        literals.finish(content);
+    }
+}
+
+pub(super) struct ValueReader<'a> {
+    codes: IntegerReader<'a>,
+    distances: IntegerReader<'a>,
+    /// The number of literals that are frequent or have been used.
+    literal_count: u64,
+    /// The literals, followed by [`SHORT_COPY_BYTES`] of padding.
+    dictionary: Vec<u8>,
+    /// Literal `n` is `dictionary[offsets[n]..offsets[n + 1]]`.
+    offsets: Vec<u32>,
+}
+
+impl<'a> ValueReader<'a> {
+    /// Reads a column. With a `tag`, each value is returned as a whole field with that tag.
+    ///
+    /// The dictionary's size is subtracted from `byte_budget`, since shared prefixes let a small
+    /// input describe a large dictionary.
+    pub fn parse(
+        input: &mut &'a [u8],
+        tag: Option<u8>,
+        byte_budget: &mut usize,
+    ) -> Result<Self, DecodeError> {
+        let frequent_count = read_varint(input)?;
+        let codes = IntegerReader::parse(input)?;
+        let distances = IntegerReader::parse(input)?;
+        let (mut dictionary, mut offsets) = (Vec::new(), vec![0]);
+        read_literals(input, |literal| {
+            match tag {
+                Some(tag) => field::write_bytes(&mut dictionary, tag, literal),
+                None => dictionary.extend_from_slice(literal),
+            }
+            offsets.push(
+                check_limit("dictionary_bytes", dictionary.len() as u64, *byte_budget)? as u32,
+            );
+            Ok(())
+        })?;
+        *byte_budget -= dictionary.len();
+        dictionary.extend_from_slice(&[0; SHORT_COPY_BYTES]);
+        check_limit("frequent_count", frequent_count, offsets.len() - 1)?;
+        Ok(Self {
+            codes,
+            distances,
+            literal_count: frequent_count,
+            dictionary,
+            offsets,
+        })
+    }
+
+    /// Returns the start and the length of the next value in the dictionary.
+    #[inline(always)]
+    fn read_span(&mut self) -> Result<(usize, usize), DecodeError> {
+        let literal_index = match self.codes.read()? {
+            FIRST_USE_CODE => {
+                self.literal_count += 1;
+                self.literal_count - 1
+            }
+            REPETITION_CODE => {
+                (self.literal_count.wrapping_sub(1)).wrapping_sub(self.distances.read()?)
+            }
+            code => code - FIRST_FREQUENT_CODE,
+        };
+        let offsets = usize::try_from(literal_index)
+            .ok()
+            .and_then(|index| self.offsets.get(index..));
+        match offsets {
+            Some(&[start, end, ..]) => Ok((start as usize, (end - start) as usize)),
+            _ => Err(DecodeError::Invalid("dictionary index")),
+        }
+    }
+
+    #[inline(always)]
+    pub fn read(&mut self) -> Result<&[u8], DecodeError> {
+        let (start, length) = self.read_span()?;
+        Ok(&self.dictionary[start..start + length])
+    }
+
+    /// Appends the next value to `output`.
+    #[inline(always)]
+    pub fn copy_next(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let (start, length) = self.read_span()?;
+        let end = output.len() + length;
+        if length <= SHORT_COPY_BYTES {
+            output.extend_from_slice(&self.dictionary[start..start + SHORT_COPY_BYTES]);
+            output.truncate(end);
+        } else {
+            output.extend_from_slice(&self.dictionary[start..start + length]);
+        }
+        Ok(())
+    }
+}
