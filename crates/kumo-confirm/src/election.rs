@@ -1,0 +1,343 @@
+//! The candidate's side of pre-vote, elect, validate and adopt.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kumo_chain::{Ballot, ConfirmerSet};
+use kumo_log::Hash;
+
+use crate::{
+    Adoption, Body, BodyStatus, Confirmer, HashedCheckpoint, Host, Position,
+    acceptor::retain_extension,
+    confirmer::{BodyFetch, Role, Sender},
+};
+
+/// The election timeouts that a candidate allows for one phase, or for one step of fetching.
+const PHASE_TIMEOUT_COUNT: u32 = 2;
+
+/// Finds out whether an election can succeed, without disturbing a working leader.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct PreVote {
+    started_at: Duration,
+    send_at: Duration,
+    /// When each confirmer's grant arrived, and whether it was `current`.
+    grants: BTreeMap<u8, (Duration, bool)>,
+    highest_round: u64,
+}
+
+/// A candidacy for one ballot.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Election {
+    pub(crate) ballot: Ballot,
+    /// Fixed from the moment when validation begins.
+    promises: BTreeMap<u8, Promise>,
+    phase: Phase,
+    progressed_at: Duration,
+    send_at: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Promise {
+    nonce: u64,
+    is_current: bool,
+    accepted: Position,
+    checkpoint_count: u64,
+    checkpoints: Vec<HashedCheckpoint>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Phase {
+    Elect,
+    Validate {
+        validated: BTreeSet<u8>,
+    },
+    /// Fetches the highest accepted chain from the confirmers in `sources`, which all have it.
+    Adopt {
+        sources: Vec<u8>,
+        fetch: Option<BodyFetch>,
+    },
+}
+
+impl Election {
+    pub(crate) fn uses_body(&self, hash: &Hash) -> bool {
+        let mut checkpoints = self
+            .promises
+            .values()
+            .flat_map(|promise| &promise.checkpoints);
+        checkpoints.any(|checkpoint| checkpoint.hash() == *hash)
+    }
+}
+
+/// Whether distinct confirmers, given by whether each is `current`, form an election quorum.
+pub(crate) fn is_election_quorum(
+    confirmers: &ConfirmerSet,
+    are_current: impl Iterator<Item = bool>,
+) -> bool {
+    let (count, current_count) = are_current.fold((0, 0), |(count, current_count), is_current| {
+        (count + 1, current_count + usize::from(is_current))
+    });
+    current_count >= confirmers.majority() || count == confirmers.keys.len()
+}
+
+impl Confirmer {
+    /// Stands for election at once, without a pre-vote. This displaces a working leader.
+    pub fn start_election(&mut self, now: Duration) {
+        self.now = now;
+        self.start_ballot(0);
+    }
+
+    fn start_ballot(&mut self, highest_round: u64) {
+        let Some(confirmer) = self.own_index else {
+            return;
+        };
+        let round = highest_round
+            .max(self.acceptor.promise().round)
+            .saturating_add(1);
+        let ballot = Ballot {
+            round,
+            confirmer,
+            nonce: self.nonce,
+        };
+        self.acceptor.raise_promise(ballot);
+        self.role = Role::Electing(Election {
+            ballot,
+            promises: BTreeMap::new(),
+            phase: Phase::Elect,
+            progressed_at: self.now,
+            send_at: self.now,
+        });
+    }
+
+    /// The stagger of this node's candidacy when the confirmer at `first_index` goes first.
+    pub(crate) fn get_candidacy_delay(&self, first_index: usize) -> Duration {
+        let count = self.confirmers.keys.len();
+        let rank = (usize::from(self.own_index.unwrap_or(0)) + count - first_index % count) % count;
+        self.timing.config.candidacy_stagger * rank as u32
+    }
+
+    /// Ends any candidacy or leadership, and waits one election timeout. The owner of the promised
+    /// ballot stands last.
+    pub(crate) fn defer_candidacy(&mut self) {
+        let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
+        let is_own_ballot = Some(self.acceptor.promise().confirmer) == self.own_index;
+        let timeout = self.timing.get_election_timeout() * if is_own_ballot { 2 } else { 1 };
+        let candidacy_at = self.now + timeout + delay;
+        self.role = Role::Waiting { candidacy_at };
+        self.wake_at(candidacy_at);
+    }
+
+    pub(crate) fn advance_waiting(&mut self, candidacy_at: Duration) {
+        if self.has_timed_out(candidacy_at) {
+            self.start_pre_vote();
+        }
+    }
+
+    pub(crate) fn start_pre_vote(&mut self) {
+        self.role = Role::PreVoting(PreVote {
+            started_at: self.now,
+            send_at: self.now,
+            grants: BTreeMap::new(),
+            highest_round: 0,
+        });
+        self.wake_at(self.now);
+    }
+
+    pub(crate) fn handle_pre_vote_reply(
+        &mut self,
+        sender: Sender,
+        echo: Duration,
+        is_granted: bool,
+        round: u64,
+    ) {
+        let majority = self.confirmers.majority();
+        self.timing
+            .record_round_trip(sender.index, self.now.saturating_sub(echo), majority);
+        if let Role::PreVoting(pre_vote) = &mut self.role
+            && echo >= pre_vote.started_at
+        {
+            pre_vote.highest_round = pre_vote.highest_round.max(round);
+            if is_granted {
+                pre_vote
+                    .grants
+                    .insert(sender.index, (self.now, sender.is_current));
+            } else {
+                pre_vote.grants.remove(&sender.index);
+            }
+        }
+    }
+
+    pub(crate) fn advance_pre_vote(&mut self) {
+        let Role::PreVoting(pre_vote) = &mut self.role else {
+            return;
+        };
+        let timeout = self.timing.get_election_timeout();
+        pre_vote
+            .grants
+            .retain(|_, (granted_at, _)| self.now < *granted_at + timeout);
+        let are_current = pre_vote.grants.values().map(|(_, is_current)| *is_current);
+        // A node whose disk does not complete writes would start elections that it cannot finish.
+        if is_election_quorum(&self.confirmers, are_current) && self.acceptor.is_idle() {
+            let highest_round = pre_vote.highest_round;
+            return self.start_ballot(highest_round);
+        }
+        let is_send_due = self.now >= pre_vote.send_at;
+        if is_send_due {
+            pre_vote.send_at = self.now + self.timing.config.heartbeat_interval;
+        }
+        let send_at = pre_vote.send_at;
+        self.wake_at(send_at);
+        if is_send_due {
+            self.send_to(self.get_all_indexes(), Body::PreVote);
+        }
+    }
+
+    pub(crate) fn handle_promise(
+        &mut self,
+        sender: Sender,
+        ballot: Ballot,
+        accepted: Position,
+        checkpoints: Vec<HashedCheckpoint>,
+    ) {
+        if let Role::Electing(election) = &mut self.role
+            && election.ballot == ballot
+            && election.phase == Phase::Elect
+        {
+            let Sender {
+                nonce,
+                is_current,
+                checkpoint_count,
+                ..
+            } = sender;
+            let promise = Promise {
+                nonce,
+                is_current,
+                accepted,
+                checkpoint_count,
+                checkpoints,
+            };
+            election.promises.insert(sender.index, promise);
+        }
+    }
+
+    pub(crate) fn handle_validated(&mut self, sender: Sender, ballot: Ballot) {
+        if let Role::Electing(election) = &mut self.role
+            && election.ballot == ballot
+            && let Phase::Validate { validated } = &mut election.phase
+            && election
+                .promises
+                .get(&sender.index)
+                .is_some_and(|promise| promise.nonce == sender.nonce)
+        {
+            validated.insert(sender.index);
+        }
+    }
+
+    /// A promise to a ballot that its owner abandoned keeps a confirmer from voting, so a candidate or
+    /// leader moves above it. A live higher ballot displaces this one by itself.
+    pub(crate) fn handle_reject(&mut self, promise: Ballot, is_abandoned: bool) {
+        if is_abandoned
+            && self
+                .role
+                .get_ballot()
+                .is_some_and(|ballot| ballot < promise)
+        {
+            self.start_ballot(promise.round);
+        }
+    }
+
+    pub(crate) fn advance_election(&mut self, host: &mut impl Host) {
+        let Role::Electing(election) = &self.role else {
+            return;
+        };
+        let mut election = election.clone();
+        self.advance_phase(&mut election);
+        if let Some(checkpoints) = self.fetch_adopted_chain(&mut election, host) {
+            let promises = election.promises.iter();
+            let adoption = Adoption {
+                length: self.checkpoint_count + checkpoints.len() as u64,
+                named_processes: promises
+                    .map(|(index, promise)| (*index, promise.nonce))
+                    .collect(),
+            };
+            return self.start_leading(election.ballot, adoption, checkpoints, host.chain());
+        }
+        let timeout = self.timing.get_election_timeout() * PHASE_TIMEOUT_COUNT;
+        if self.has_timed_out(election.progressed_at + timeout) {
+            return self.defer_candidacy();
+        }
+        if self.is_due(election.send_at) {
+            election.send_at = self.now + self.timing.config.heartbeat_interval;
+            self.wake_at(election.send_at);
+            let ballot = election.ballot;
+            let body = match election.phase {
+                Phase::Elect => Body::Elect { ballot },
+                _ => Body::Validate { ballot },
+            };
+            self.send_to(self.get_all_indexes(), body);
+        }
+        self.role = Role::Electing(election);
+    }
+
+    fn advance_phase(&self, election: &mut Election) {
+        let promises = &election.promises;
+        let is_quorum = |indexes: &mut dyn Iterator<Item = &u8>| {
+            is_election_quorum(
+                &self.confirmers,
+                indexes.map(|index| promises[index].is_current),
+            )
+        };
+        let has_own_promise = self
+            .own_index
+            .is_some_and(|index| promises.contains_key(&index));
+        election.phase = match &election.phase {
+            Phase::Elect if has_own_promise && is_quorum(&mut promises.keys()) => {
+                election.send_at = self.now;
+                Phase::Validate {
+                    validated: BTreeSet::new(),
+                }
+            }
+            Phase::Validate { validated } if is_quorum(&mut validated.iter()) => {
+                let highest = validated.iter().map(|index| promises[index].accepted).max();
+                let sources = validated.iter().copied();
+                let sources = sources.filter(|index| Some(promises[index].accepted) == highest);
+                Phase::Adopt {
+                    sources: sources.collect(),
+                    fetch: None,
+                }
+            }
+            _ => return,
+        };
+        election.progressed_at = self.now;
+    }
+
+    /// Returns the uncertified part of the chain to adopt, once this node has all of that chain.
+    fn fetch_adopted_chain(
+        &mut self,
+        election: &mut Election,
+        host: &mut impl Host,
+    ) -> Option<Vec<HashedCheckpoint>> {
+        let Phase::Adopt { sources, fetch } = &mut election.phase else {
+            return None;
+        };
+        let promises = sources.iter().map(|index| &election.promises[index]);
+        let promise = promises.min_by_key(|promise| promise.checkpoint_count)?;
+        if promise.checkpoint_count > self.checkpoint_count {
+            return None;
+        }
+        let mut checkpoints = promise.checkpoints.clone();
+        retain_extension(&mut checkpoints, host.chain());
+        for index in 0..checkpoints.len() {
+            if self.acceptor.has_body(&checkpoints[index]) {
+                continue;
+            }
+            if self.acceptor.check_body(&checkpoints, index, host) != BodyStatus::Ready {
+                *fetch = Some(self.fetch_body(*fetch, &checkpoints[index], sources));
+                return None;
+            }
+            election.progressed_at = self.now;
+        }
+        Some(checkpoints)
+    }
+}
