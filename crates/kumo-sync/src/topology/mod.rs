@@ -1,5 +1,333 @@
 //! Decides which peers a node dials and which links it keeps.
+//!
+//! Confirmers form a full mesh. Every other node picks at most one upstream link by a path-vector
+//! protocol, whose ranking makes one node of each site its relay. Nodes whose route does not reach
+//! a confirmer majority keep searching, so any nodes that can reach each other end up connected.
+//!
+//! [`Topology`] does no I/O. Its driver opens connections, carries [`Status`] values, detects dead
+//! links, and calls [`Topology::poll_action`] after every input and at
+//! [`Topology::next_deadline`].
 
+mod dialer;
 mod link;
+mod link_table;
+mod route;
+mod search;
+mod targets;
+
+use std::{collections::VecDeque, time::Duration};
+
+use kumo_log::PublicKey;
 
 pub use link::{Address, Lane, LinkId, LinkKind, MemberSet};
+pub use link_table::{MAX_UNKNOWN_INBOUND_LINKS, UNKNOWN_LINK_LIFETIME};
+pub use route::{Group, MAX_PATH_LENGTH, SiteId, Status};
+pub use targets::AddressSource;
+
+use dialer::Dialer;
+use link_table::LinkTable;
+use route::{Hop, Route};
+use search::Search;
+use targets::{DialResult, Targets};
+
+/// What the driver of a [`Topology`] must do, in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Connect to `address`, and report [`Topology::handle_connected`] or
+    /// [`Topology::handle_dial_failed`]. At most one dial per address is in flight.
+    Dial {
+        /// The address.
+        address: Address,
+        /// Whether to retry often, so that the dial completes soon after a partition heals.
+        is_urgent: bool,
+    },
+    /// Abandon the dial to this address, and report nothing about it.
+    CancelDial(Address),
+    /// Send the status, ahead of any message that is sent on the link later.
+    SendStatus(LinkId, Status),
+    /// Close the connection.
+    Close(LinkId),
+    /// The link may now carry messages. Most probes never get this far.
+    LinkUp {
+        /// The link.
+        link: LinkId,
+        /// The peer's key.
+        peer: PublicKey,
+        /// What the peer is to this node.
+        kind: LinkKind,
+    },
+    /// The kind of a link that is up has changed.
+    LinkKindChanged(LinkId, LinkKind),
+    /// A link that was up has ended.
+    LinkDown(LinkId),
+}
+
+/// One node's choice of links.
+#[derive(Debug)]
+pub struct Topology {
+    node: Hop,
+    members: MemberSet,
+    route: Route,
+    upstream: Option<LinkId>,
+    links: LinkTable,
+    targets: Targets,
+    /// The hubs' addresses, most preferred first. `None` after a change to `targets`.
+    hubs: Option<Vec<Address>>,
+    dialer: Dialer,
+    search: Search,
+    actions: VecDeque<Action>,
+    deadline: Option<Duration>,
+}
+
+impl Topology {
+    /// Creates the state of a node with no links and no addresses.
+    pub fn new(key: PublicKey, site: SiteId, members: MemberSet) -> Self {
+        let address = None;
+        let node = Hop { key, site, address };
+        Self {
+            route: Route::start_group(node.clone()),
+            node,
+            members,
+            upstream: None,
+            links: LinkTable::default(),
+            targets: Targets::new(key),
+            hubs: None,
+            dialer: Dialer::default(),
+            search: Search::default(),
+            actions: VecDeque::new(),
+            deadline: Some(Duration::ZERO),
+        }
+    }
+
+    /// Sets the address at which peers reach this node.
+    pub fn set_own_address(&mut self, address: Address) {
+        let (key, site) = (self.node.key, self.node.site);
+        self.add_address(&address, AddressSource::Member { key, site });
+        self.node.address = Some(address);
+    }
+
+    /// Adds an address that can be dialed.
+    pub fn add_address(&mut self, address: &Address, source: AddressSource) {
+        self.targets.add(address, source, &self.members);
+        self.hubs = None;
+        self.schedule_update();
+    }
+
+    /// Replaces the members and confirmers.
+    pub fn set_members(&mut self, members: MemberSet) {
+        if members != self.members {
+            self.members = members;
+            self.targets.reclassify(&self.members);
+            self.targets.forget_results(DialResult::Unrecognized);
+            self.hubs = None;
+            for link in self.links.list_ids() {
+                self.learn_route_addresses(link);
+            }
+            self.schedule_update();
+        }
+    }
+
+    /// The current members and confirmers.
+    pub fn members(&self) -> &MemberSet {
+        &self.members
+    }
+
+    /// The group that this node is connected to.
+    pub fn group(&self) -> Group {
+        self.route.group
+    }
+
+    /// Whether each end of `link` knows the other as a member.
+    pub fn is_mutual(&self, link: LinkId) -> bool {
+        self.get_peer_site(link).is_some()
+    }
+
+    /// The site of the peer of `link`, if each end knows the other as a member.
+    pub fn get_peer_site(&self, link: LinkId) -> Option<SiteId> {
+        let route = self.links.get(link)?.get_route(&self.members)?;
+        route.path.last().map(|hop| hop.site)
+    }
+
+    /// Reports an authenticated connection: the result of the dial to `dialed`, or an inbound one.
+    pub fn handle_connected(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        peer: PublicKey,
+        dialed: Option<Address>,
+    ) {
+        let purpose = dialed.as_ref().and_then(|address| {
+            self.targets.identify(address, peer, None, &self.members);
+            self.hubs = None;
+            self.dialer.finish_dial(address)
+        });
+        if peer == self.node.key {
+            self.actions.push_back(Action::Close(link));
+        } else {
+            self.links.insert(now, link, peer, dialed, purpose);
+        }
+        self.schedule_update();
+    }
+
+    /// Reports that the dial to `address` was refused or timed out.
+    pub fn handle_dial_failed(&mut self, now: Duration, address: &Address) {
+        self.dialer.finish_dial(address);
+        self.targets.record_result(now, address, DialResult::Failed);
+        self.schedule_update();
+    }
+
+    /// Reports a status from the peer of `link`.
+    pub fn handle_status(&mut self, now: Duration, link: LinkId, status: Status) {
+        let Some(state) = self.links.get_mut(link) else {
+            return;
+        };
+        let is_valid = status.route.as_ref().is_none_or(|route| {
+            let last_key = route.path.last().map(|hop| hop.key);
+            route.path.len() <= MAX_PATH_LENGTH && last_key == Some(state.peer)
+        });
+        if !is_valid {
+            return self.close_link(now, link);
+        }
+        let is_first = state.received.replace(status).is_none();
+        self.learn_route_addresses(link);
+        if is_first {
+            self.delay_dials_after_unrecognized(now, link);
+            while let Some(loser) = self.links.find_duplicate(link, self.node.key) {
+                self.close_link(now, loser);
+            }
+        }
+        self.schedule_update();
+    }
+
+    /// Reports that the connection of `link` has ended.
+    pub fn handle_closed(&mut self, now: Duration, link: LinkId) {
+        let Some(state) = self.links.remove(link) else {
+            return;
+        };
+        if state.kind.is_some() {
+            self.actions.push_back(Action::LinkDown(link));
+        }
+        if let Some(address) = &state.dialed {
+            let result = match self.links.by_peer.contains_key(&state.peer) {
+                true => DialResult::Ended,
+                false => state.get_dial_result(now, &self.members),
+            };
+            self.targets.record_result(now, address, result);
+            if result == DialResult::Redundant && state.purpose == Some(dialer::Purpose::Probe) {
+                self.dialer.charge_redundant_probe(now);
+            }
+        }
+        self.schedule_update();
+    }
+
+    /// Returns the next action that is due at `now`.
+    pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
+        while self.deadline.is_some_and(|deadline| deadline <= now) {
+            self.deadline = None;
+            self.select_route(now);
+            self.delegate_search(now);
+            self.update_links(now);
+            self.update_dials(now);
+        }
+        self.actions.pop_front()
+    }
+
+    /// When to call [`Self::poll_action`] again if there is no input.
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    fn schedule_update(&mut self) {
+        self.deadline = Some(Duration::ZERO);
+    }
+
+    fn schedule_update_at(&mut self, time: Duration) {
+        self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+    }
+
+    fn close_link(&mut self, now: Duration, link: LinkId) {
+        self.actions.push_back(Action::Close(link));
+        self.handle_closed(now, link);
+    }
+
+    fn is_confirmer(&self) -> bool {
+        self.members.confirmers.contains(&self.node.key)
+    }
+
+    /// Whether this node is the first of its site on its route.
+    fn is_relay(&self) -> bool {
+        self.route.find_relay(self.node.site) == Some(self.route.path.len() - 1)
+    }
+
+    fn learn_route_addresses(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(link) else {
+            return;
+        };
+        let path = state.get_route(&self.members).map(|route| &route.path);
+        for hop in path.into_iter().flatten() {
+            let (key, site) = (hop.key, hop.site);
+            if let Some(address) = &hop.address
+                && key != self.node.key
+                && self.members.members.contains(&key)
+            {
+                let source = AddressSource::Member { key, site };
+                self.targets.add(address, source, &self.members);
+            }
+            if let Some(address) = state.dialed.as_ref().filter(|_| key == state.peer) {
+                self.targets.identify(address, key, Some(site), &self.members);
+            }
+            self.hubs = None;
+        }
+    }
+
+    fn get_preferred_hub(&mut self) -> Option<Address> {
+        let hubs = self.hubs.get_or_insert_with(|| self.targets.list_hubs(self.node.site));
+        hubs.first().cloned()
+    }
+
+    fn select_route(&mut self, now: Duration) {
+        let (upstream, route) = match self.is_confirmer() {
+            true => (None, self.build_confirmer_route()),
+            false => self.select_device_route(),
+        };
+        if route.group != self.route.group {
+            // Peers that were in this node's group may not be in the new one.
+            self.targets.forget_results(DialResult::Redundant);
+            self.dialer.reset_probe_debt();
+        }
+        if upstream != self.upstream {
+            self.search.postpone_rebalance(now);
+        }
+        (self.upstream, self.route) = (upstream, route);
+    }
+
+    fn build_confirmer_route(&self) -> Route {
+        let confirmers = &self.members.confirmers;
+        let mesh = confirmers.iter().filter(|key| {
+            let link = self.links.by_peer.get(key).and_then(|link| self.links.get(*link));
+            **key == self.node.key || link.is_some_and(|link| link.received.is_some())
+        });
+        let group = match mesh.clone().next() {
+            Some(smallest) if mesh.count() <= confirmers.len() / 2 => Group::Minority(*smallest),
+            _ => Group::Majority,
+        };
+        let path = vec![self.node.clone()];
+        Route { group, path }
+    }
+
+    fn select_device_route(&mut self) -> (Option<LinkId>, Route) {
+        let preferred_hub = self.get_preferred_hub();
+        let is_relay = self.is_relay();
+        let candidates = self.links.iter().filter_map(|(link, state)| {
+            let route = state.get_route(&self.members)?;
+            let rank = route.rank_for(&self.node, is_relay)?;
+            let is_preferred = state.dialed.is_some() && state.dialed == preferred_hub;
+            let is_current = self.upstream == Some(link);
+            Some(((rank, !is_preferred, !is_current), link, route))
+        });
+        match candidates.min_by_key(|(order, ..)| *order) {
+            Some((_, link, route)) => (Some(link), route.extend(self.node.clone())),
+            None => (None, Route::start_group(self.node.clone())),
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! A node's connections: which of them are needed, which are up, and which to close.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kumo_log::PublicKey;
+
+use super::{
+    Action, Address, Group, LinkId, LinkKind, MemberSet, Status, Topology,
+    dialer::Purpose,
+    route::{Need, Route},
+    targets::DialResult,
+};
+
+/// The most inbound connections from keys that are not known members.
+pub const MAX_UNKNOWN_INBOUND_LINKS: usize = 8;
+/// How long a connection to or from a key that is not a known member may last.
+pub const UNKNOWN_LINK_LIFETIME: Duration = Duration::from_secs(60);
+/// The most connections that a node keeps to unknown keys that it dialed.
+const MAX_UNKNOWN_OUTBOUND_LINKS: usize = 2;
+/// How long an inbound connection from an unknown key lasts before a newer one may replace it.
+const UNKNOWN_LINK_MIN_LIFETIME: Duration = Duration::from_secs(5);
+/// How long a link that neither end needs is kept, in case a status in flight changes that.
+const LINGER_TIME: Duration = Duration::from_millis(200);
+/// Two connections between the same nodes that open within this time are simultaneous dials.
+const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(3);
+/// A link that ends sooner than this counts as a failed dial.
+const MIN_USEFUL_LIFETIME: Duration = Duration::from_secs(1);
+/// The most links that a confirmer with no majority keeps to devices of better groups.
+const MAX_BRIDGE_LINKS: usize = 2;
+
+/// One authenticated connection.
+#[derive(Debug)]
+pub(super) struct Link {
+    pub peer: PublicKey,
+    /// The address, if this node dialed.
+    pub dialed: Option<Address>,
+    pub purpose: Option<Purpose>,
+    pub received: Option<Status>,
+    /// Set once the link is up.
+    pub kind: Option<LinkKind>,
+    sent: Option<Status>,
+    connected_at: Duration,
+    unknown_since: Option<Duration>,
+    unneeded_since: Option<Duration>,
+}
+
+impl Link {
+    /// The peer's route, if each end knows the other as a member.
+    pub fn get_route(&self, members: &MemberSet) -> Option<&Route> {
+        let route = self.received.as_ref()?.route.as_ref();
+        route.filter(|_| members.members.contains(&self.peer))
+    }
+
+    /// Whether this link joins a confirmer with `route` to a device of a better group.
+    pub fn joins_better_group(&self, route: &Route, members: &MemberSet) -> bool {
+        matches!(route.group, Group::Minority(_))
+            && route.path.len() == 1
+            && self.get_route(members).is_some_and(|other| {
+                other.group < route.group
+                    && other.path.len() > 1
+                    && !other.contains(&route.path[0].key)
+            })
+    }
+
+    pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
+        if self.received.is_none() {
+            DialResult::Failed
+        } else if self.get_route(members).is_none() {
+            DialResult::Unrecognized
+        } else if self.kind.is_none() {
+            DialResult::Redundant
+        } else if now < self.connected_at + MIN_USEFUL_LIFETIME {
+            DialResult::Failed
+        } else {
+            DialResult::Ended
+        }
+    }
+}
+
+/// Every connection of a node.
+#[derive(Debug, Default)]
+pub(super) struct LinkTable {
+    by_id: BTreeMap<LinkId, Link>,
+    /// The oldest connection of each peer.
+    pub by_peer: BTreeMap<PublicKey, LinkId>,
+}
+
+impl LinkTable {
+    pub fn insert(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        peer: PublicKey,
+        dialed: Option<Address>,
+        purpose: Option<Purpose>,
+    ) {
+        let state = Link {
+            peer,
+            dialed,
+            purpose,
+            received: None,
+            kind: None,
+            sent: None,
+            connected_at: now,
+            unknown_since: None,
+            unneeded_since: None,
+        };
+        self.by_id.insert(link, state);
+        self.by_peer.entry(peer).or_insert(link);
+    }
+
+    pub fn remove(&mut self, link: LinkId) -> Option<Link> {
+        let state = self.by_id.remove(&link)?;
+        let next = self.iter().find(|(_, other)| other.peer == state.peer);
+        match next {
+            Some((next, _)) => self.by_peer.insert(state.peer, next),
+            None => self.by_peer.remove(&state.peer),
+        };
+        Some(state)
+    }
+
+    pub fn get(&self, link: LinkId) -> Option<&Link> {
+        self.by_id.get(&link)
+    }
+
+    pub fn get_mut(&mut self, link: LinkId) -> Option<&mut Link> {
+        self.by_id.get_mut(&link)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (LinkId, &Link)> {
+        self.by_id.iter().map(|(link, state)| (*link, state))
+    }
+
+    pub fn list_ids(&self) -> Vec<LinkId> {
+        self.by_id.keys().copied().collect()
+    }
+
+    /// If the peer of `link` has another established connection, returns the one to close.
+    ///
+    /// Of simultaneous dials, both ends keep the one from the smaller key. Otherwise the newer
+    /// connection wins, since the peer has given up on the older one.
+    pub fn find_duplicate(&self, link: LinkId, own_key: PublicKey) -> Option<LinkId> {
+        let state = self.get(link)?;
+        let other = self.iter().find(|(other_link, other)| {
+            *other_link != link && other.peer == state.peer && other.received.is_some()
+        })?;
+        let mut pair = [(link, state), other];
+        pair.sort_by_key(|(link, state)| (state.connected_at, *link));
+        let [(old_link, old), (new_link, new)] = pair;
+        let is_simultaneous = old.dialed.is_some() != new.dialed.is_some()
+            && new.connected_at < old.connected_at + SIMULTANEOUS_DIAL_TIME;
+        let is_old_from_smaller_key = old.dialed.is_some() == (own_key < old.peer);
+        match is_simultaneous && is_old_from_smaller_key {
+            true => Some(new_link),
+            false => Some(old_link),
+        }
+    }
+
+    /// Returns a connection to an unknown key that is above the limit for its direction.
+    fn find_excess_unknown(&self, now: Duration, members: &MemberSet) -> Option<LinkId> {
+        let list_unknown = |is_outbound| {
+            let links = self.by_id.iter().filter(move |(_, link)| {
+                link.dialed.is_some() == is_outbound && !members.members.contains(&link.peer)
+            });
+            links.map(|(link, state)| (*link, state.connected_at))
+        };
+        if let Some((link, _)) = list_unknown(true).nth(MAX_UNKNOWN_OUTBOUND_LINKS) {
+            return Some(link);
+        }
+        let (newest, _) = list_unknown(false).nth(MAX_UNKNOWN_INBOUND_LINKS)?;
+        let (oldest, connected_at) = list_unknown(false).next()?;
+        match now >= connected_at + UNKNOWN_LINK_MIN_LIFETIME {
+            true => Some(oldest),
+            false => Some(newest),
+        }
+    }
+}
+
+impl Topology {
+    /// Sends changed statuses, reports changed kinds, and closes the links that are not needed.
+    pub(super) fn update_links(&mut self, now: Duration) {
+        while let Some(link) = self.links.find_excess_unknown(now, &self.members) {
+            self.close_link(now, link);
+        }
+        let mut bridge_count = 0;
+        for link in self.links.list_ids() {
+            let (status, kind) = self.evaluate_link(link, &mut bridge_count);
+            match self.apply_evaluation(now, link, status, kind) {
+                Some(close_time) if close_time <= now => self.close_link(now, link),
+                Some(close_time) => self.schedule_update_at(close_time),
+                None => {}
+            }
+        }
+    }
+
+    /// Returns the status to send on `link`, and its kind if either end needs it.
+    fn evaluate_link(&self, link: LinkId, bridge_count: &mut usize) -> (Status, Option<LinkKind>) {
+        let state = &self.links.by_id[&link];
+        let is_member = self.members.members.contains(&state.peer);
+        let is_mesh = self.is_confirmer() && self.members.confirmers.contains(&state.peer);
+        let need = match &state.received {
+            None => Need::Undecided,
+            Some(_) if self.upstream == Some(link) => Need::Upstream,
+            Some(_) if is_mesh => Need::Other,
+            // A peer that knows this node as a member may have the checkpoints that enrol itself.
+            Some(status) if !is_member && status.route.is_some() => Need::Other,
+            Some(_)
+                if *bridge_count < MAX_BRIDGE_LINKS
+                    && state.joins_better_group(&self.route, &self.members) =>
+            {
+                *bridge_count += 1;
+                Need::Other
+            }
+            Some(_) => Need::None,
+        };
+        let peer_need = state.received.as_ref().map(|status| status.need);
+        let kind = match (need, peer_need.filter(|need| is_member && need.keeps_link())) {
+            (Need::Upstream, _) => Some(LinkKind::Upstream),
+            (Need::Other, _) if is_mesh => Some(LinkKind::Mesh),
+            (_, Some(Need::Upstream)) => Some(LinkKind::Downstream),
+            (Need::Other, _) | (_, Some(_)) => Some(LinkKind::Lateral),
+            _ => None,
+        };
+        let status = Status {
+            need,
+            route: is_member.then(|| self.route.clone()),
+            delegates_search: self.search.delegate == Some(link),
+        };
+        (status, kind)
+    }
+
+    /// Queues the actions for a changed `status` or `kind`, and returns when to close `link`.
+    fn apply_evaluation(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        status: Status,
+        kind: Option<LinkKind>,
+    ) -> Option<Duration> {
+        let state = self.links.get_mut(link)?;
+        let is_unknown = status.route.is_none();
+        if state.sent.as_ref() != Some(&status) {
+            state.sent = Some(status.clone());
+            self.actions.push_back(Action::SendStatus(link, status));
+        }
+        let reported_kind = kind.or(state.kind.and(Some(LinkKind::Lateral)));
+        if let Some(kind) = reported_kind.filter(|kind| state.kind != Some(*kind)) {
+            let peer = state.peer;
+            self.actions.push_back(match state.kind.replace(kind) {
+                None => Action::LinkUp { link, peer, kind },
+                Some(_) => Action::LinkKindChanged(link, kind),
+            });
+        }
+        let peer_need = state.received.as_ref().map(|status| status.need);
+        let is_unneeded = kind.is_none() && peer_need.is_some_and(|need| need != Need::Undecided);
+        state.unneeded_since = is_unneeded.then(|| state.unneeded_since.unwrap_or(now));
+        state.unknown_since = is_unknown.then(|| state.unknown_since.unwrap_or(now));
+        let linger_end = state.unneeded_since.map(|time| time + LINGER_TIME);
+        linger_end.or(state.unknown_since.map(|time| time + UNKNOWN_LINK_LIFETIME))
+    }
+}

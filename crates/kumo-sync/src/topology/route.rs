@@ -1,0 +1,146 @@
+//! Routes, their ranking, and the status that the two ends of a link exchange.
+
+use kumo_log::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use super::Address;
+
+/// The most nodes on a route, both ends included.
+pub const MAX_PATH_LENGTH: usize = 32;
+
+/// A hash of a site's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SiteId(pub(super) [u8; 8]);
+
+impl SiteId {
+    /// Derives the id of the site named `name`.
+    pub fn from_name(name: &str) -> Self {
+        let hash = Hash::compute("kumo site 1", &[name.as_bytes()]);
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
+}
+
+/// One node of a route.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Hop {
+    pub key: PublicKey,
+    pub site: SiteId,
+    pub address: Option<Address>,
+}
+
+/// Identifies a set of nodes that are known to be connected. A smaller value is a better group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Group {
+    /// The route ends at a confirmer that is linked to a majority. Any two majorities intersect,
+    /// so all such nodes are connected.
+    Majority,
+    /// The route ends at a confirmer with no majority. The key is the smallest in its mesh.
+    Minority(PublicKey),
+    /// The route ends at the device with this key.
+    Hubless(PublicKey),
+}
+
+/// A node's way to the root of its group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Route {
+    pub group: Group,
+    /// Starts at the root and ends at the node itself.
+    pub path: Vec<Hop>,
+}
+
+/// Orders the routes that a device can choose from. A smaller value is a better route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Rank {
+    group: Group,
+    /// The index in the path of the first node of the device's site.
+    relay_index: usize,
+    /// Set if the route would make the device a relay, which it becomes only for a real gain.
+    is_new_relay: bool,
+    /// Of two relays that meet, the one with the smaller key keeps its uplink.
+    relay_key: Option<PublicKey>,
+    path_length: usize,
+}
+
+impl Route {
+    /// The route of a device with no upstream link.
+    pub fn start_group(node: Hop) -> Self {
+        Self {
+            group: Group::Hubless(node.key),
+            path: vec![node],
+        }
+    }
+
+    /// The route of `node` if it chooses the last node of this route as its upstream peer.
+    pub fn extend(&self, node: Hop) -> Self {
+        let mut route = self.clone();
+        route.path.push(node);
+        route
+    }
+
+    /// Whether the path includes `key`.
+    pub fn contains(&self, key: &PublicKey) -> bool {
+        self.path.iter().any(|hop| hop.key == *key)
+    }
+
+    /// The index of the first node of `site`, which is that site's relay.
+    pub fn find_relay(&self, site: SiteId) -> Option<usize> {
+        self.path.iter().position(|hop| hop.site == site)
+    }
+
+    /// Whether the last node is linked directly to a confirmer.
+    pub fn has_hub_uplink(&self) -> bool {
+        self.path.len() == 2 && !matches!(self.group, Group::Hubless(_))
+    }
+
+    /// Ranks this route as the upstream of `node`, or returns `None` if it would form a loop or be
+    /// too long. `is_relay` says whether `node` is its site's relay now.
+    pub fn rank_for(&self, node: &Hop, is_relay: bool) -> Option<Rank> {
+        if self.path.len() >= MAX_PATH_LENGTH
+            || self.contains(&node.key)
+            || self.group >= Group::Hubless(node.key)
+        {
+            return None;
+        }
+        let relay = self.find_relay(node.site);
+        Some(Rank {
+            group: self.group,
+            relay_index: relay.unwrap_or(self.path.len()),
+            is_new_relay: relay.is_none() && !is_relay,
+            relay_key: match relay {
+                Some(0) => None,
+                Some(index) => Some(self.path[index].key),
+                None => Some(node.key),
+            },
+            path_length: self.path.len(),
+        })
+    }
+}
+
+/// Why the sender of a [`Status`] needs the link. A link that neither end needs is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Need {
+    /// The sender has not yet received a status.
+    Undecided,
+    /// The sender does not need the link.
+    None,
+    /// The link is the sender's upstream link.
+    Upstream,
+    /// The link is part of the mesh, joins two groups, or leads to an unknown key.
+    Other,
+}
+
+impl Need {
+    pub fn keeps_link(self) -> bool {
+        matches!(self, Self::Upstream | Self::Other)
+    }
+}
+
+/// What one end of a link tells the other, at the start and whenever it changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub(super) need: Need,
+    /// `None` if the sender does not know the receiver as a member: a route contains addresses.
+    pub(super) route: Option<Route>,
+    /// Asks the receiver to search for a better route, which it may reach and the sender cannot.
+    pub(super) delegates_search: bool,
+}

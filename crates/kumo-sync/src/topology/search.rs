@@ -1,0 +1,155 @@
+//! Decides what a node searches for: its site's devices, a hub, or any other group.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::{
+    Address, Group, LinkId, LinkKind, Topology,
+    dialer::{DialPlan, Purpose},
+};
+
+/// How long a new relay that has links waits for the rest of its site to dial it.
+const SITE_DELAY: Duration = Duration::from_secs(1);
+/// How long a device with no hub waits for a relay of its site before it dials a hub itself.
+const HUB_DELAY: Duration = Duration::from_millis(150);
+/// How long a device stays with a hub that has lost its majority before it dials other hubs.
+const MINORITY_HUB_DELAY: Duration = Duration::from_secs(2);
+/// How long a node with no majority dials only hubs and its own site.
+const PROBE_DELAY: Duration = Duration::from_millis(2_500);
+/// How long a node searches alone before it delegates the search to one device of its site.
+const DELEGATION_DELAY: Duration = Duration::from_millis(1_500);
+/// How long one device has the search, at least and at most, before the next one gets it.
+const DELEGATION_PERIOD: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));
+/// How long an uplink is kept before the preferred hub is dialed instead.
+const REBALANCE_DELAY: Duration = Duration::from_secs(300);
+/// The pause in dialing after an answer from which one end does not know the other as a member.
+const UNRECOGNIZED_DELAY: Duration = Duration::from_secs(1);
+
+/// The timers of a node's search.
+#[derive(Debug, Default)]
+pub(super) struct Search {
+    /// Since when this node has searched for a majority.
+    started_at: Option<Duration>,
+    /// The downstream link whose peer also searches.
+    pub delegate: Option<LinkId>,
+    next_delegation_at: Duration,
+    rebalance_at: Duration,
+}
+
+impl Search {
+    pub fn postpone_rebalance(&mut self, now: Duration) {
+        self.rebalance_at = now + REBALANCE_DELAY;
+    }
+}
+
+impl Topology {
+    /// Whether this node searches on behalf of its site, which has no route to a majority.
+    fn is_searching(&self) -> bool {
+        let upstream = self.upstream.and_then(|link| self.links.get(link));
+        let status = upstream.and_then(|link| link.received.as_ref());
+        self.route.group != Group::Majority
+            && (self.is_relay() || status.is_some_and(|status| status.delegates_search))
+    }
+
+    /// Lets one device of the site at a time search too, in case only this node's uplink is down.
+    pub(super) fn delegate_search(&mut self, now: Duration) {
+        if !self.is_searching() {
+            (self.search.started_at, self.search.delegate) = (None, None);
+            return;
+        }
+        if self.search.started_at.is_none() {
+            self.search.next_delegation_at = now + DELEGATION_DELAY;
+        }
+        let started_at = *self.search.started_at.get_or_insert(now);
+        if now >= self.search.next_delegation_at {
+            let devices = self.links.iter().filter_map(|(link, state)| {
+                let is_local = self.get_peer_site(link) == Some(self.node.site);
+                (is_local && state.kind == Some(LinkKind::Downstream)).then_some(link)
+            });
+            let previous = self.search.delegate;
+            self.search.delegate = devices.min_by_key(|link| (Some(*link) <= previous, *link));
+            let (min_period, max_period) = DELEGATION_PERIOD;
+            let period = ((now - started_at) / 8).clamp(min_period, max_period);
+            self.search.next_delegation_at = now + period;
+        }
+        self.schedule_update_at(self.search.next_delegation_at);
+    }
+
+    /// Slows the dials of a node that is not enrolled, or that is fetching the membership.
+    pub(super) fn delay_dials_after_unrecognized(&mut self, now: Duration, link: LinkId) {
+        if let Some(purpose) = self.links.get(link).and_then(|link| link.purpose)
+            && purpose != Purpose::Mesh
+            && !self.is_mutual(link)
+        {
+            self.dialer.delay_purpose(purpose, now + UNRECOGNIZED_DELAY);
+        }
+    }
+
+    pub(super) fn update_dials(&mut self, now: Duration) {
+        let shortcut = self.find_shortcut(now);
+        let mut purposes = self.list_purposes();
+        if shortcut.is_some() {
+            purposes.insert(Purpose::Shortcut, Duration::ZERO);
+        }
+        let plan = DialPlan {
+            purposes,
+            shortcut,
+            hubs: self.hubs.as_deref().unwrap_or_default(),
+            own_key: self.node.key,
+            own_site: self.node.site,
+            is_confirmer: self.members.confirmers.contains(&self.node.key),
+            linked_peers: &self.links.by_peer,
+        };
+        let (targets, actions) = (&mut self.targets, &mut self.actions);
+        if let Some(time) = self.dialer.update(now, &plan, targets, actions) {
+            self.schedule_update_at(time);
+        }
+    }
+
+    fn list_purposes(&self) -> BTreeMap<Purpose, Duration> {
+        let mut purposes = BTreeMap::new();
+        let is_searching = self.is_searching();
+        if is_searching && !self.has_link_to_better_group() {
+            purposes.insert(Purpose::Probe, PROBE_DELAY);
+        }
+        if self.is_confirmer() {
+            purposes.insert(Purpose::Mesh, Duration::ZERO);
+            return purposes;
+        }
+        if self.is_relay() {
+            let has_links = self.links.iter().any(|(link, _)| self.is_mutual(link));
+            let delay = if has_links { SITE_DELAY } else { Duration::ZERO };
+            purposes.insert(Purpose::Site, delay);
+        }
+        if is_searching || (self.is_relay() && !self.route.has_hub_uplink()) {
+            let delay = match self.route.group {
+                Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
+                _ => HUB_DELAY,
+            };
+            purposes.insert(Purpose::Hub, delay);
+        }
+        purposes
+    }
+
+    fn has_link_to_better_group(&self) -> bool {
+        let mut links = self.links.iter();
+        links.any(|(_, link)| link.joins_better_group(&self.route, &self.members))
+    }
+
+    /// The address of a node that would be a better upstream peer than the current one.
+    fn find_shortcut(&mut self, now: Duration) -> Option<Address> {
+        let upstream_index = self.route.path.len().checked_sub(2)?;
+        if self.route.has_hub_uplink() {
+            if now < self.search.rebalance_at {
+                self.schedule_update_at(self.search.rebalance_at);
+                return None;
+            }
+            return self.get_preferred_hub();
+        }
+        let index = match self.is_relay() {
+            true => 0,
+            false => self.route.find_relay(self.node.site)?,
+        };
+        let hop = self.route.path[..upstream_index].get(index)?;
+        hop.address.clone()
+    }
+}

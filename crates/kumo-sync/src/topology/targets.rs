@@ -1,0 +1,227 @@
+//! The addresses that a node can dial, and the result of dialing each.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
+
+use kumo_log::PublicKey;
+
+use super::{Address, MemberSet, SiteId};
+
+/// The most unauthenticated addresses that are kept. The oldest is dropped first.
+const MAX_DISCOVERED_ADDRESSES: usize = 256;
+
+/// Where an address came from.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum AddressSource {
+    /// The node's settings. The address is kept for the life of the process.
+    Configured {
+        /// The peer's site, if it was given.
+        site: Option<SiteId>,
+        /// Whether to assume a hub until the peer's key is known.
+        is_hub: bool,
+    },
+    /// A member. The address replaces the one that was learned for `key` before.
+    Member {
+        /// The key of the node at the address.
+        key: PublicKey,
+        /// Its site.
+        site: SiteId,
+    },
+    /// An unauthenticated announcement on the LAN.
+    Discovered {
+        /// The announced site.
+        site: SiteId,
+    },
+}
+
+/// How a dial, or the link that it opened, ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum DialResult {
+    /// The peer did not answer, or the link broke at once.
+    Failed,
+    /// The link was used, and then ended.
+    Ended,
+    /// The peer answered, and neither end needed the link.
+    Redundant,
+    /// One end did not know the other as a member.
+    Unrecognized,
+}
+
+/// One address that can be dialed.
+#[derive(Debug, Default)]
+pub(super) struct Target {
+    pub key: Option<PublicKey>,
+    pub site: Option<SiteId>,
+    pub is_hub: bool,
+    /// The dials since the last link that was used.
+    pub attempt_count: u32,
+    pub last_result: Option<DialResult>,
+    pub last_result_at: Duration,
+    /// A pseudorandom number that differs between nodes.
+    pub shuffle_key: u64,
+    is_configured: bool,
+    is_hub_hint: bool,
+}
+
+impl Target {
+    /// The earliest time of the next dial, given the longest delay after a failure.
+    pub fn get_retry_time(&self, max_failure_delay: Duration) -> Duration {
+        let (first_delay, max_delay) = match self.last_result {
+            None => return Duration::ZERO,
+            Some(DialResult::Ended) => return self.last_result_at,
+            Some(DialResult::Failed) => (Duration::from_millis(100), max_failure_delay),
+            Some(DialResult::Unrecognized) => (Duration::from_millis(500), Duration::from_secs(8)),
+            Some(DialResult::Redundant) => (Duration::from_secs(4), Duration::from_secs(1800)),
+        };
+        let exponent = self.attempt_count.saturating_sub(1).min(12);
+        self.last_result_at + (first_delay * (1 << exponent)).min(max_delay)
+    }
+
+    fn classify(&mut self, members: &MemberSet) {
+        self.is_hub = match self.key {
+            Some(key) if members.members.contains(&key) => members.confirmers.contains(&key),
+            _ => self.is_hub_hint,
+        };
+    }
+}
+
+/// Every address that a node knows.
+#[derive(Debug)]
+pub(super) struct Targets {
+    own_key: PublicKey,
+    pub by_address: BTreeMap<Address, Target>,
+    learned: BTreeMap<PublicKey, Address>,
+    discovered: Vec<Address>,
+}
+
+impl Targets {
+    pub fn new(own_key: PublicKey) -> Self {
+        Self {
+            own_key,
+            by_address: BTreeMap::new(),
+            learned: BTreeMap::new(),
+            discovered: Vec::new(),
+        }
+    }
+
+    pub fn add(&mut self, address: &Address, source: AddressSource, members: &MemberSet) {
+        let is_new = !self.by_address.contains_key(address);
+        let target = self.by_address.entry(address.clone()).or_default();
+        if is_new {
+            let mut hasher = DefaultHasher::new();
+            (self.own_key, address).hash(&mut hasher);
+            target.shuffle_key = hasher.finish();
+        }
+        let mut replaced = None;
+        match source {
+            AddressSource::Configured { site, is_hub } => {
+                target.is_configured = true;
+                target.is_hub_hint = is_hub;
+                target.site = target.site.or(site);
+            }
+            // A member cannot hide a hub by claiming its address.
+            AddressSource::Member { key, .. }
+                if target.is_hub && target.key.is_some_and(|hub| hub != key) => {}
+            AddressSource::Member { key, site } => {
+                target.key = Some(key);
+                target.site = Some(site);
+                replaced = self.learned.insert(key, address.clone());
+            }
+            AddressSource::Discovered { site } if is_new => {
+                target.site = Some(site);
+                self.discovered.push(address.clone());
+                if self.discovered.len() > MAX_DISCOVERED_ADDRESSES {
+                    replaced = Some(self.discovered.remove(0));
+                }
+            }
+            AddressSource::Discovered { .. } => {}
+        }
+        target.classify(members);
+        if let Some(replaced) = replaced.filter(|replaced| replaced != address) {
+            self.remove_if_unreferenced(&replaced);
+        }
+    }
+
+    fn remove_if_unreferenced(&mut self, address: &Address) {
+        let is_referenced = self.by_address.get(address).is_some_and(|target| {
+            let learned = target.key.and_then(|key| self.learned.get(&key));
+            target.is_configured || learned == Some(address)
+        });
+        if !is_referenced {
+            self.by_address.remove(address);
+        }
+    }
+
+    /// Records which node answered at `address`.
+    pub fn identify(
+        &mut self,
+        address: &Address,
+        key: PublicKey,
+        site: Option<SiteId>,
+        members: &MemberSet,
+    ) {
+        if let Some(target) = self.by_address.get_mut(address) {
+            target.key = Some(key);
+            target.site = site.or(target.site);
+            target.classify(members);
+        }
+    }
+
+    pub fn record_result(&mut self, now: Duration, address: &Address, result: DialResult) {
+        if let Some(target) = self.by_address.get_mut(address) {
+            let is_repeated = target.last_result == Some(result) && result != DialResult::Ended;
+            target.attempt_count = match is_repeated {
+                true => target.attempt_count.saturating_add(1),
+                false => 1,
+            };
+            target.last_result = Some(result);
+            target.last_result_at = now;
+        }
+    }
+
+    /// Makes every target whose last dial ended with `result` eligible at once.
+    pub fn forget_results(&mut self, result: DialResult) {
+        for target in self.by_address.values_mut() {
+            if target.last_result == Some(result) {
+                target.last_result = None;
+                target.attempt_count = 0;
+            }
+        }
+    }
+
+    pub fn reclassify(&mut self, members: &MemberSet) {
+        for target in self.by_address.values_mut() {
+            target.classify(members);
+        }
+    }
+
+    /// The hubs' addresses, in the order in which a device of `site` prefers them.
+    ///
+    /// Hubs of the same site come first, spread by device. The others are spread by site: evenly
+    /// if the settings list the sites, and by hash otherwise.
+    pub fn list_hubs(&self, site: SiteId) -> Vec<Address> {
+        let (mut local, mut remote, mut sites) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (address, target) in &self.by_address {
+            match (target.is_hub, target.site == Some(site)) {
+                (true, true) => local.push(address.clone()),
+                (true, false) => remote.push(address.clone()),
+                (false, false) if target.is_configured => sites.extend(target.site),
+                (false, _) => {}
+            }
+        }
+        let site_number = match sites.is_empty() {
+            true => u64::from_le_bytes(site.0),
+            false => sites.range(..site).count() as u64,
+        };
+        let device_number = u64::from(self.own_key.0[30]);
+        for (hubs, number) in [(&mut local, device_number), (&mut remote, site_number)] {
+            let first_index = number.checked_rem(hubs.len() as u64).unwrap_or(0);
+            hubs.rotate_left(first_index as usize);
+        }
+        local.append(&mut remote);
+        local
+    }
+}
