@@ -1,1 +1,29 @@
-//! The stock, task and key-value ledger.
+//! The stock, task and key-value ledger: the application that the `kumo` binary runs.
+//!
+//! [`parse_operation`] validates a client's JSON and returns operation bytes, [`Ledger`] applies
+//! them to a view's rows, and [`query`] reads those rows. `docs/operations-reference.md` specifies
+//! each operation.
+//!
+//! ```
+//! let json = r#"{"type":"stock.receive","site":"north","item":"rice","quantity":40}"#;
+//! let bytes = kumo_ledger::parse_operation(json.as_bytes())?;
+//! assert_eq!(kumo_ledger::format_operation(&bytes).get(), json);
+//! # Ok::<(), kumo_ledger::ParseError>(())
+//! ```
+
+mod application;
+mod json;
+mod limits;
+mod operation;
+pub mod query;
+pub mod reason;
+mod rows;
+mod rules;
+mod tag;
+
+pub use application::Ledger;
+pub use json::{
+    ParseError, build_operation_schema, format_operation, parse_operation, parse_operation_into,
+    parse_recorded_operation, write_operation_json,
+};
+pub use limits::*;

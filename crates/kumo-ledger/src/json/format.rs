@@ -1,0 +1,106 @@
+//! Operation bytes to JSON.
+
+use serde::Serialize;
+use serde_json::value::RawValue;
+
+use super::schema::{Field, Kind, OPERATION_TYPES, Presence};
+use crate::operation::{FieldReader, Malformed, visit_operations};
+
+type Reader<'a> = FieldReader<'a, false>;
+
+/// Appends an operation as it was written, to `output`.
+///
+/// Bytes that are not an operation become `{"type": "malformed", "bytes": HEX}`.
+pub fn write_operation_json(operation: &[u8], output: &mut Vec<u8>) {
+    let start = output.len();
+    let result = visit_operations::<true, Malformed>(operation, |_| Ok(()))
+        .and_then(|()| write_operation(&mut Reader { input: operation }, output));
+    if result.is_err() {
+        output.truncate(start);
+        let json = format!(
+            r#"{{"type":"malformed","bytes":"{}"}}"#,
+            hex::encode(operation)
+        );
+        output.extend_from_slice(json.as_bytes());
+    }
+}
+
+/// Returns what [`write_operation_json`] writes, as a value that serde embeds unchanged.
+pub fn format_operation(operation: &[u8]) -> Box<RawValue> {
+    let mut json = Vec::with_capacity(2 * operation.len() + 32);
+    write_operation_json(operation, &mut json);
+    serde_json::from_slice(&json).expect("validated operations are written as valid JSON")
+}
+
+fn write_operation(reader: &mut Reader<'_>, output: &mut Vec<u8>) -> Result<(), Malformed> {
+    let operation_type = OPERATION_TYPES
+        .iter()
+        .find(|candidate| reader.has_next(candidate.tag));
+    let operation_type = operation_type.ok_or(Malformed)?;
+    reader.read_flag(operation_type.tag)?;
+    output.extend_from_slice(br#"{"type":"#);
+    write_json(output, operation_type.name)?;
+    write_fields(reader, operation_type.fields, b',', output)
+}
+
+/// Writes the members and the closing brace of an object, with `separator` before the first one.
+fn write_fields(
+    reader: &mut Reader<'_>,
+    fields: &[Field],
+    mut separator: u8,
+    output: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    for field in fields {
+        let is_present = reader.has_next(field.tag);
+        if !is_present && field.presence != Presence::Recorded {
+            continue;
+        }
+        output.extend_from_slice(&[std::mem::replace(&mut separator, b','), b'"']);
+        output.extend_from_slice(field.name.as_bytes());
+        output.extend_from_slice(b"\":");
+        match is_present {
+            true => write_field(reader, field, output)?,
+            false => output.extend_from_slice(b"null"),
+        }
+    }
+    output.push(b'}');
+    Ok(())
+}
+
+fn write_field(
+    reader: &mut Reader<'_>,
+    field: &Field,
+    output: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    match field.kind {
+        Kind::Name { .. } | Kind::Text => {
+            let text = str::from_utf8(reader.read_string(field.tag)?);
+            write_json(output, text.map_err(|_| Malformed)?)
+        }
+        Kind::Amount { .. } => write_json(output, reader.read_integer(field.tag, 0, u64::MAX)?),
+        Kind::Delta { .. } => write_json(output, reader.read_delta()?),
+        Kind::Value => reader
+            .read_string(field.tag)
+            .map(|value| output.extend_from_slice(value)),
+        Kind::Flag => write_json(output, reader.read_flag(field.tag)?),
+        Kind::EntryId => write_json(output, reader.read_entry_id()?.to_string()),
+        Kind::Objects(_) | Kind::Operations => {
+            output.push(b'[');
+            for index in 0..reader.read_integer(field.tag, 0, u64::MAX)? {
+                if index > 0 {
+                    output.push(b',');
+                }
+                match field.kind {
+                    Kind::Objects(fields) => write_fields(reader, fields, b'{', output)?,
+                    _ => write_operation(reader, output)?,
+                }
+            }
+            output.push(b']');
+            Ok(())
+        }
+    }
+}
+
+fn write_json(output: &mut Vec<u8>, value: impl Serialize) -> Result<(), Malformed> {
+    serde_json::to_writer(output, &value).map_err(|_| Malformed)
+}

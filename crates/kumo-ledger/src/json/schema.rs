@@ -1,0 +1,175 @@
+//! The JSON fields of each operation type, in the order of their bytes.
+
+use crate::{MAX_QUANTITY, tag};
+
+pub(super) struct OperationType {
+    pub name: &'static str,
+    pub tag: u8,
+    pub fields: &'static [Field],
+}
+
+pub(super) struct Field {
+    pub name: &'static str,
+    pub tag: u8,
+    pub kind: Kind,
+    pub presence: Presence,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Kind {
+    /// A string that is normalized to NFC.
+    Name { min_bytes: usize },
+    /// A string that is kept as written.
+    Text,
+    /// An integer from `min` to [`MAX_QUANTITY`].
+    Amount { min: i64 },
+    /// An integer of at most [`MAX_QUANTITY`] in magnitude.
+    Delta { is_zero_valid: bool },
+    /// Any JSON.
+    Value,
+    /// `true`.
+    Flag,
+    /// `LOG:INDEX`.
+    EntryId,
+    /// An array of objects with these fields.
+    Objects(&'static [Field]),
+    /// An array of operations.
+    Operations,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Presence {
+    Required,
+    Optional,
+    /// An object has exactly one of its fields with this presence.
+    Alternative,
+    /// The writer's node adds the field. History shows it, as `null` if it is missing.
+    Recorded,
+}
+
+pub(super) const MAX_INTEGER: i64 = MAX_QUANTITY as i64;
+
+impl Field {
+    const fn new(name: &'static str, tag: u8, kind: Kind) -> Self {
+        Self {
+            name,
+            tag,
+            kind,
+            presence: Presence::Required,
+        }
+    }
+
+    const fn new_name(name: &'static str, tag: u8) -> Self {
+        Self::new(name, tag, Kind::Name { min_bytes: 1 })
+    }
+
+    const fn with_presence(self, presence: Presence) -> Self {
+        Self { presence, ..self }
+    }
+
+    const fn into_optional(self) -> Self {
+        self.with_presence(Presence::Optional)
+    }
+
+    const fn new_alternative(name: &'static str, tag: u8, kind: Kind) -> Self {
+        Self::new(name, tag, kind).with_presence(Presence::Alternative)
+    }
+}
+
+const SITE: Field = Field::new_name("site", tag::SITE);
+const FROM: Field = Field::new_name("from", tag::SITE);
+const TO: Field = Field::new_name("to", tag::SITE);
+const ITEM: Field = Field::new_name("item", tag::ITEM);
+const LOT: Field = Field::new("lot", tag::LOT, Kind::Name { min_bytes: 0 }).into_optional();
+const QUANTITY: Field = Field::new("quantity", tag::QUANTITY, Kind::Amount { min: 1 });
+const ACCEPTED: Field =
+    Field::new("quantity", tag::QUANTITY, Kind::Amount { min: 0 }).into_optional();
+const DELTA: Field = Field::new(
+    "delta",
+    tag::DELTA,
+    Kind::Delta {
+        is_zero_valid: false,
+    },
+);
+const COUNTED: Field = Field::new("counted", tag::BALANCE, Kind::Amount { min: 0 });
+const OBSERVED_QUANTITY: Field =
+    Field::new("observed_quantity", tag::BALANCE, Kind::Amount { min: 0 })
+        .with_presence(Presence::Recorded);
+const OBSERVED_COUNT_ID: Field = Field::new("observed_count_id", tag::ENTRY_LOG, Kind::EntryId)
+    .with_presence(Presence::Recorded);
+const RESERVATION: Field = Field::new_name("reservation", tag::RESERVATION);
+const OPTIONAL_RESERVATION: Field = RESERVATION.into_optional();
+const HOLDER: Field = Field::new_name("holder", tag::MEMBER).into_optional();
+const TASK: Field = Field::new_name("task", tag::TASK);
+const TITLE: Field = Field::new("title", tag::TITLE, Kind::Text);
+const RECIPIENT: Field = Field::new_name("to", tag::MEMBER);
+const HANDOFF: Field = Field::new_name("handoff", tag::HANDOFF);
+const KEY: Field = Field::new_name("key", tag::KEY);
+const VALUE: Field = Field::new("value", tag::VALUE, Kind::Value);
+const ID: Field = Field::new("id", tag::ENTRY_LOG, Kind::EntryId);
+const OPERATIONS: Field = Field::new("operations", tag::LIST_LENGTH, Kind::Operations);
+const NOTE: Field = Field::new("note", tag::NOTE, Kind::Text).into_optional();
+const OPERATOR: Field = Field::new_name("operator", tag::OPERATOR).into_optional();
+
+const CONDITION_FIELDS: &[Field] = &[
+    KEY,
+    Field::new_alternative("equals", tag::VALUE, Kind::Value),
+    Field::new_alternative("absent", tag::NO_VALUE, Kind::Flag),
+];
+const MUTATION_FIELDS: &[Field] = &[
+    KEY,
+    Field::new_alternative("put", tag::VALUE, Kind::Value),
+    Field::new_alternative("delete", tag::NO_VALUE, Kind::Flag),
+    Field::new_alternative(
+        "add",
+        tag::DELTA,
+        Kind::Delta {
+            is_zero_valid: true,
+        },
+    ),
+];
+const CONDITIONS: Field = Field::new(
+    "conditions",
+    tag::LIST_LENGTH,
+    Kind::Objects(CONDITION_FIELDS),
+);
+const MUTATIONS: Field = Field::new(
+    "mutations",
+    tag::LIST_LENGTH,
+    Kind::Objects(MUTATION_FIELDS),
+);
+
+/// Defines a type whose fields are followed by the note and the operator.
+macro_rules! define_type {
+    ($name:literal, $tag:ident: $($field:ident)*) => {
+        OperationType { name: $name, tag: tag::$tag, fields: &[$($field,)* NOTE, OPERATOR] }
+    };
+}
+
+pub(super) const OPERATION_TYPES: &[OperationType] = &[
+    define_type!("stock.receive", STOCK_RECEIVE: SITE ITEM LOT QUANTITY),
+    define_type!("stock.issue", STOCK_ISSUE: SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION),
+    define_type!("stock.move", STOCK_MOVE: FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION),
+    define_type!("stock.adjust", STOCK_ADJUST: SITE ITEM LOT DELTA),
+    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID),
+    define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
+    define_type!("stock.release", STOCK_RELEASE: RESERVATION),
+    define_type!("task.create", TASK_CREATE: TASK SITE TITLE),
+    define_type!("task.claim", TASK_CLAIM: TASK),
+    define_type!("task.release", TASK_RELEASE: TASK),
+    define_type!("task.complete", TASK_COMPLETE: TASK),
+    define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT),
+    define_type!("handoff.offer", HANDOFF_OFFER: HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION),
+    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF ACCEPTED),
+    define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF),
+    define_type!("kv.put", KV_PUT: KEY VALUE),
+    define_type!("kv.delete", KV_DELETE: KEY),
+    define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),
+    define_type!("conflict.resolve", CONFLICT_RESOLVE: ID),
+    // After the list, a note could not be told from that of the last operation.
+    OperationType {
+        name: "batch",
+        tag: tag::BATCH,
+        fields: &[NOTE, OPERATOR, OPERATIONS],
+    },
+];

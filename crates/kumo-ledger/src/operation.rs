@@ -1,0 +1,416 @@
+//! Operations, borrowed from their bytes.
+//!
+//! A stolen key can sign any bytes, so decoding checks everything that JSON parsing checks, except
+//! NFC: that depends on the Unicode version, and all nodes must agree on every outcome.
+
+use kumo_log::codec::{decode_zigzag, read_bytes, read_varint};
+use kumo_log::{DecodeError, EntryId, LogId};
+use kumo_view::Reason;
+
+use crate::json::value::is_valid_value;
+use crate::rows::StockKey;
+use crate::{MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, tag};
+
+/// The bytes are not an operation.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Malformed;
+
+impl From<DecodeError> for Malformed {
+    fn from(_: DecodeError) -> Self {
+        Self
+    }
+}
+
+impl From<Malformed> for Reason {
+    fn from(_: Malformed) -> Self {
+        Self::MALFORMED
+    }
+}
+
+/// Any operation other than a batch, without its note and operator.
+pub(crate) enum Operation<'a> {
+    Receive(StockKey<'a>, u64),
+    Issue(Withdrawal<'a>),
+    Move(Transfer<'a>),
+    Adjust(StockKey<'a>, i64),
+    Count(Count<'a>),
+    Reserve {
+        reservation: &'a [u8],
+        stock: StockKey<'a>,
+        quantity: u64,
+        holder: Option<&'a [u8]>,
+    },
+    ReleaseReservation(&'a [u8]),
+    CreateTask {
+        task: &'a [u8],
+        site: &'a [u8],
+        title: &'a [u8],
+    },
+    ChangeTask(&'a [u8], TaskChange<'a>),
+    OfferHandoff(&'a [u8], Transfer<'a>),
+    AcceptHandoff(&'a [u8], Option<u64>),
+    CancelHandoff(&'a [u8]),
+    Mutate(Mutation<'a>),
+    Transact(Vec<Condition<'a>>, Vec<Mutation<'a>>),
+    ResolveConflict(EntryId),
+}
+
+pub(crate) struct Withdrawal<'a> {
+    pub stock: StockKey<'a>,
+    pub quantity: u64,
+    pub reservation: Option<&'a [u8]>,
+}
+
+pub(crate) struct Transfer<'a> {
+    pub source: Withdrawal<'a>,
+    pub to: &'a [u8],
+}
+
+impl<'a> Transfer<'a> {
+    pub fn destination(&self) -> StockKey<'a> {
+        StockKey {
+            site: self.to,
+            ..self.source.stock
+        }
+    }
+}
+
+pub(crate) struct Count<'a> {
+    pub stock: StockKey<'a>,
+    pub counted: u64,
+    /// `None` until the writer's node has prepared the operation.
+    pub observation: Option<Observation>,
+    /// The number of bytes that follow the field `counted`, where the observation is inserted.
+    pub remaining_bytes: usize,
+}
+
+/// What the writer of a count saw.
+#[derive(Clone, Copy)]
+pub(crate) struct Observation {
+    pub quantity: u64,
+    pub count_id: Option<EntryId>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum TaskChange<'a> {
+    Claim,
+    Release,
+    Complete,
+    HandOff(&'a [u8]),
+}
+
+pub(crate) struct Condition<'a> {
+    pub key: &'a [u8],
+    /// `None` requires the key to be absent.
+    pub expected: Option<&'a [u8]>,
+}
+
+pub(crate) struct Mutation<'a> {
+    pub key: &'a [u8],
+    pub change: ValueChange<'a>,
+}
+
+pub(crate) enum ValueChange<'a> {
+    Put(&'a [u8]),
+    Delete,
+    Add(i64),
+}
+
+impl Operation<'_> {
+    /// The stock that the operation takes out of a site, if it can name a reservation.
+    pub fn withdrawal(&self) -> Option<&Withdrawal<'_>> {
+        match self {
+            Self::Issue(withdrawal) => Some(withdrawal),
+            Self::Move(transfer) | Self::OfferHandoff(_, transfer) => Some(&transfer.source),
+            _ => None,
+        }
+    }
+
+    pub fn names_site(&self, site: &[u8]) -> bool {
+        match self {
+            Self::Receive(stock, _)
+            | Self::Adjust(stock, _)
+            | Self::Issue(Withdrawal { stock, .. })
+            | Self::Count(Count { stock, .. })
+            | Self::Reserve { stock, .. } => stock.site == site,
+            Self::Move(transfer) | Self::OfferHandoff(_, transfer) => {
+                transfer.source.stock.site == site || transfer.to == site
+            }
+            Self::CreateTask {
+                site: task_site, ..
+            } => *task_site == site,
+            _ => false,
+        }
+    }
+}
+
+/// Calls `visit` with the operation in `bytes`, or with each operation of a batch, until one fails.
+///
+/// Without `CHECK_TEXT`, names and values are not checked to be UTF-8 and JSON.
+#[inline(always)]
+pub(crate) fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
+    bytes: &'a [u8],
+    mut visit: impl FnMut(&Operation<'a>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut reader = FieldReader::<CHECK_TEXT> { input: bytes };
+    let mut count = 1;
+    if reader.read_flag(tag::BATCH)? {
+        reader.skip_annotations()?;
+        count = reader.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)?;
+    }
+    for _ in 0..count {
+        let operation = reader.read_operation()?;
+        reader.skip_annotations()?;
+        visit(&operation)?;
+    }
+    match reader.input {
+        [] => Ok(()),
+        _ => Err(Malformed.into()),
+    }
+}
+
+/// Reads fields that must come in a fixed order.
+pub(crate) struct FieldReader<'a, const CHECK_TEXT: bool> {
+    pub input: &'a [u8],
+}
+
+impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
+    #[inline(always)]
+    fn read_operation(&mut self) -> Result<Operation<'a>, Malformed> {
+        let type_tag = *self.input.first().ok_or(Malformed)?;
+        self.read_flag(type_tag)?;
+        Ok(match type_tag {
+            tag::STOCK_RECEIVE => Operation::Receive(self.read_stock_key()?, self.read_quantity()?),
+            tag::STOCK_ISSUE => Operation::Issue(self.read_withdrawal()?),
+            tag::STOCK_MOVE => Operation::Move(self.read_transfer()?),
+            tag::STOCK_ADJUST => match (self.read_stock_key()?, self.read_delta()?) {
+                (_, 0) => return Err(Malformed),
+                (stock, delta) => Operation::Adjust(stock, delta),
+            },
+            tag::STOCK_COUNT => Operation::Count(self.read_count()?),
+            tag::STOCK_RESERVE => Operation::Reserve {
+                reservation: self.read_name(tag::RESERVATION)?,
+                stock: self.read_stock_key()?,
+                quantity: self.read_quantity()?,
+                holder: self.read_optional_name(tag::MEMBER)?,
+            },
+            tag::STOCK_RELEASE => Operation::ReleaseReservation(self.read_name(tag::RESERVATION)?),
+            tag::TASK_CREATE => Operation::CreateTask {
+                task: self.read_name(tag::TASK)?,
+                site: self.read_name(tag::SITE)?,
+                title: self.read_text(tag::TITLE, 0, MAX_TEXT_BYTES)?,
+            },
+            tag::TASK_CLAIM..=tag::TASK_HANDOFF => {
+                let task = self.read_name(tag::TASK)?;
+                let change = match type_tag {
+                    tag::TASK_CLAIM => TaskChange::Claim,
+                    tag::TASK_RELEASE => TaskChange::Release,
+                    tag::TASK_COMPLETE => TaskChange::Complete,
+                    _ => TaskChange::HandOff(self.read_name(tag::MEMBER)?),
+                };
+                Operation::ChangeTask(task, change)
+            }
+            tag::HANDOFF_OFFER => {
+                Operation::OfferHandoff(self.read_name(tag::HANDOFF)?, self.read_transfer()?)
+            }
+            tag::HANDOFF_ACCEPT => {
+                let handoff = self.read_name(tag::HANDOFF)?;
+                Operation::AcceptHandoff(handoff, self.read_optional_amount(tag::QUANTITY)?)
+            }
+            tag::HANDOFF_CANCEL => Operation::CancelHandoff(self.read_name(tag::HANDOFF)?),
+            tag::KV_PUT | tag::KV_DELETE => Operation::Mutate(Mutation {
+                key: self.read_name(tag::KEY)?,
+                change: match type_tag {
+                    tag::KV_PUT => ValueChange::Put(self.read_value()?),
+                    _ => ValueChange::Delete,
+                },
+            }),
+            tag::KV_TRANSACT => Operation::Transact(
+                self.read_list(Self::read_condition)?,
+                self.read_list(Self::read_mutation)?,
+            ),
+            tag::CONFLICT_RESOLVE => Operation::ResolveConflict(self.read_entry_id()?),
+            _ => return Err(Malformed),
+        })
+    }
+
+    #[inline(always)]
+    fn skip_annotations(&mut self) -> Result<(), Malformed> {
+        if self.has_next(tag::NOTE) {
+            self.read_text(tag::NOTE, 0, MAX_TEXT_BYTES)?;
+        }
+        self.read_optional_name(tag::OPERATOR).map(drop)
+    }
+
+    #[inline(always)]
+    fn read_stock_key(&mut self) -> Result<StockKey<'a>, Malformed> {
+        Ok(StockKey {
+            site: self.read_name(tag::SITE)?,
+            item: self.read_name(tag::ITEM)?,
+            lot: match self.has_next(tag::LOT) {
+                true => self.read_text(tag::LOT, 0, MAX_NAME_BYTES)?,
+                false => b"",
+            },
+        })
+    }
+
+    #[inline(always)]
+    fn read_withdrawal(&mut self) -> Result<Withdrawal<'a>, Malformed> {
+        Ok(Withdrawal {
+            stock: self.read_stock_key()?,
+            quantity: self.read_quantity()?,
+            reservation: self.read_optional_name(tag::RESERVATION)?,
+        })
+    }
+
+    #[inline(always)]
+    fn read_transfer(&mut self) -> Result<Transfer<'a>, Malformed> {
+        let from = self.read_name(tag::SITE)?;
+        // The fields after `from` have the layout of a withdrawal at `to`.
+        let mut source = self.read_withdrawal()?;
+        let to = std::mem::replace(&mut source.stock.site, from);
+        Ok(Transfer { source, to })
+    }
+
+    fn read_count(&mut self) -> Result<Count<'a>, Malformed> {
+        let stock = self.read_stock_key()?;
+        let counted = self.read_integer(tag::BALANCE, 0, MAX_QUANTITY)?;
+        let remaining_bytes = self.input.len();
+        let mut observation = None;
+        if let Some(quantity) = self.read_optional_amount(tag::BALANCE)? {
+            let count_id = self.has_next(tag::ENTRY_LOG).then(|| self.read_entry_id());
+            let count_id = count_id.transpose()?;
+            observation = Some(Observation { quantity, count_id });
+        }
+        Ok(Count {
+            stock,
+            counted,
+            observation,
+            remaining_bytes,
+        })
+    }
+
+    fn read_condition(&mut self) -> Result<Condition<'a>, Malformed> {
+        let key = self.read_name(tag::KEY)?;
+        let is_absent = self.read_flag(tag::NO_VALUE)?;
+        let expected = (!is_absent).then(|| self.read_value()).transpose()?;
+        Ok(Condition { key, expected })
+    }
+
+    fn read_mutation(&mut self) -> Result<Mutation<'a>, Malformed> {
+        let key = self.read_name(tag::KEY)?;
+        let change = if self.read_flag(tag::NO_VALUE)? {
+            ValueChange::Delete
+        } else if self.has_next(tag::DELTA) {
+            ValueChange::Add(self.read_delta()?)
+        } else {
+            ValueChange::Put(self.read_value()?)
+        };
+        Ok(Mutation { key, change })
+    }
+
+    fn read_list<T>(
+        &mut self,
+        read_element: fn(&mut Self) -> Result<T, Malformed>,
+    ) -> Result<Vec<T>, Malformed> {
+        let length = self.read_integer(tag::LIST_LENGTH, 0, MAX_LIST_LENGTH as u64)?;
+        (0..length).map(|_| read_element(self)).collect()
+    }
+
+    pub fn read_entry_id(&mut self) -> Result<EntryId, Malformed> {
+        let log = self.read_string(tag::ENTRY_LOG)?;
+        Ok(EntryId {
+            log: LogId(log.try_into().map_err(|_| Malformed)?),
+            index: self.read_integer(tag::ENTRY_INDEX, 0, u64::MAX)?,
+        })
+    }
+
+    fn read_value(&mut self) -> Result<&'a [u8], Malformed> {
+        let value = self.read_string(tag::VALUE)?;
+        (!CHECK_TEXT || is_valid_value(value))
+            .then_some(value)
+            .ok_or(Malformed)
+    }
+
+    #[inline(always)]
+    fn read_name(&mut self, tag: u8) -> Result<&'a [u8], Malformed> {
+        self.read_text(tag, 1, MAX_NAME_BYTES)
+    }
+
+    #[inline(always)]
+    fn read_optional_name(&mut self, tag: u8) -> Result<Option<&'a [u8]>, Malformed> {
+        self.has_next(tag).then(|| self.read_name(tag)).transpose()
+    }
+
+    #[inline(always)]
+    fn read_text(
+        &mut self,
+        tag: u8,
+        min_bytes: usize,
+        max_bytes: usize,
+    ) -> Result<&'a [u8], Malformed> {
+        let text = self.read_string(tag)?;
+        let is_valid = (min_bytes..=max_bytes).contains(&text.len())
+            && (!CHECK_TEXT || text.is_ascii() || str::from_utf8(text).is_ok());
+        is_valid.then_some(text).ok_or(Malformed)
+    }
+
+    #[inline(always)]
+    pub fn read_string(&mut self, tag: u8) -> Result<&'a [u8], Malformed> {
+        let length = self.read_integer(tag, 0, u64::MAX)?;
+        Ok(read_bytes(&mut self.input, length)?)
+    }
+
+    #[inline(always)]
+    fn read_quantity(&mut self) -> Result<u64, Malformed> {
+        self.read_integer(tag::QUANTITY, 1, MAX_QUANTITY)
+    }
+
+    fn read_optional_amount(&mut self, tag: u8) -> Result<Option<u64>, Malformed> {
+        self.has_next(tag)
+            .then(|| self.read_integer(tag, 0, MAX_QUANTITY))
+            .transpose()
+    }
+
+    pub fn read_delta(&mut self) -> Result<i64, Malformed> {
+        self.read_integer(tag::DELTA, 0, 2 * MAX_QUANTITY)
+            .map(decode_zigzag)
+    }
+
+    /// Reads the field `tag`, whose value must be 0, if it is next.
+    #[inline(always)]
+    pub fn read_flag(&mut self, tag: u8) -> Result<bool, Malformed> {
+        Ok(self.has_next(tag) && self.read_integer(tag, 0, 0)? == 0)
+    }
+
+    #[inline(always)]
+    pub fn read_integer(&mut self, tag: u8, min: u64, max: u64) -> Result<u64, Malformed> {
+        let value = match *self.input {
+            [next_tag, byte @ ..0x80, ..] if next_tag == tag => {
+                self.input = &self.input[2..];
+                byte.into()
+            }
+            [next_tag, ..] if next_tag == tag => {
+                let mut input = &self.input[1..];
+                let value = read_varint(&mut input)?;
+                self.input = input;
+                value
+            }
+            _ => return Err(Malformed),
+        };
+        (min..=max)
+            .contains(&value)
+            .then_some(value)
+            .ok_or(Malformed)
+    }
+
+    #[inline(always)]
+    pub fn has_next(&self, tag: u8) -> bool {
+        self.input.first() == Some(&tag)
+    }
+}
+
+pub(crate) fn write_entry_id(output: &mut Vec<u8>, id: EntryId) {
+    kumo_log::field::write_bytes(output, tag::ENTRY_LOG, &id.log.0);
+    kumo_log::field::write_integer(output, tag::ENTRY_INDEX, id.index);
+}

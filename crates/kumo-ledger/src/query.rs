@@ -1,0 +1,462 @@
+//! Paginated reads of the ledger's rows. Filters are normalized to NFC, as names are.
+
+use std::borrow::Cow;
+use std::ops::ControlFlow;
+
+use kumo_log::{DecodeError, EntryId};
+use kumo_view::{Conflict, Rows, ViewError};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use utoipa::ToSchema;
+
+use crate::application::contains_operation;
+use crate::json::normalize_name;
+use crate::rows::{Balance, Handoff, NAME_SEPARATOR, Reservation, Table, Task, decode_key};
+use crate::{Ledger, format_operation};
+
+/// A page ends early once its rows have this many bytes, so that large values cannot exhaust memory.
+pub const MAX_PAGE_BYTES: usize = 8 << 20;
+
+/// Which part of a list to return.
+#[derive(Clone, Copy, Debug)]
+pub struct PageRequest<'a> {
+    /// The previous page's [`Page::next`].
+    pub after: Option<&'a str>,
+    /// The most items to return; 0 counts as 1.
+    pub limit: usize,
+}
+
+/// Part of a list, in ascending order of names.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Page<T> {
+    /// The items.
+    pub items: Vec<T>,
+    /// The cursor of the next page, if there are more items.
+    pub next: Option<String>,
+}
+
+/// A query failed.
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    /// The parameter `after` was not returned by this list.
+    #[error("parameter `after` is {0:?}, which is not a cursor of this list")]
+    InvalidCursor(String),
+    /// The rows could not be read.
+    #[error(transparent)]
+    View(#[from] ViewError),
+}
+
+/// The stock of one lot at one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StockItem {
+    /// The site.
+    pub site: String,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity on hand, `reserved` included. Never 0.
+    pub quantity: u64,
+    /// The sum of the open reservations.
+    pub reserved: u64,
+}
+
+/// The total that handoffs of one lot to one site lost in transit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct LossItem {
+    /// The destination.
+    pub site: String,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity that was offered and not accepted.
+    pub quantity: u64,
+}
+
+/// A task that is not completed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TaskItem {
+    /// The task's name.
+    pub task: String,
+    /// The site.
+    pub site: String,
+    /// The title.
+    pub title: String,
+    /// The owner's member name, if the task is claimed.
+    pub owner: Option<String>,
+}
+
+/// Stock in transit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct HandoffItem {
+    /// The handoff's name.
+    pub handoff: String,
+    /// The site that the stock left.
+    pub from: String,
+    /// The destination.
+    pub to: String,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The offered quantity.
+    pub quantity: u64,
+}
+
+/// Stock that is set aside for one member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReservationItem {
+    /// The reservation's name.
+    pub reservation: String,
+    /// The name of the member that may use it.
+    pub holder: String,
+    /// The site.
+    pub site: String,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity that is left. Never 0.
+    pub quantity: u64,
+}
+
+/// An operation that its writer saw applied and that the view rejects.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConflictItem {
+    /// The entry's id, as `LOG:INDEX`.
+    pub id: String,
+    /// The writer's member name.
+    pub writer: String,
+    /// The operation as it was written.
+    #[schema(value_type = Object)]
+    pub operation: Box<RawValue>,
+    /// Why it is rejected.
+    pub reason: String,
+}
+
+/// A key and its value.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ValueItem {
+    /// The key.
+    pub key: String,
+    /// Any JSON, with its numbers as they were written.
+    #[schema(value_type = Value)]
+    pub value: Box<RawValue>,
+}
+
+/// Lists stock by site, item and lot.
+pub fn list_stock(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<StockItem>, QueryError> {
+    list_balances(
+        rows,
+        Table::Stock,
+        [site, item],
+        request,
+        |[site, item, lot], balance| StockItem {
+            site,
+            item,
+            lot,
+            quantity: balance.quantity,
+            reserved: balance.reserved,
+        },
+    )
+}
+
+/// Lists losses in transit by destination site, item and lot.
+pub fn list_losses(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<LossItem>, QueryError> {
+    list_balances(
+        rows,
+        Table::Loss,
+        [site, item],
+        request,
+        |[site, item, lot], balance| LossItem {
+            site,
+            item,
+            lot,
+            quantity: balance.quantity,
+        },
+    )
+}
+
+/// Lists tasks by name. A filter scans every task.
+pub fn list_tasks(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    owner: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<TaskItem>, QueryError> {
+    let (site, owner) = (site.map(normalize_name), owner.map(normalize_name));
+    list_rows(rows, &[Table::Task as u8], request, |key, value| {
+        let row = Task::decode(value)?;
+        if !matches_filter(&site, Some(row.site)) || !matches_filter(&owner, row.owner) {
+            return Ok(None);
+        }
+        let [task] = decode_key(key)?;
+        Ok(Some(TaskItem {
+            task,
+            site: decode_text(row.site)?,
+            title: decode_text(row.title)?,
+            owner: row.owner.map(decode_text).transpose()?,
+        }))
+    })
+}
+
+/// Lists open handoffs by name.
+pub fn list_handoffs(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    list_rows(rows, &[Table::Handoff as u8], request, |key, value| {
+        let ([handoff], row) = (decode_key(key)?, Handoff::decode(value)?);
+        Ok(Some(HandoffItem {
+            handoff,
+            from: decode_text(row.source.site)?,
+            to: decode_text(row.to)?,
+            item: decode_text(row.source.item)?,
+            lot: decode_text(row.source.lot)?,
+            quantity: row.quantity,
+        }))
+    })
+}
+
+/// Lists open reservations by name.
+pub fn list_reservations(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+) -> Result<Page<ReservationItem>, QueryError> {
+    list_rows(rows, &[Table::Reservation as u8], request, |key, value| {
+        let ([reservation], row) = (decode_key(key)?, Reservation::decode(value)?);
+        Ok(Some(ReservationItem {
+            reservation,
+            holder: decode_text(row.holder)?,
+            site: decode_text(row.stock.site)?,
+            item: decode_text(row.stock.item)?,
+            lot: decode_text(row.stock.lot)?,
+            quantity: row.quantity,
+        }))
+    })
+}
+
+/// Lists the keys that start with `prefix`, with their values.
+pub fn list_values(
+    rows: &dyn Rows,
+    prefix: &str,
+    request: PageRequest<'_>,
+) -> Result<Page<ValueItem>, QueryError> {
+    let prefix = Table::Value.encode_key(&[normalize_name(prefix).as_bytes()]);
+    list_rows(rows, &prefix, request, |key, value| {
+        decode_value_item(key, value).map(Some)
+    })
+}
+
+/// Returns one key with its value.
+pub fn get_value(rows: &dyn Rows, key: &str) -> Result<Option<ValueItem>, QueryError> {
+    let key = Table::Value.encode_key(&[normalize_name(key).as_bytes()]);
+    let item = rows.get(&key)?.map(|value| decode_value_item(&key, &value));
+    Ok(item.transpose().map_err(ViewError::from)?)
+}
+
+/// Lists unresolved conflicts by id. `site` matches an operation's `site`, or its sites `from` and
+/// `to`, also inside a batch.
+pub fn list_conflicts(
+    rows: &dyn Rows,
+    writer: Option<&str>,
+    site: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<ConflictItem>, QueryError> {
+    let (writer, site) = (writer.map(normalize_name), site.map(normalize_name));
+    let parse_cursor = |cursor: &str| {
+        cursor
+            .parse::<EntryId>()
+            .map_err(|_| QueryError::InvalidCursor(cursor.into()))
+    };
+    let mut page = PageBuilder::new(request);
+    Conflict::scan(
+        rows,
+        request.after.map(parse_cursor).transpose()?,
+        |conflict| {
+            let names_site = |site: &str| {
+                contains_operation(conflict.operation, |operation| {
+                    operation.names_site(site.as_bytes())
+                })
+            };
+            if !matches_filter(&writer, Some(conflict.writer.as_bytes()))
+                || !site.as_deref().is_none_or(names_site)
+            {
+                return ControlFlow::Continue(());
+            }
+            let reason = conflict.outcome.decode(&Ledger).reason();
+            let item = ConflictItem {
+                id: conflict.id.to_string(),
+                writer: conflict.writer.to_owned(),
+                operation: format_operation(conflict.operation),
+                reason: reason.map(|reason| reason.to_string()).unwrap_or_default(),
+            };
+            page.push(item, conflict.operation.len(), || conflict.id.to_string())
+        },
+    )?;
+    Ok(page.page)
+}
+
+fn list_balances<T>(
+    rows: &dyn Rows,
+    table: Table,
+    filters: [Option<&str>; 2],
+    request: PageRequest<'_>,
+    build_item: impl Fn([String; 3], Balance) -> T,
+) -> Result<Page<T>, QueryError> {
+    let [site, item] = filters.map(|filter| filter.map(normalize_name));
+    let decode =
+        |key: &[u8], value: &[u8]| Ok(Some(build_item(decode_key(key)?, Balance::decode(value)?)));
+    let prefix = match (&site, &item) {
+        (None, None) => vec![table as u8],
+        (Some(site), None) => table.encode_key(&[site.as_bytes(), b""]),
+        (Some(site), Some(item)) => table.encode_key(&[site.as_bytes(), item.as_bytes(), b""]),
+        (None, Some(item)) => return list_item_at_each_site(rows, table, item, request, decode),
+    };
+    list_rows(rows, &prefix, request, decode)
+}
+
+/// Seeks to `item` in each site, instead of scanning every site's other items.
+fn list_item_at_each_site<T>(
+    rows: &dyn Rows,
+    table: Table,
+    item: &str,
+    request: PageRequest<'_>,
+    decode: impl Fn(&[u8], &[u8]) -> Result<Option<T>, DecodeError>,
+) -> Result<Page<T>, QueryError> {
+    let start = decode_cursor(table as u8, request)?;
+    let mut page = PageBuilder::new(request);
+    let mut site_start = start.clone();
+    while page.page.next.is_none() {
+        let mut next_key = None;
+        rows.scan(&site_start, Some(&[table as u8 + 1]), &mut |key, _| {
+            next_key = Some(decode_key::<3>(key));
+            ControlFlow::Break(())
+        })?;
+        let Some([site, ..]) = next_key.transpose().map_err(ViewError::from)? else {
+            break;
+        };
+        let prefix = table.encode_key(&[site.as_bytes(), item.as_bytes(), b""]);
+        page.scan_prefix(rows, &prefix, &start, &decode)?;
+        site_start = table.encode_key(&[site.as_bytes()]);
+        site_start.push(NAME_SEPARATOR + 1);
+    }
+    Ok(page.page)
+}
+
+/// Lists the rows whose keys start with `prefix`, and for which `decode` returns an item.
+fn list_rows<T>(
+    rows: &dyn Rows,
+    prefix: &[u8],
+    request: PageRequest<'_>,
+    decode: impl Fn(&[u8], &[u8]) -> Result<Option<T>, DecodeError>,
+) -> Result<Page<T>, QueryError> {
+    let mut page = PageBuilder::new(request);
+    page.scan_prefix(rows, prefix, &decode_cursor(prefix[0], request)?, &decode)?;
+    Ok(page.page)
+}
+
+/// Returns the smallest key that the page may contain. A cursor is the last returned key, in hex.
+fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u8>, QueryError> {
+    let Some(cursor) = request.after else {
+        return Ok(vec![table]);
+    };
+    match hex::decode(cursor) {
+        Ok(key) if key.first() == Some(&table) => Ok([&key[..], &[0]].concat()),
+        _ => Err(QueryError::InvalidCursor(cursor.into())),
+    }
+}
+
+struct PageBuilder<T> {
+    page: Page<T>,
+    limit: usize,
+    byte_count: usize,
+    /// The cursor of the item that filled the page. It is returned only if another item follows.
+    last_cursor: Option<String>,
+}
+
+impl<T> PageBuilder<T> {
+    fn new(request: PageRequest<'_>) -> Self {
+        Self {
+            page: Page {
+                items: Vec::new(),
+                next: None,
+            },
+            limit: request.limit,
+            byte_count: 0,
+            last_cursor: None,
+        }
+    }
+
+    fn push(
+        &mut self,
+        item: T,
+        byte_count: usize,
+        encode_cursor: impl FnOnce() -> String,
+    ) -> ControlFlow<()> {
+        if self.last_cursor.is_some() {
+            self.page.next = self.last_cursor.clone();
+            return ControlFlow::Break(());
+        }
+        self.page.items.push(item);
+        self.byte_count += byte_count;
+        if self.page.items.len() >= self.limit || self.byte_count >= MAX_PAGE_BYTES {
+            self.last_cursor = Some(encode_cursor());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn scan_prefix(
+        &mut self,
+        rows: &dyn Rows,
+        prefix: &[u8],
+        start: &[u8],
+        decode: &impl Fn(&[u8], &[u8]) -> Result<Option<T>, DecodeError>,
+    ) -> Result<(), ViewError> {
+        // No key contains the byte 0xff.
+        let (start, end) = (start.max(prefix), [prefix, &[0xff]].concat());
+        let mut result = Ok(());
+        if *start < *end {
+            rows.scan(
+                start,
+                Some(&end),
+                &mut |key, value| match decode(key, value) {
+                    Ok(None) => ControlFlow::Continue(()),
+                    Ok(Some(item)) => self.push(item, value.len(), || hex::encode(key)),
+                    Err(error) => {
+                        result = Err(error.into());
+                        ControlFlow::Break(())
+                    }
+                },
+            )?;
+        }
+        result
+    }
+}
+
+fn matches_filter(filter: &Option<Cow<'_, str>>, name: Option<&[u8]>) -> bool {
+    filter
+        .as_ref()
+        .is_none_or(|filter| name == Some(filter.as_bytes()))
+}
+
+fn decode_text(bytes: &[u8]) -> Result<String, DecodeError> {
+    String::from_utf8(bytes.to_vec()).map_err(|_| DecodeError::Invalid("ledger text"))
+}
+
+fn decode_value_item(key: &[u8], value: &[u8]) -> Result<ValueItem, DecodeError> {
+    let [key] = decode_key(key)?;
+    let value = serde_json::from_slice(value).map_err(|_| DecodeError::Invalid("ledger value"))?;
+    Ok(ValueItem { key, value })
+}
