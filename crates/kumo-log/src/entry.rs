@@ -12,7 +12,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DecodeError, EntryId, Hash, Head, LogId, Signature,
+    DecodeError, Hash, Head, LogId, Signature,
     codec::{self, check_limit, read_array, read_byte, read_varint, write_varint},
 };
 
@@ -176,18 +176,13 @@ impl<'a> Payload<'a> {
 
 /// A confirmer's record, made without a majority, that fixes the order of the work that it holds.
 ///
-/// `parents` and `covered` restate the causal past that the entry's heads imply, so that anchored
-/// cuts follow from the anchors alone.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The entry's heads list every log that it is the first to anchor, so that anchored cuts follow from
+/// the anchors alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Anchor {
-    /// The greatest weight among `parents`, plus the number of entries that this anchor is the first
-    /// to anchor.
+    /// The greatest weight among the unconfirmed anchors that its writer held, plus the number of
+    /// entries that it is the first to anchor, itself included.
     pub weight: u64,
-    /// The unconfirmed anchors in the causal past that are in no other one's past.
-    pub parents: Vec<EntryId>,
-    /// The length of each log that this anchor is the first to anchor, by ascending log id. The
-    /// anchor's own entry is implied.
-    pub covered: Vec<Head>,
 }
 
 /// A writer's signature of its log at one length.

@@ -1,1 +1,29 @@
-//! The causal graph and the ordering rule.
+//! The causal graph of unconfirmed entries, and the rule that orders them.
+//!
+//! - [`reference`](mod@reference) is the rule's definition, for checkers.
+//! - [`order_segment`] and [`order_checkpoint`] order confirmed entries.
+//! - [`Graph`] stores unconfirmed runs, and holds entries once their dependencies are met.
+//! - [`TailSnapshot`] is an immutable copy of a graph, which another thread can read.
+//! - [`OrderTracker`] follows successive snapshots and maintains their [`TailOrder`].
+
+mod anchor;
+mod anchor_sequence;
+mod graph;
+mod log_tail;
+mod merge;
+pub mod reference;
+mod segment;
+mod snapshot;
+mod stored_batch;
+mod tail;
+mod window;
+
+pub use graph::{
+    Block, BlockSummary, Collection, EntryCounts, Graph, Insertion, LosingBranch, Proposal,
+    ProposalLimits, RunStatus, SpillPlan, WriterUsage,
+};
+pub use log_tail::{LogLengths, LogSlot};
+pub use segment::{EntryLocation, SliceError, order_checkpoint, order_segment, verify_slices};
+pub use snapshot::TailSnapshot;
+pub use stored_batch::{BatchId, BatchLoader, LoadError};
+pub use tail::{OrderMark, OrderReader, OrderTracker, OrderedEntries, OrderedId, TailOrder};

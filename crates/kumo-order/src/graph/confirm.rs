@@ -1,0 +1,231 @@
+//! Removes entries that are confirmed, or are on a losing branch of a fork.
+
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_log::{Hash, LogHeader, LogId, Run, Slice, extend_chain, pack};
+
+use super::{Graph, remove_runs};
+use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail};
+
+/// Unconfirmed runs that contradict the confirmed branch of their log.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LosingBranch {
+    /// The forked log.
+    pub log: LogId,
+    /// Identifies its writer.
+    pub header: LogHeader,
+    /// The discarded runs, at least one. The last one's signed head proves the fork.
+    pub runs: Vec<Run>,
+}
+
+impl Graph {
+    /// Drops the entries that the next `checkpoint` confirms, and holds those that waited for it.
+    ///
+    /// `pack_bytes` is decoded only if the checkpoint confirms more of a log than the graph has, while
+    /// the graph has some of it.
+    pub fn apply_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        pack_bytes: &[u8],
+        chain_after: &ChainState,
+    ) -> Result<Vec<LosingBranch>, LoadError> {
+        assert_eq!(checkpoint.index, self.chain().checkpoint_count());
+        let mut slices = None;
+        let mut losing_branches = Vec::new();
+        for update in &checkpoint.logs {
+            let Some(tail) = self.find_active_tail(&update.log) else {
+                continue;
+            };
+            let is_same_branch = match tail.compute_hash_at(update.length)? {
+                Some(hash) => hash == update.hash,
+                None => {
+                    let decode = || pack::decode(pack_bytes).unwrap_or_default();
+                    is_prefix_of_pack(tail, slices.get_or_insert_with(decode))
+                }
+            };
+            if !is_same_branch {
+                losing_branches.push(load_branch(tail)?);
+            }
+        }
+
+        self.state.chain = chain_after.clone();
+        let mut is_withdrawn = false;
+        for branch in &losing_branches {
+            is_withdrawn |= self.truncate_log(&branch.log, 0, None);
+        }
+        for update in &checkpoint.logs {
+            if let Some(slot) = self.state.find_slot(&update.log) {
+                self.confirm_prefix(slot, update.length, update.hash);
+            }
+            self.wake_head_waiters(update.log, update.length);
+        }
+        self.wake_checkpoint_waiters();
+        for header in checkpoint
+            .effects
+            .iter()
+            .filter_map(|effect| effect.closed_log)
+        {
+            is_withdrawn |= self.close_log(header.log_id(chain_after.database()));
+        }
+        if is_withdrawn || (!checkpoint.effects.is_empty() && self.has_miscounted_anchor()) {
+            self.withdraw_held_entries();
+        }
+        self.hold_ready_entries()?;
+        Ok(losing_branches)
+    }
+
+    /// Moves to a later `chain` without its checkpoints, and keeps every run that is still unconfirmed.
+    pub fn reset(&mut self, chain: &ChainState) -> Result<Vec<LosingBranch>, LoadError> {
+        let mut losing_branches = Vec::new();
+        let mut states = Vec::new();
+        for tail in self.state.iter_tails() {
+            let Some(state) = chain.logs().get(&tail.id) else {
+                continue;
+            };
+            let hash = tail.compute_hash_at(state.length)?;
+            if hash.is_some_and(|hash| hash != state.hash) && !tail.runs.is_empty() {
+                losing_branches.push(load_branch(tail)?);
+            }
+            states.push((tail.id, tail.slot, *state));
+        }
+
+        self.state.chain = chain.clone();
+        for branch in &losing_branches {
+            self.truncate_log(&branch.log, 0, None);
+        }
+        for (log, slot, state) in states {
+            self.confirm_prefix(slot, state.length, state.hash);
+            if state.is_closed {
+                self.close_log(log);
+            }
+        }
+        self.withdraw_held_entries();
+        self.hold_ready_entries()?;
+        Ok(losing_branches)
+    }
+
+    /// Drops the unconfirmed runs of `log`, because a proposal has another branch, and returns them.
+    pub fn discard_log(&mut self, log: &LogId) -> Result<Option<LosingBranch>, LoadError> {
+        let branch = self.find_active_tail(log).map(load_branch).transpose()?;
+        if self.truncate_log(log, 0, None) {
+            self.withdraw_held_entries();
+        }
+        self.hold_ready_entries()?;
+        Ok(branch)
+    }
+
+    /// Drops an unreadable batch, and the runs that follow it in its logs, so that peers can supply
+    /// them again. The error, if any, names another unreadable batch.
+    pub fn discard_batch(&mut self, id: BatchId) -> Result<(), LoadError> {
+        let mut truncations = Vec::new();
+        for tail in self.iter_active_tails() {
+            let mut runs = tail.iter_runs_from(0);
+            if let Some((end, _)) = runs.find(|(_, run)| run.batch.id == id) {
+                let previous_end = tail.runs.get_prev(&(end - 1)).map(|(end, _)| *end);
+                let length = previous_end.unwrap_or(tail.lengths.confirmed);
+                truncations.push((tail.id, length, tail.compute_hash_at(length)));
+            }
+        }
+        for (log, length, hash) in truncations {
+            match hash {
+                Ok(hash) => self.truncate_log(&log, length, hash),
+                Err(_) => self.truncate_log(&log, 0, None),
+            };
+        }
+        self.withdraw_held_entries();
+        self.hold_ready_entries()
+    }
+
+    fn find_active_tail(&self, log: &LogId) -> Option<&LogTail> {
+        let tail = self.state.find_tail(log);
+        tail.filter(|tail| tail.lengths.stored > tail.lengths.confirmed)
+    }
+
+    /// Raises the confirmed length of a log whose stored entries are on the confirmed branch.
+    fn confirm_prefix(&mut self, slot: LogSlot, length: u64, hash: Hash) {
+        if self.state.get_tail(slot).lengths.held < length {
+            self.waits.remove(slot);
+        }
+        let runs = self.update_log(slot, |tail| {
+            tail.raise_held_length(length);
+            (tail.lengths.confirmed, tail.confirmed_hash) = (length, hash);
+            tail.lengths.anchored = tail.lengths.anchored.max(length);
+            tail.covered_length = tail.covered_length.max(length);
+            if tail.lengths.stored <= length {
+                (tail.lengths.stored, tail.stored_hash) = (length, hash);
+            }
+            remove_runs(tail, 0..=length)
+        });
+        self.release_runs(runs);
+        self.schedule_log(slot);
+        if let Some(anchors) = self.log_anchors.get_mut(&slot) {
+            while let Some((_, serial)) = anchors.pop_front_if(|(index, _)| *index < length) {
+                self.state.anchors.remove(serial);
+            }
+            if anchors.is_empty() {
+                self.log_anchors.remove(&slot);
+            }
+        }
+    }
+
+    /// Ends `log` at its confirmed length. Returns whether that dropped a held entry.
+    fn close_log(&mut self, log: LogId) -> bool {
+        let is_withdrawn = self.truncate_log(&log, 0, None);
+        if let Some(slot) = self.state.find_slot(&log) {
+            self.update_log(slot, |tail| tail.is_closed = true);
+        }
+        self.wake_head_waiters(log, u64::MAX);
+        is_withdrawn
+    }
+
+    /// Drops the runs of `log` that end after `length`, where the chain hash is `hash`; without a
+    /// hash, all of them. Returns whether an entry was held, so that its dependents must be withdrawn.
+    fn truncate_log(&mut self, log: &LogId, length: u64, hash: Option<Hash>) -> bool {
+        let Some(tail) = self.find_active_tail(log) else {
+            return false;
+        };
+        let (slot, was_held) = (tail.slot, tail.lengths.held > tail.lengths.confirmed);
+        let (length, hash) = match hash {
+            Some(hash) => (length, hash),
+            None => (tail.lengths.confirmed, tail.confirmed_hash),
+        };
+        self.waits.remove(slot);
+        self.withdraw_log(slot);
+        let runs = self.update_log(slot, |tail| {
+            (tail.lengths.stored, tail.stored_hash) = (length, hash);
+            let runs = remove_runs(tail, length + 1..=u64::MAX);
+            tail.recount_staged_bytes();
+            runs
+        });
+        self.release_runs(runs);
+        self.recent_transfers.clear();
+        was_held
+    }
+
+    /// Whether the writer of an unconfirmed anchor has gained or lost the confirmer role.
+    fn has_miscounted_anchor(&self) -> bool {
+        self.log_anchors.iter().any(|(slot, anchors)| {
+            let is_confirmer = self.is_confirmer(&self.state.get_tail(*slot).header.writer);
+            let node = anchors
+                .front()
+                .and_then(|(_, serial)| self.state.anchors.get(*serial));
+            node.is_some_and(|node| node.is_counted != is_confirmer)
+        })
+    }
+}
+
+/// Whether the stored entries of `tail` are the first ones of its slice in a pack.
+fn is_prefix_of_pack(tail: &LogTail, slices: &[Slice]) -> bool {
+    let index = slices.binary_search_by_key(&tail.id, |slice| slice.log);
+    index.is_ok_and(|index| {
+        let common = slices[index].intersect(0..tail.lengths.stored);
+        extend_chain(tail.confirmed_hash, &common.entries) == tail.stored_hash
+    })
+}
+
+fn load_branch(tail: &LogTail) -> Result<LosingBranch, LoadError> {
+    Ok(LosingBranch {
+        log: tail.id,
+        header: tail.header,
+        runs: tail.load_runs(tail.lengths.confirmed..tail.lengths.stored)?,
+    })
+}

@@ -1,0 +1,301 @@
+//! Turns staged entries into held ones as their dependencies are met.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use hashbrown::HashMap;
+use kumo_chain::{Role, Roles};
+use kumo_log::{Entry, EntryId, Head, LogId, PublicKey};
+use smallvec::SmallVec;
+
+use super::Graph;
+use crate::{
+    BatchId, LoadError, LogSlot,
+    anchor::{AnchorNode, AnchorSerial, PackedCut, decode_weight},
+};
+
+/// Why the first staged entry of a log is not held.
+enum Wait {
+    Checkpoints(u64),
+    Heads {
+        heads: Vec<Head>,
+        unmet_count: usize,
+    },
+    /// Its writer lacked the needed role, or it depends on itself.
+    Invalid,
+}
+
+/// Each log with a staged entry is either ready to be examined or waiting.
+#[derive(Default)]
+pub(super) struct Waits {
+    /// By the batch of the first staged entry, so that a spilled batch is decoded about once.
+    ready: BTreeSet<(BatchId, LogSlot)>,
+    reasons: HashMap<LogSlot, Wait>,
+    by_head: BTreeSet<(Head, LogSlot)>,
+    by_checkpoint_count: BTreeSet<(u64, LogSlot)>,
+}
+
+impl Waits {
+    fn insert(&mut self, slot: LogSlot, wait: Wait) {
+        match &wait {
+            Wait::Checkpoints(count) => {
+                self.by_checkpoint_count.insert((*count, slot));
+            }
+            Wait::Heads { heads, .. } => {
+                self.by_head.extend(heads.iter().map(|head| (*head, slot)))
+            }
+            Wait::Invalid => {}
+        }
+        self.reasons.insert(slot, wait);
+    }
+
+    pub fn remove(&mut self, slot: LogSlot) {
+        match self.reasons.remove(&slot) {
+            Some(Wait::Checkpoints(count)) => {
+                self.by_checkpoint_count.remove(&(count, slot));
+            }
+            Some(Wait::Heads { heads, .. }) => {
+                for head in heads {
+                    self.by_head.remove(&(head, slot));
+                }
+            }
+            Some(Wait::Invalid) | None => {}
+        }
+    }
+
+    /// The waits for at most `length` entries of `log`.
+    fn iter_by_head(&self, log: LogId, length: u64) -> impl Iterator<Item = (Head, LogSlot)> {
+        let first = (Head { log, length: 0 }, LogSlot(0));
+        let last = (Head { log, length }, LogSlot(u32::MAX));
+        self.by_head.range(first..=last).copied()
+    }
+}
+
+impl Graph {
+    /// The entries that are not stored and that a staged entry directly depends on.
+    pub fn find_missing_ranges(&self) -> BTreeMap<LogId, Range<u64>> {
+        let heads = self.waits.by_head.iter().map(|(head, _)| head);
+        let ranges = heads.map(|head| (head.log, self.get_stored_length(&head.log)..head.length));
+        ranges.filter(|(_, indexes)| !indexes.is_empty()).collect()
+    }
+
+    /// The writer of each staged entry that waits for `log`, with the length that it waits for.
+    pub fn iter_waiting_writers(&self, log: &LogId) -> impl Iterator<Item = (PublicKey, u64)> {
+        let waits = self.waits.iter_by_head(*log, u64::MAX);
+        waits.map(|(head, slot)| (self.state.get_tail(slot).header.writer, head.length))
+    }
+
+    /// Marks a log for examination if it has a staged entry that is not known to wait.
+    pub(super) fn schedule_log(&mut self, slot: LogSlot) {
+        let tail = self.state.get_tail(slot);
+        if tail.lengths.held < tail.lengths.stored && !self.waits.reasons.contains_key(&slot) {
+            let (_, run) = tail.get_run(tail.lengths.held);
+            self.waits.ready.insert((run.batch.id, slot));
+        }
+    }
+
+    /// Holds every entry whose dependencies are met.
+    pub(super) fn hold_ready_entries(&mut self) -> Result<(), LoadError> {
+        while let Some((_, slot)) = self.waits.ready.pop_first() {
+            let result = self.hold_next_run(slot);
+            self.schedule_log(slot);
+            result?;
+        }
+        Ok(())
+    }
+
+    /// Stages every unconfirmed entry again, because one that was held is gone or means something else.
+    pub(super) fn withdraw_held_entries(&mut self) {
+        self.state.generation += 1;
+        self.state.anchors.clear();
+        self.log_anchors.clear();
+        self.waits = Waits::default();
+        let slots: Vec<_> = self.active_logs.values().copied().collect();
+        for slot in slots {
+            self.withdraw_log(slot);
+            self.schedule_log(slot);
+        }
+    }
+
+    /// Stages the unconfirmed entries of one log. The caller withdraws what depends on them.
+    pub(super) fn withdraw_log(&mut self, slot: LogSlot) {
+        self.update_log(slot, |tail| {
+            let confirmed = tail.lengths.confirmed;
+            (tail.lengths.held, tail.lengths.anchored) = (confirmed, confirmed);
+            tail.covered_length = confirmed;
+            tail.clear_referrers();
+            tail.recount_staged_bytes();
+        });
+    }
+
+    /// Schedules the logs that waited only for the first `length` entries of `log`.
+    pub(super) fn wake_head_waiters(&mut self, log: LogId, length: u64) {
+        if self.waits.by_head.is_empty() {
+            return;
+        }
+        let met: SmallVec<[_; 4]> = self.waits.iter_by_head(log, length).collect();
+        for (head, slot) in met {
+            self.waits.by_head.remove(&(head, slot));
+            if let Some(Wait::Heads { unmet_count, .. }) = self.waits.reasons.get_mut(&slot) {
+                *unmet_count -= 1;
+                if *unmet_count == 0 {
+                    self.waits.reasons.remove(&slot);
+                    self.schedule_log(slot);
+                }
+            }
+        }
+    }
+
+    /// Schedules the logs that waited for checkpoints that the graph now has.
+    pub(super) fn wake_checkpoint_waiters(&mut self) {
+        while let Some(&(count, slot)) = self.waits.by_checkpoint_count.first()
+            && count <= self.chain().checkpoint_count()
+        {
+            self.waits.remove(slot);
+            self.schedule_log(slot);
+        }
+    }
+
+    /// Holds the first staged entries of a log, up to the end of their run or an unmet dependency.
+    fn hold_next_run(&mut self, slot: LogSlot) -> Result<(), LoadError> {
+        let tail = self.state.get_tail(slot);
+        let (log, writer, mut length) = (tail.id, tail.header.writer, tail.lengths.held);
+        if length >= tail.lengths.stored || self.waits.reasons.contains_key(&slot) {
+            return Ok(());
+        }
+        let slice = tail.load_run(length)?.slice.intersect(length..u64::MAX);
+        let mut cached_roles: Option<(u64, Roles)> = None;
+        for entry in slice.entries.iter() {
+            let count = entry.checkpoint_count;
+            let roles = match cached_roles {
+                Some((cached_count, roles)) if cached_count == count => roles,
+                _ => self.chain().membership().get_roles_at(&writer, count),
+            };
+            cached_roles = Some((count, roles));
+            let id = EntryId { log, index: length };
+            if let Some(wait) = self.find_wait(id, &entry, roles) {
+                self.waits.insert(slot, wait);
+                break;
+            }
+            length += 1;
+            if let Some(weight) = decode_weight(&entry.payload) {
+                self.update_log(slot, |tail| tail.raise_held_length(length));
+                self.register_anchor(slot, id.index, weight, entry.heads);
+            }
+            for head in entry.heads {
+                self.state.record_reference(slot, head);
+            }
+        }
+        if length > slice.start {
+            self.update_log(slot, |tail| tail.raise_held_length(length));
+            self.wake_head_waiters(log, length);
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_wait(&self, id: EntryId, entry: &Entry<'_>, roles: Roles) -> Option<Wait> {
+        if entry.checkpoint_count > self.chain().checkpoint_count() {
+            return Some(Wait::Checkpoints(entry.checkpoint_count));
+        }
+        if !roles.permits(&entry.payload) {
+            return Some(Wait::Invalid);
+        }
+        let mut heads = Vec::new();
+        for head in entry.heads {
+            if head.log == id.log && head.length > id.index {
+                return Some(Wait::Invalid);
+            }
+            if head.log != id.log && !self.state.is_held(head) {
+                heads.push(head);
+            }
+        }
+        heads.sort_unstable();
+        heads.dedup();
+        let unmet_count = heads.len();
+        (unmet_count > 0).then_some(Wait::Heads { heads, unmet_count })
+    }
+
+    /// Adds a held anchor. The anchors in its causal past have been added.
+    ///
+    /// Its heads list every log that it is the first to anchor, so its cut needs no walk over entries.
+    /// An anchor that does not count passes its cut and its parents on to its children.
+    pub(super) fn register_anchor(
+        &mut self,
+        slot: LogSlot,
+        index: u64,
+        weight: u64,
+        heads: impl Iterator<Item = Head>,
+    ) {
+        let mut cut: Vec<_> = heads
+            .filter_map(|head| {
+                let tail = self.state.find_tail(&head.log)?;
+                let length = head.length.min(tail.lengths.held);
+                (length > tail.lengths.confirmed).then_some((tail.slot, length))
+            })
+            .collect();
+        cut.push((slot, index));
+        let nearest = cut
+            .iter()
+            .filter_map(|(slot, length)| self.find_last_anchor(*slot, *length));
+        let mut parents = SmallVec::<[AnchorSerial; 2]>::new();
+        for serial in nearest.collect::<SmallVec<[_; 4]>>() {
+            match self.state.anchors.get(serial) {
+                Some(node) if node.is_counted => parents.push(serial),
+                Some(node) => {
+                    parents.extend_from_slice(&node.parents);
+                    cut.extend(node.cut.iter());
+                }
+                None => {}
+            }
+        }
+        parents.sort_unstable();
+        parents.dedup();
+
+        let tail = self.state.get_tail(slot);
+        let (log, writer) = (tail.id, tail.header.writer);
+        let is_counted = self.is_confirmer(&writer);
+        if is_counted {
+            for &(slot, length) in &cut {
+                self.update_log(slot, |tail| {
+                    tail.covered_length = tail.covered_length.max(length);
+                    tail.lengths.anchored = tail.lengths.anchored.max(length);
+                });
+            }
+            self.update_log(slot, |tail| {
+                tail.lengths.anchored = tail.lengths.anchored.max(index + 1)
+            });
+        }
+        cut.push((slot, index + 1));
+        let parent_nodes = parents
+            .iter()
+            .filter_map(|serial| self.state.anchors.get(*serial));
+        let max_past_weight = parent_nodes.map(|node| node.max_weight).max();
+        let serial = self.state.anchors.push(AnchorNode {
+            id: EntryId { log, index },
+            slot,
+            weight,
+            max_weight: max_past_weight.unwrap_or(0).max(weight),
+            is_counted,
+            is_dominant: max_past_weight < Some(weight),
+            parents,
+            cut: PackedCut::new(cut),
+        });
+        let anchors = self.log_anchors.entry(slot).or_default();
+        anchors.push_back((index, serial));
+    }
+
+    pub(super) fn is_confirmer(&self, writer: &PublicKey) -> bool {
+        let roles = self.chain().membership().get_roles(writer);
+        roles.contains(Role::Confirmer)
+    }
+
+    /// The last unconfirmed anchor among the first `length` entries of a log.
+    fn find_last_anchor(&self, slot: LogSlot, length: u64) -> Option<AnchorSerial> {
+        let anchors = self.log_anchors.get(&slot)?;
+        let count = anchors.partition_point(|(index, _)| *index < length);
+        Some(anchors[count.checked_sub(1)?].1)
+    }
+}

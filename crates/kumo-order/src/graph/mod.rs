@@ -1,0 +1,279 @@
+//! The mutable set of unconfirmed runs.
+
+mod confirm;
+mod hold;
+mod insert;
+mod propose;
+mod spill;
+mod summary;
+mod transfer;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use hashbrown::HashMap;
+use kumo_chain::ChainState;
+use kumo_log::{LogHeader, LogId, PublicKey, SignedHead, Slice, batch::Batch};
+
+pub use confirm::LosingBranch;
+pub use insert::{Insertion, RunStatus};
+pub use propose::{Collection, Proposal, ProposalLimits};
+pub use spill::{Block, SpillPlan};
+pub use summary::BlockSummary;
+
+use crate::{
+    BatchId, LoadError, LogLengths, LogSlot, TailSnapshot,
+    anchor::AnchorSerial,
+    anchor_sequence::AnchorSequence,
+    log_tail::{LogTail, RunRef},
+    stored_batch::{BatchCache, StoredBatch, estimate_memory_bytes},
+};
+
+/// Numbers of unconfirmed entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EntryCounts {
+    /// Entries whose dependencies are met.
+    pub held: u64,
+    /// Held entries that no anchor has in its causal past.
+    pub unanchored: u64,
+    /// Entries that wait for a dependency, or are invalid.
+    pub staged: u64,
+}
+
+/// What one writer occupies in a graph, for quotas.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WriterUsage {
+    /// The number of its logs that have an unconfirmed entry.
+    pub log_count: u64,
+    /// The size of its runs that are not wholly held.
+    pub staged_bytes: u64,
+}
+
+struct BatchRecord {
+    batch: Arc<StoredBatch>,
+    /// The number of its runs that some log refers to.
+    live_run_count: usize,
+}
+
+/// The unconfirmed entries of a node, on top of its checkpoints.
+///
+/// A run is stored if it extends its log. Its entries are staged, then held as their dependencies
+/// are met. After a [`LoadError`] the graph is consistent, but may hold less than it could until
+/// [`Graph::discard_batch`] is called.
+pub struct Graph {
+    state: TailSnapshot,
+    /// The logs that have an unconfirmed entry.
+    active_logs: BTreeMap<LogId, LogSlot>,
+    counts: EntryCounts,
+    writer_usage: HashMap<PublicKey, WriterUsage>,
+    /// The index and serial number of each unconfirmed anchor of a log, in ascending order.
+    log_anchors: HashMap<LogSlot, VecDeque<(u64, AnchorSerial)>>,
+    waits: hold::Waits,
+    batches: BTreeMap<BatchId, BatchRecord>,
+    memory_batch_ids: BTreeSet<BatchId>,
+    memory_bytes: usize,
+    released_batch_ids: Vec<BatchId>,
+    cache: Arc<BatchCache>,
+    /// Updated only when this node proposes.
+    anchor_sequence: AnchorSequence,
+    recent_transfers: VecDeque<transfer::EncodedTransfer>,
+}
+
+impl Graph {
+    /// A graph with no unconfirmed entry.
+    pub fn new(chain: &ChainState) -> Self {
+        Self {
+            state: TailSnapshot::empty(chain),
+            active_logs: BTreeMap::new(),
+            counts: EntryCounts::default(),
+            writer_usage: HashMap::new(),
+            log_anchors: HashMap::new(),
+            waits: hold::Waits::default(),
+            batches: BTreeMap::new(),
+            memory_batch_ids: BTreeSet::new(),
+            memory_bytes: 0,
+            released_batch_ids: Vec::new(),
+            cache: Arc::default(),
+            anchor_sequence: AnchorSequence::default(),
+            recent_transfers: VecDeque::new(),
+        }
+    }
+
+    /// The checkpoints that the entries follow.
+    pub fn chain(&self) -> &ChainState {
+        &self.state.chain
+    }
+
+    /// The current entries, for queries such as heads.
+    pub fn tail(&self) -> &TailSnapshot {
+        &self.state
+    }
+
+    /// An immutable copy, in O(1).
+    pub fn snapshot(&self) -> TailSnapshot {
+        self.state.clone()
+    }
+
+    /// The numbers of unconfirmed entries.
+    pub fn counts(&self) -> EntryCounts {
+        self.counts
+    }
+
+    /// What `writer` occupies.
+    pub fn get_writer_usage(&self, writer: &PublicKey) -> WriterUsage {
+        self.writer_usage.get(writer).copied().unwrap_or_default()
+    }
+
+    /// The lengths of `log`.
+    pub fn get_lengths(&self, log: &LogId) -> LogLengths {
+        self.state.get_lengths(log)
+    }
+
+    /// The number of confirmed, held and staged entries of `log`.
+    pub fn get_stored_length(&self, log: &LogId) -> u64 {
+        self.get_lengths(log).stored
+    }
+
+    /// The number of confirmed and held entries of `log`.
+    pub fn get_held_length(&self, log: &LogId) -> u64 {
+        self.get_lengths(log).held
+    }
+
+    /// The number of confirmed and anchored entries of `log`.
+    pub fn get_anchored_length(&self, log: &LogId) -> u64 {
+        self.get_lengths(log).anchored
+    }
+
+    /// The logs that have an unconfirmed entry, by ascending id.
+    pub fn iter_logs(&self) -> impl Iterator<Item = (LogId, LogHeader, LogLengths)> {
+        let tails = self.iter_active_tails();
+        tails.map(|tail| (tail.id, tail.header, tail.lengths))
+    }
+
+    /// Loads the entries of `log` at `indexes`, if all are unconfirmed, and held or staged.
+    pub fn load_slice(&self, log: &LogId, indexes: Range<u64>) -> Result<Option<Slice>, LoadError> {
+        self.state.load_slice(log, indexes)
+    }
+
+    /// The signed end of each stored run of `log` whose last entry is at one of `indexes`.
+    pub fn get_signed_heads(
+        &self,
+        log: &LogId,
+        indexes: Range<u64>,
+    ) -> Result<Vec<SignedHead>, LoadError> {
+        let tail = self.state.find_tail(log);
+        let runs = tail
+            .into_iter()
+            .flat_map(|tail| tail.iter_runs_from(indexes.start));
+        runs.take_while(|(end, _)| *end <= indexes.end)
+            .map(|(_, run)| Ok(run.batch.load_run(run.run_index)?.signed_head()))
+            .collect()
+    }
+
+    /// The estimated memory of the batches that are not spilled.
+    pub fn memory_bytes(&self) -> usize {
+        self.memory_bytes
+    }
+
+    /// The batches that are not spilled and have an unconfirmed run, by ascending id.
+    pub fn iter_memory_batches(&self) -> impl Iterator<Item = (BatchId, &Batch)> {
+        let ids = self.memory_batch_ids.iter();
+        ids.filter_map(|id| Some((*id, self.batches[id].batch.as_memory_batch()?)))
+    }
+
+    /// The batches and blocks that have ceased to have an unconfirmed run since the last call.
+    pub fn take_released_batches(&mut self) -> Vec<BatchId> {
+        std::mem::take(&mut self.released_batch_ids)
+    }
+
+    fn iter_active_tails(&self) -> impl Iterator<Item = &LogTail> {
+        let slots = self.active_logs.values();
+        slots.map(|slot| self.state.get_tail(*slot))
+    }
+
+    /// Changes one log, and the totals that are derived from it.
+    fn update_log<T>(&mut self, slot: LogSlot, update: impl FnOnce(&mut LogTail) -> T) -> T {
+        let tail = self.state.get_tail_mut(slot);
+        let (old, old_usage) = (tail.lengths, compute_usage(tail));
+        let result = update(tail);
+        let (new, new_usage) = (tail.lengths, compute_usage(tail));
+
+        let counts = &mut self.counts;
+        counts.held = counts.held + (new.held - new.confirmed) - (old.held - old.confirmed);
+        counts.unanchored =
+            counts.unanchored + (new.held - new.anchored) - (old.held - old.anchored);
+        counts.staged = counts.staged + (new.stored - new.held) - (old.stored - old.held);
+        if new_usage != old_usage {
+            let usage = self.writer_usage.entry(tail.header.writer).or_default();
+            usage.log_count = usage.log_count + new_usage.log_count - old_usage.log_count;
+            usage.staged_bytes =
+                usage.staged_bytes + new_usage.staged_bytes - old_usage.staged_bytes;
+        }
+        if new_usage.log_count > old_usage.log_count {
+            self.active_logs.insert(tail.id, slot);
+        } else if new_usage.log_count < old_usage.log_count {
+            self.active_logs.remove(&tail.id);
+        }
+        result
+    }
+
+    fn register_batch(&mut self, batch: Arc<StoredBatch>, live_run_count: usize) {
+        let id = batch.id;
+        if live_run_count == 0 {
+            self.released_batch_ids.push(id);
+            return;
+        }
+        if let Some(batch) = batch.as_memory_batch() {
+            self.memory_bytes += estimate_memory_bytes(batch);
+            self.memory_batch_ids.insert(id);
+        }
+        let record = BatchRecord {
+            batch,
+            live_run_count,
+        };
+        self.batches.insert(id, record);
+    }
+
+    fn unregister_batch(&mut self, id: BatchId) {
+        let record = self.batches.remove(&id);
+        if let Some(batch) = record
+            .as_ref()
+            .and_then(|record| record.batch.as_memory_batch())
+        {
+            self.memory_bytes -= estimate_memory_bytes(batch);
+            self.memory_batch_ids.remove(&id);
+        }
+    }
+
+    /// Notes that no log refers to `runs` any more.
+    fn release_runs(&mut self, runs: impl IntoIterator<Item = RunRef>) {
+        for run in runs {
+            let id = run.batch.id;
+            let record = self.batches.get_mut(&id);
+            let record = record.expect("the batch of a stored run is registered");
+            record.live_run_count -= 1;
+            if record.live_run_count == 0 {
+                self.unregister_batch(id);
+                self.released_batch_ids.push(id);
+            }
+        }
+    }
+}
+
+fn compute_usage(tail: &LogTail) -> WriterUsage {
+    WriterUsage {
+        log_count: u64::from(tail.lengths.stored > tail.lengths.confirmed),
+        staged_bytes: tail.staged_bytes,
+    }
+}
+
+/// Removes the runs of `tail` whose end index is in `ends`.
+fn remove_runs(tail: &mut LogTail, ends: std::ops::RangeInclusive<u64>) -> Vec<RunRef> {
+    let keys: Vec<u64> = tail.runs.range(ends).map(|(end, _)| *end).collect();
+    keys.iter()
+        .filter_map(|end| tail.runs.remove(end))
+        .collect()
+}

@@ -1,0 +1,320 @@
+//! What a confirmer derives from its graph: anchors, proposals, and the content of a proposal.
+
+use std::collections::BTreeMap;
+
+use hashbrown::HashMap;
+use kumo_chain::{ChainState, Checkpoint, Cut, LogUpdate, MAX_CUTS};
+use kumo_log::{
+    Anchor, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
+    pack::{self, MAX_PACK_BYTES, MAX_PACK_ENTRIES, Pack},
+};
+
+use super::Graph;
+use crate::{
+    EntryLocation, LoadError, LogSlot, SliceError, TailSnapshot,
+    log_tail::LogTail,
+    merge::{EntrySource, Item, LogRange, Merger},
+    segment::{derive_effects, is_confirmed, verify_cuts_and_effects},
+    window::WindowLoader,
+};
+
+/// Bounds on one checkpoint. Each is also capped by the limits of a pack and a checkpoint.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProposalLimits {
+    /// The most entries.
+    pub max_entries: usize,
+    /// No entry is added once the entries have this size.
+    pub max_bytes: usize,
+    /// The most cuts.
+    pub max_cuts: usize,
+}
+
+impl Default for ProposalLimits {
+    fn default() -> Self {
+        Self {
+            max_entries: MAX_PACK_ENTRIES,
+            max_bytes: MAX_PACK_BYTES - MAX_ENTRY_BYTES,
+            max_cuts: MAX_CUTS,
+        }
+    }
+}
+
+/// The next checkpoint of a chain.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    /// The checkpoint, with its effects and the hash of `pack`.
+    pub checkpoint: Checkpoint,
+    /// Its entries.
+    pub pack: Pack,
+}
+
+/// What a graph has of a proposed checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Collection {
+    /// The valid entries, one slice per log. The caller checks `pack_hash`.
+    Ready(Vec<Slice>),
+    /// Some entries are not held.
+    Missing,
+    /// The graph has another branch of this log.
+    Conflict(LogId),
+    /// The graph holds the entries, and the checkpoint is wrong for them.
+    Invalid(SliceError),
+}
+
+impl Graph {
+    /// The next step of the graph's order after `base`, if there is one.
+    ///
+    /// `base` is the graph's chain, extended by the checkpoints that await their certificates.
+    pub fn propose(
+        &mut self,
+        base: &ChainState,
+        limits: &ProposalLimits,
+    ) -> Result<Option<Proposal>, LoadError> {
+        if self.counts.held == 0 || base.checkpoint_count() < self.chain().checkpoint_count() {
+            return Ok(None);
+        }
+        self.anchor_sequence.update(&self.state.anchors);
+        let mut prefix = OrderPrefix::new(&self.state, base, limits);
+        let serials = self.anchor_sequence.iter_from(0);
+        for anchor in serials.filter_map(|serial| self.state.anchors.get(serial)) {
+            if prefix.is_full() {
+                break;
+            }
+            if anchor.id.index >= base.get_log_length(&anchor.id.log) {
+                prefix.add_segment(anchor.cut.iter())?;
+            }
+        }
+        if !prefix.is_full() {
+            let tails = self.iter_active_tails();
+            prefix.add_segment(tails.map(|tail| (tail.slot, tail.lengths.held)))?;
+        }
+        prefix.build_proposal()
+    }
+
+    /// Loads the entries of `checkpoint`, which follows `base`, and checks its cuts and effects.
+    ///
+    /// The caller checks that `base.apply(checkpoint)` succeeds.
+    pub fn collect(
+        &self,
+        base: &ChainState,
+        checkpoint: &Checkpoint,
+    ) -> Result<Collection, LoadError> {
+        let mut ranges = Vec::with_capacity(checkpoint.logs.len());
+        for update in &checkpoint.logs {
+            let Some(tail) = self.state.find_tail(&update.log) else {
+                continue;
+            };
+            let hash = tail.compute_hash_at(update.length)?;
+            if hash.is_some_and(|hash| hash != update.hash) {
+                return Ok(Collection::Conflict(update.log));
+            }
+            let start = base.get_log_length(&update.log);
+            if tail.lengths.confirmed <= start && update.length <= tail.lengths.held {
+                ranges.push((tail, start..update.length));
+            }
+        }
+        if ranges.len() < checkpoint.logs.len() {
+            return Ok(Collection::Missing);
+        }
+        let slices = ranges
+            .into_iter()
+            .map(|(tail, indexes)| tail.load_slice(indexes));
+        let slices = slices.collect::<Result<Vec<_>, _>>()?;
+        Ok(match verify_cuts_and_effects(base, checkpoint, &slices) {
+            Ok(()) => Collection::Ready(slices),
+            Err(error) => Collection::Invalid(error),
+        })
+    }
+
+    /// The payload and heads of the next anchor of `own_log`.
+    ///
+    /// There is none if every held entry is anchored, or `own_log` has a staged entry.
+    pub fn build_anchor(&self, own_log: LogId) -> Option<(Anchor, Vec<Head>)> {
+        let own_lengths = self.get_lengths(&own_log);
+        if self.counts.unanchored == 0 || own_lengths.held < own_lengths.stored {
+            return None;
+        }
+        let mut heads = self.state.list_uncovered_logs(Some(own_log), |_| true);
+        let mut entry_count = self.counts.unanchored;
+        if heads.len() > MAX_HEADS {
+            (heads, entry_count) = self.select_anchor_heads(own_log).ok()?;
+        }
+        let anchors = &self.state.anchors;
+        let last_anchors = anchors
+            .iter_last_serials()
+            .filter_map(|serial| anchors.get(serial));
+        let past_weight = last_anchors.map(|node| node.weight).max().unwrap_or(0);
+        let weight = past_weight.saturating_add(entry_count + 1);
+        Some((Anchor { weight }, heads))
+    }
+
+    /// The heads of the longest prefix of the loose order that one anchor can list, and its length.
+    fn select_anchor_heads(&self, own_log: LogId) -> Result<(Vec<Head>, u64), LoadError> {
+        let mut lengths: BTreeMap<_, _> = self
+            .iter_active_tails()
+            .filter(|tail| tail.lengths.anchored > tail.covered_length)
+            .map(|tail| (tail.id, tail.lengths.anchored))
+            .collect();
+        let ranges = self.iter_active_tails().map(|tail| {
+            LogRange::new(
+                tail.id,
+                tail.slot.0,
+                tail.lengths.anchored,
+                tail.lengths.held,
+            )
+        });
+        let mut loader = WindowLoader::new(&self.state);
+        let mut merger = Merger::new(ranges.collect(), &mut loader)?;
+        let mut entry_count = 0;
+        while lengths.len() < MAX_HEADS
+            && let Some(item) = merger.emit_next(&mut loader)?
+        {
+            lengths.insert(self.state.get_tail(LogSlot(item.key)).id, item.index + 1);
+            entry_count += 1;
+        }
+        lengths.remove(&own_log);
+        let heads = lengths
+            .into_iter()
+            .map(|(log, length)| Head { log, length });
+        Ok((heads.collect(), entry_count))
+    }
+}
+
+/// A bounded prefix of a graph's order after `base`.
+///
+/// It never takes an entry without its dependencies. An anchor's cut can lack one if the anchor's
+/// writer held another branch of a fork; the entry is then taken with a later segment.
+struct OrderPrefix<'a> {
+    state: &'a TailSnapshot,
+    base: &'a ChainState,
+    limits: ProposalLimits,
+    loader: WindowLoader,
+    /// The length of each examined log after `items`, or `None` if `base` has another branch of it.
+    lengths: HashMap<LogId, Option<u64>>,
+    items: Vec<Item>,
+    byte_count: usize,
+    cuts: Vec<Cut>,
+}
+
+impl<'a> OrderPrefix<'a> {
+    fn new(state: &'a TailSnapshot, base: &'a ChainState, limits: &ProposalLimits) -> Self {
+        let caps = ProposalLimits::default();
+        Self {
+            state,
+            base,
+            limits: ProposalLimits {
+                max_entries: limits.max_entries.clamp(1, caps.max_entries),
+                max_bytes: limits.max_bytes.clamp(1, caps.max_bytes),
+                max_cuts: limits.max_cuts.clamp(1, caps.max_cuts),
+            },
+            loader: WindowLoader::new(state),
+            lengths: HashMap::new(),
+            items: Vec::new(),
+            byte_count: 0,
+            cuts: Vec::new(),
+        }
+    }
+
+    fn is_full(&self) -> bool {
+        self.items.len() >= self.limits.max_entries
+            || self.byte_count >= self.limits.max_bytes
+            || self.cuts.len() >= self.limits.max_cuts
+    }
+
+    fn add_segment(&mut self, cut: impl Iterator<Item = (LogSlot, u64)>) -> Result<(), LoadError> {
+        let mut ranges = Vec::new();
+        for (slot, end) in cut {
+            let tail = self.state.get_tail(slot);
+            if let Some(start) = self.find_next_index(tail)?
+                && start < end
+            {
+                ranges.push(LogRange::new(tail.id, slot.0, start, end));
+            }
+        }
+        let earlier_byte_count = self.byte_count;
+        let mut merger = Merger::new(ranges, self)?;
+        while !self.is_full()
+            && let Some(item) = merger.emit_next(self)?
+        {
+            self.items.push(item);
+            self.byte_count = earlier_byte_count + merger.emitted_byte_count();
+        }
+        let cut: Cut = merger.iter_grown_logs().collect();
+        self.lengths
+            .extend(cut.iter().map(|head| (head.log, Some(head.length))));
+        if !cut.is_empty() {
+            self.cuts.push(cut);
+        }
+        Ok(())
+    }
+
+    /// The first entry of a log that is in neither `base` nor this prefix.
+    fn find_next_index(&mut self, tail: &LogTail) -> Result<Option<u64>, LoadError> {
+        if let Some(length) = self.lengths.get(&tail.id) {
+            return Ok(*length);
+        }
+        let length = match self.base.logs().get(&tail.id) {
+            None => Some(0),
+            Some(state) if state.is_closed || state.length >= tail.lengths.held => None,
+            Some(state) => {
+                let hash = tail.compute_hash_at(state.length)?;
+                (hash == Some(state.hash)).then_some(state.length)
+            }
+        };
+        self.lengths.insert(tail.id, length);
+        Ok(length)
+    }
+
+    fn build_proposal(mut self) -> Result<Option<Proposal>, LoadError> {
+        let heads = self.cuts.iter().flatten();
+        let lengths: BTreeMap<_, _> = heads.map(|head| (head.log, head.length)).collect();
+        if self.cuts.pop().is_none() {
+            return Ok(None);
+        }
+        let (mut logs, mut slices) = (Vec::new(), Vec::new());
+        let mut slice_indexes = vec![0; self.state.slot_count()];
+        for (log, length) in lengths {
+            let tail = self.state.find_tail(&log).expect("the log is held");
+            let state = self.base.logs().get(&log);
+            slice_indexes[tail.slot.index()] = slices.len() as u32;
+            slices.push(tail.load_slice(state.map_or(0, |state| state.length)..length)?);
+            logs.push(LogUpdate {
+                log,
+                length,
+                hash: tail.compute_hash_at(length)?.expect("the length is held"),
+                header: state.is_none().then_some(tail.header),
+            });
+        }
+        let locate_item = |item: &Item| {
+            let slice = slice_indexes[item.key as usize];
+            let offset = (item.index - slices[slice as usize].start) as u32;
+            EntryLocation { slice, offset }
+        };
+        let order: Vec<_> = self.items.iter().map(locate_item).collect();
+        let pack = pack::encode(&slices);
+        let checkpoint = Checkpoint {
+            index: self.base.checkpoint_count(),
+            parent: self.base.last_hash(),
+            confirmed_length: self.base.confirmed_length() + order.len() as u64,
+            effects: derive_effects(self.base, &logs, &slices, &order),
+            logs,
+            inner_cuts: self.cuts,
+            pack_hash: pack.hash,
+        };
+        Ok(Some(Proposal { checkpoint, pack }))
+    }
+}
+
+impl EntrySource for OrderPrefix<'_> {
+    type Error = LoadError;
+
+    #[inline]
+    fn load_bytes(&mut self, key: u32, index: u64) -> Result<&[u8], LoadError> {
+        self.loader.load_bytes(key, index)
+    }
+
+    fn is_emitted_outside(&self, head: Head) -> bool {
+        matches!(self.lengths.get(&head.log), Some(Some(length)) if head.length <= *length)
+            || is_confirmed(self.base, head)
+    }
+}

@@ -1,0 +1,195 @@
+//! Selects and encodes stored runs for a peer.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    ops::Range,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use kumo_log::{
+    LogId, MAX_RUN_BYTES, Run,
+    batch::{Batch, MAX_BATCH_BYTES, MAX_BATCH_ENTRIES, MAX_BATCH_RUNS},
+};
+
+use super::Graph;
+use crate::{BatchId, LoadError, LogSlot, stored_batch::StoredBatch};
+
+/// The most entries in a run that is merged from several, so that a cut transfer keeps its progress.
+const MAX_MERGED_RUN_ENTRIES: usize = 1024;
+/// The most entry bytes in a run that is merged from several.
+const MAX_MERGED_RUN_BYTES: usize = 64 << 10;
+/// The fewest entries for which a batch is relayed as it arrived instead of merged with others.
+const MIN_REUSED_BATCH_ENTRIES: u64 = 1024;
+/// The number of encoded batches that are kept, because several peers request the same entries.
+const RECENT_TRANSFER_COUNT: usize = 4;
+/// The largest encoded batch that is kept.
+const MAX_RECENT_TRANSFER_BYTES: usize = 512 << 10;
+
+type Selection = BTreeMap<LogId, (LogSlot, Range<u64>)>;
+
+pub(super) struct EncodedTransfer {
+    selection: Selection,
+    bytes: Bytes,
+}
+
+/// The requested part of a stored run.
+struct RequestedRun {
+    log: LogId,
+    slot: LogSlot,
+    indexes: Range<u64>,
+    byte_count: usize,
+}
+
+/// Each log's next requested entry and the end of its request, by the batch of that entry.
+type RequestQueue = BinaryHeap<Reverse<(BatchId, LogId, LogSlot, u64, u64)>>;
+
+impl Graph {
+    /// Encodes the earliest-arrived runs of `pending`, and removes them from it.
+    ///
+    /// Entries that are confirmed or not stored are removed too. No run is added once the entries have
+    /// `max_bytes`, but a large batch that is mostly requested is returned as it is. A run cannot be
+    /// trimmed at its end, so it may exceed its range.
+    pub fn next_batch(
+        &mut self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+    ) -> Result<Option<Bytes>, LoadError> {
+        let (selection, reused_batch) = self.select_runs(pending, max_bytes);
+        if selection.is_empty() {
+            return Ok(None);
+        }
+        let bytes = match reused_batch {
+            Some(batch) => batch.load_bytes()?,
+            None => self.encode_selection(&selection)?,
+        };
+        pending.retain(|log, indexes| {
+            if let Some((_, selected)) = selection.get(log) {
+                indexes.start = selected.end;
+            }
+            !indexes.is_empty()
+        });
+        Ok(Some(bytes))
+    }
+
+    /// Returns the selected range of each log, and the batch if they are most of one.
+    fn select_runs(
+        &self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+    ) -> (Selection, Option<Arc<StoredBatch>>) {
+        let max_bytes = max_bytes.clamp(1, MAX_BATCH_BYTES - MAX_RUN_BYTES);
+        let mut queue = self.build_request_queue(pending);
+        let mut selection = Selection::new();
+        let (mut byte_count, mut entry_count) = (0, 0);
+        while let Some((batch, runs)) = self.pop_requested_batch(&mut queue) {
+            let count_entries = |run: &RequestedRun| run.indexes.end - run.indexes.start;
+            let requested_count: u64 = runs.iter().map(count_entries).sum();
+            let is_reused = batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
+                && requested_count * 4 >= batch.entry_count * 3;
+            if is_reused && !selection.is_empty() {
+                break;
+            }
+            for run in runs {
+                // Merging leaves one run per log, and two more per full merged run.
+                let is_full = byte_count >= max_bytes
+                    || entry_count + count_entries(&run) > MAX_BATCH_ENTRIES as u64
+                    || selection.len() >= MAX_BATCH_RUNS * 3 / 4;
+                if is_full && !is_reused {
+                    return (selection, None);
+                }
+                byte_count += run.byte_count;
+                entry_count += count_entries(&run);
+                let selected = selection.entry(run.log);
+                selected.or_insert((run.slot, run.indexes.clone())).1.end = run.indexes.end;
+            }
+            if is_reused {
+                return (selection, Some(batch));
+            }
+        }
+        (selection, None)
+    }
+
+    /// Restricts `pending` to unconfirmed stored entries, and queues it.
+    fn build_request_queue(&self, pending: &mut BTreeMap<LogId, Range<u64>>) -> RequestQueue {
+        let mut requests = Vec::with_capacity(pending.len());
+        pending.retain(|log, indexes| {
+            let Some(tail) = self.state.find_tail(log) else {
+                return false;
+            };
+            let start = indexes.start.max(tail.lengths.confirmed);
+            let end = indexes.end.min(tail.lengths.stored);
+            if start < end {
+                let batch_id = tail.get_run(start).1.batch.id;
+                requests.push(Reverse((batch_id, *log, tail.slot, start, end)));
+                *indexes = start..end;
+            }
+            start < end
+        });
+        requests.into()
+    }
+
+    /// Removes the requested runs of the earliest batch from `queue`.
+    fn pop_requested_batch(
+        &self,
+        queue: &mut RequestQueue,
+    ) -> Option<(Arc<StoredBatch>, Vec<RequestedRun>)> {
+        let batch = self.batches[&queue.peek()?.0.0].batch.clone();
+        let mut runs = Vec::new();
+        while let Some(&Reverse((batch_id, log, slot, start, end))) = queue.peek()
+            && batch_id == batch.id
+        {
+            queue.pop();
+            let tail = self.state.get_tail(slot);
+            let (run_end, run) = tail.get_run(start);
+            runs.push(RequestedRun {
+                log,
+                slot,
+                indexes: start..run_end,
+                byte_count: run.byte_count as usize,
+            });
+            if run_end < end {
+                let next_batch_id = tail.get_run(run_end).1.batch.id;
+                queue.push(Reverse((next_batch_id, log, slot, run_end, end)));
+            }
+        }
+        Some((batch, runs))
+    }
+
+    fn encode_selection(&mut self, selection: &Selection) -> Result<Bytes, LoadError> {
+        let mut recent = self.recent_transfers.iter();
+        if let Some(transfer) = recent.find(|transfer| transfer.selection == *selection) {
+            return Ok(transfer.bytes.clone());
+        }
+        let mut runs = Vec::with_capacity(selection.len());
+        for (slot, indexes) in selection.values() {
+            let log_runs = self.state.get_tail(*slot).load_runs(indexes.clone())?;
+            merge_runs(&log_runs, &mut runs);
+        }
+        let (bytes, _) = Batch::encode(runs).into_parts();
+        if bytes.len() <= MAX_RECENT_TRANSFER_BYTES {
+            self.recent_transfers.truncate(RECENT_TRANSFER_COUNT - 1);
+            self.recent_transfers.push_front(EncodedTransfer {
+                selection: selection.clone(),
+                bytes: bytes.clone(),
+            });
+        }
+        Ok(bytes)
+    }
+}
+
+/// Appends consecutive `runs` of one log to `output`, joined under as few signatures as limits allow.
+pub(super) fn merge_runs(mut runs: &[Run], output: &mut Vec<Run>) {
+    while !runs.is_empty() {
+        let (mut entry_count, mut byte_count) = (0, 0);
+        let fits = |run: &&Run| {
+            entry_count += run.slice.entries.len();
+            byte_count += run.slice.entries.byte_count();
+            entry_count <= MAX_MERGED_RUN_ENTRIES && byte_count <= MAX_MERGED_RUN_BYTES
+        };
+        let run_count = runs.iter().take_while(fits).count().max(1);
+        output.push(Run::concatenate(&runs[..run_count]));
+        runs = &runs[run_count..];
+    }
+}

@@ -1,0 +1,202 @@
+//! The unconfirmed part of one log.
+
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
+
+use imbl::OrdMap;
+use kumo_chain::ChainState;
+use kumo_log::{Entries, Hash, LogHeader, LogId, Run, Slice};
+use smallvec::SmallVec;
+
+use crate::{LoadError, stored_batch::StoredBatch};
+
+/// The number of other writers whose references end an entry's being a head. With one, a writer
+/// that forks could take the only path from an honest entry to what its writer had seen.
+pub(crate) const COVERING_WRITER_COUNT: usize = 2;
+
+/// A small number for a log, which a graph and its snapshots share. It never changes or is reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LogSlot(pub u32);
+
+impl LogSlot {
+    /// The slot as an index into a dense table.
+    #[inline]
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// The lengths of one log, in ascending order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogLengths {
+    /// The entries in checkpoints.
+    pub confirmed: u64,
+    /// Those, and the entries in the causal past of an anchor.
+    pub anchored: u64,
+    /// Those, and the other entries whose dependencies are met.
+    pub held: u64,
+    /// Those, and the staged entries.
+    pub stored: u64,
+}
+
+/// Locates a stored run.
+#[derive(Clone)]
+pub(crate) struct RunRef {
+    pub batch: Arc<StoredBatch>,
+    pub run_index: u32,
+    pub byte_count: u32,
+}
+
+#[derive(Clone)]
+pub(crate) struct LogTail {
+    pub id: LogId,
+    pub header: LogHeader,
+    pub slot: LogSlot,
+    pub lengths: LogLengths,
+    /// The length that checkpoints and the heads of anchors cover. It excludes a last anchor itself.
+    pub covered_length: u64,
+    pub confirmed_hash: Hash,
+    pub stored_hash: Hash,
+    pub is_closed: bool,
+    /// Logs of distinct writers that reference the last held entry.
+    pub referrers: SmallVec<[LogSlot; COVERING_WRITER_COUNT + 1]>,
+    /// How many of `referrers` belong to another writer than this log's.
+    pub other_writer_count: usize,
+    /// The size of the runs that are not wholly held.
+    pub staged_bytes: u64,
+    /// Each run by its end index. A run may overlap the previous one, and the confirmed entries.
+    pub runs: OrdMap<u64, RunRef>,
+}
+
+impl LogTail {
+    /// A log with no unconfirmed entry.
+    pub fn new(id: LogId, header: LogHeader, slot: LogSlot, chain: &ChainState) -> Self {
+        let (length, hash, is_closed) = match chain.logs().get(&id) {
+            Some(state) => (state.length, state.hash, state.is_closed),
+            None => (0, header.initial_hash(chain.database()), false),
+        };
+        Self {
+            id,
+            header,
+            slot,
+            lengths: LogLengths::new_confirmed(length),
+            covered_length: length,
+            confirmed_hash: hash,
+            stored_hash: hash,
+            is_closed,
+            referrers: SmallVec::new(),
+            other_writer_count: 0,
+            staged_bytes: 0,
+            runs: OrdMap::new(),
+        }
+    }
+
+    /// Raises the held length, which makes another entry the last one.
+    pub fn raise_held_length(&mut self, length: u64) {
+        if length <= self.lengths.held {
+            return;
+        }
+        let newly_held = self.runs.range(self.lengths.held + 1..=length);
+        let held_bytes: u64 = newly_held.map(|(_, run)| u64::from(run.byte_count)).sum();
+        self.staged_bytes = self.staged_bytes.saturating_sub(held_bytes);
+        self.lengths.held = length;
+        self.clear_referrers();
+    }
+
+    pub fn clear_referrers(&mut self) {
+        self.referrers.clear();
+        self.other_writer_count = 0;
+    }
+
+    pub fn recount_staged_bytes(&mut self) {
+        let staged = self.iter_runs_from(self.lengths.held);
+        self.staged_bytes = staged.map(|(_, run)| u64::from(run.byte_count)).sum();
+    }
+
+    /// The runs that have an entry at `index` or later, each with its end index.
+    pub fn iter_runs_from(&self, index: u64) -> impl Iterator<Item = (u64, &RunRef)> {
+        let runs = self.runs.range((Bound::Excluded(index), Bound::Unbounded));
+        runs.map(|(end, run)| (*end, run))
+    }
+
+    /// The run that has the unconfirmed entry `index`, with its end index.
+    pub fn get_run(&self, index: u64) -> (u64, &RunRef) {
+        let found = self.runs.get_next(&(index + 1));
+        let (end, run) = found.expect("every unconfirmed index below the stored length has a run");
+        (*end, run)
+    }
+
+    /// Loads the run that has the unconfirmed entry `index`.
+    pub fn load_run(&self, index: u64) -> Result<Run, LoadError> {
+        let (end, stored) = self.get_run(index);
+        let run = stored.batch.load_run(stored.run_index)?;
+        if (run.slice.log, run.slice.end()) != (self.id, end) || run.slice.start > index {
+            let reason = format_args!("it lacks entry {}:{index}", self.id);
+            return Err(stored.batch.build_error(reason));
+        }
+        Ok(run)
+    }
+
+    /// Loads the runs that cover the unconfirmed `indexes`. The first starts at `indexes.start`, and
+    /// the last may end after `indexes.end`.
+    pub fn load_runs(&self, indexes: Range<u64>) -> Result<Vec<Run>, LoadError> {
+        let (mut runs, mut index) = (Vec::new(), indexes.start);
+        while index < indexes.end {
+            let run = self.load_run(index)?;
+            runs.extend(run.trim_front(index));
+            index = run.slice.end();
+        }
+        Ok(runs)
+    }
+
+    /// Loads the unconfirmed entries at `indexes`.
+    pub fn load_slice(&self, indexes: Range<u64>) -> Result<Slice, LoadError> {
+        let mut parts = SmallVec::<[Entries; 2]>::new();
+        let mut index = indexes.start;
+        while index < indexes.end {
+            let part = self.load_run(index)?.slice.intersect(index..indexes.end);
+            index = part.end();
+            parts.push(part.entries);
+        }
+        Ok(Slice {
+            log: self.id,
+            start: indexes.start,
+            entries: Entries::concatenate(&parts),
+        })
+    }
+
+    /// The chain hash at `length`, if that is from the confirmed length to the stored length.
+    pub fn compute_hash_at(&self, length: u64) -> Result<Option<Hash>, LoadError> {
+        let LogLengths {
+            confirmed, stored, ..
+        } = self.lengths;
+        if length == confirmed {
+            return Ok(Some(self.confirmed_hash));
+        }
+        if length == stored {
+            return Ok(Some(self.stored_hash));
+        }
+        if !(confirmed..stored).contains(&length) {
+            return Ok(None);
+        }
+        let mut run = self.load_run(length - 1)?;
+        if run.slice.start < confirmed {
+            run.slice = run.slice.intersect(confirmed..u64::MAX);
+            run.previous_hash = self.confirmed_hash;
+        }
+        Ok(run.compute_hash_at(length))
+    }
+}
+
+impl LogLengths {
+    pub(crate) fn new_confirmed(length: u64) -> Self {
+        Self {
+            confirmed: length,
+            anchored: length,
+            held: length,
+            stored: length,
+        }
+    }
+}

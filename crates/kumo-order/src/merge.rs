@@ -1,0 +1,237 @@
+//! Orders one segment: a topological sort that keeps one candidate entry per log in a heap.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use hashbrown::HashMap;
+use kumo_log::{Entry, Head, LogId};
+
+/// Supplies the entries of a segment.
+pub(crate) trait EntrySource {
+    type Error;
+
+    /// The canonical bytes of entry `index` of the log whose [`LogRange::key`] is `key`.
+    fn load_bytes(&mut self, key: u32, index: u64) -> Result<&[u8], Self::Error>;
+
+    /// Whether a dependency that is outside the segment's ranges counts as emitted.
+    fn is_emitted_outside(&self, _head: Head) -> bool {
+        true
+    }
+}
+
+/// The part of one log that is in a segment.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct LogRange {
+    pub log: LogId,
+    /// Identifies the log to the [`EntrySource`].
+    pub key: u32,
+    /// The number of entries that precede the segment.
+    pub emitted: u64,
+    /// The first index that the merger emits. The caller emits `emitted..start` itself, and reports
+    /// each to [`Merger::mark_emitted`].
+    pub start: u64,
+    pub end: u64,
+}
+
+impl LogRange {
+    pub fn new(log: LogId, key: u32, start: u64, end: u64) -> Self {
+        Self {
+            log,
+            key,
+            emitted: start,
+            start,
+            end,
+        }
+    }
+}
+
+/// An emitted entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Item {
+    /// The [`LogRange::key`] of its log.
+    pub key: u32,
+    pub index: u64,
+    pub timestamp_ms: i64,
+}
+
+/// Compares as `(timestamp, log id)`, because cursors are sorted by log id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SortKey(u128);
+
+impl SortKey {
+    #[inline]
+    pub fn new(timestamp_ms: i64, cursor_index: usize) -> Self {
+        Self(u128::from(timestamp_ms.abs_diff(i64::MIN)) << 64 | cursor_index as u128)
+    }
+
+    #[inline]
+    fn cursor_index(self) -> usize {
+        self.0 as u32 as usize
+    }
+}
+
+struct Cursor {
+    range: LogRange,
+    /// The timestamp, size and unmet dependency count of the entry at `range.emitted`.
+    timestamp_ms: i64,
+    byte_count: u32,
+    unmet_count: u32,
+    /// The length of this log that each blocked cursor waits for.
+    waiters: BinaryHeap<Reverse<(u64, u32)>>,
+}
+
+/// Emits the entries of a segment one at a time, loading each log only as far as needed.
+pub(crate) struct Merger {
+    cursors: Vec<Cursor>,
+    cursor_indexes: HashMap<LogId, u32>,
+    ready: BinaryHeap<Reverse<SortKey>>,
+    emitted_byte_count: usize,
+}
+
+impl Merger {
+    /// Starts a segment that has at most one range per log.
+    pub fn new<S: EntrySource>(
+        mut ranges: Vec<LogRange>,
+        source: &mut S,
+    ) -> Result<Self, S::Error> {
+        ranges.sort_unstable_by_key(|range| range.log);
+        let cursors = ranges.iter().map(|&range| Cursor {
+            range,
+            timestamp_ms: 0,
+            byte_count: 0,
+            unmet_count: 0,
+            waiters: BinaryHeap::new(),
+        });
+        let mut merger = Self {
+            cursors: cursors.collect(),
+            cursor_indexes: ranges.iter().map(|range| range.log).zip(0..).collect(),
+            ready: BinaryHeap::with_capacity(ranges.len()),
+            emitted_byte_count: 0,
+        };
+        for cursor_index in 0..ranges.len() {
+            let key = merger.examine_next_entry(cursor_index, source)?;
+            merger.ready.extend(key.map(Reverse));
+        }
+        Ok(merger)
+    }
+
+    /// The [`LogRange::key`] of each cursor, by cursor index.
+    pub fn iter_keys(&self) -> impl Iterator<Item = u32> {
+        self.cursors.iter().map(|cursor| cursor.range.key)
+    }
+
+    /// The emitted length of each log that [`Self::emit_next`] has advanced, by ascending log id.
+    pub fn iter_grown_logs(&self) -> impl Iterator<Item = Head> {
+        let ranges = self.cursors.iter().map(|cursor| cursor.range);
+        ranges
+            .filter(|range| range.emitted > range.start)
+            .map(|range| Head {
+                log: range.log,
+                length: range.emitted,
+            })
+    }
+
+    /// The total size of the entries that [`Self::emit_next`] has returned.
+    pub fn emitted_byte_count(&self) -> usize {
+        self.emitted_byte_count
+    }
+
+    /// The sort key of the entry that [`Self::emit_next`] would return.
+    #[inline]
+    pub fn peek_key(&self) -> Option<SortKey> {
+        self.ready.peek().map(|key| key.0)
+    }
+
+    /// Emits the smallest entry whose dependencies are emitted, if there is one.
+    #[inline]
+    pub fn emit_next<S: EntrySource>(&mut self, source: &mut S) -> Result<Option<Item>, S::Error> {
+        let Some(key) = self.peek_key() else {
+            return Ok(None);
+        };
+        let cursor_index = key.cursor_index();
+        let cursor = &mut self.cursors[cursor_index];
+        let item = Item {
+            key: cursor.range.key,
+            index: cursor.range.emitted,
+            timestamp_ms: cursor.timestamp_ms,
+        };
+        self.emitted_byte_count += cursor.byte_count as usize;
+        cursor.range.emitted += 1;
+        match self.examine_next_entry(cursor_index, source)? {
+            Some(key) => *self.ready.peek_mut().expect("a key was peeked") = Reverse(key),
+            None => drop(self.ready.pop()),
+        }
+        self.wake_waiters(cursor_index);
+        Ok(Some(item))
+    }
+
+    /// Records that the caller emitted the next entry of a cursor, which is below its `start`.
+    #[inline]
+    pub fn mark_emitted<S: EntrySource>(
+        &mut self,
+        cursor_index: usize,
+        source: &mut S,
+    ) -> Result<(), S::Error> {
+        self.cursors[cursor_index].range.emitted += 1;
+        let key = self.examine_next_entry(cursor_index, source)?;
+        self.ready.extend(key.map(Reverse));
+        self.wake_waiters(cursor_index);
+        Ok(())
+    }
+
+    /// Registers the unmet dependencies of a cursor's next entry. Returns its key if it has none.
+    #[inline]
+    fn examine_next_entry<S: EntrySource>(
+        &mut self,
+        cursor_index: usize,
+        source: &mut S,
+    ) -> Result<Option<SortKey>, S::Error> {
+        let range = self.cursors[cursor_index].range;
+        if !(range.start..range.end).contains(&range.emitted) {
+            return Ok(None);
+        }
+        let bytes = source.load_bytes(range.key, range.emitted)?;
+        let entry = Entry::parse(bytes).expect("`Entries` holds valid entries only");
+        let (timestamp_ms, byte_count) = (entry.timestamp_ms, bytes.len() as u32);
+        let mut unmet_count = 0;
+        let mut outside_heads = smallvec::SmallVec::<[Head; 4]>::new();
+        for head in entry.heads {
+            let Some(&target_index) = self.cursor_indexes.get(&head.log) else {
+                outside_heads.push(head);
+                continue;
+            };
+            let target = &mut self.cursors[target_index as usize];
+            if head.length > target.range.end {
+                outside_heads.push(head);
+            }
+            let length = head.length.min(target.range.end);
+            if length > target.range.emitted {
+                target.waiters.push(Reverse((length, cursor_index as u32)));
+                unmet_count += 1;
+            }
+        }
+        // Nothing decrements the count for such a dependency, so the log is blocked from here on.
+        let is_blocked = outside_heads
+            .iter()
+            .any(|head| !source.is_emitted_outside(*head));
+        let cursor = &mut self.cursors[cursor_index];
+        (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, byte_count);
+        cursor.unmet_count = unmet_count + u32::from(is_blocked);
+        Ok((cursor.unmet_count == 0).then(|| SortKey::new(timestamp_ms, cursor_index)))
+    }
+
+    #[inline]
+    fn wake_waiters(&mut self, cursor_index: usize) {
+        let emitted = self.cursors[cursor_index].range.emitted;
+        while let Some(&Reverse((length, waiter_index))) = self.cursors[cursor_index].waiters.peek()
+            && length <= emitted
+        {
+            self.cursors[cursor_index].waiters.pop();
+            let waiter = &mut self.cursors[waiter_index as usize];
+            waiter.unmet_count -= 1;
+            if waiter.unmet_count == 0 {
+                let key = SortKey::new(waiter.timestamp_ms, waiter_index as usize);
+                self.ready.push(Reverse(key));
+            }
+        }
+    }
+}

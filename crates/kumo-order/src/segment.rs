@@ -1,0 +1,229 @@
+//! Orders and verifies self-contained slices, such as the pack of a checkpoint.
+
+use std::convert::Infallible;
+
+use kumo_chain::{ChainState, Checkpoint, Effect, LogUpdate};
+use kumo_log::{EntryId, Head, LogHeader, LogId, Slice, extend_chain};
+
+use crate::merge::{EntrySource, LogRange, Merger};
+
+/// Locates an entry in a list of slices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryLocation {
+    /// The index of the slice.
+    pub slice: u32,
+    /// The offset of the entry in that slice.
+    pub offset: u32,
+}
+
+/// Why slices are not the valid content of a checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SliceError {
+    /// The slices are not exactly the new range of each log in the checkpoint.
+    #[error("slices of checkpoint {0} do not match its logs")]
+    Ranges(u64),
+    /// The entries do not lead to the chain hash that the checkpoint pins.
+    #[error("entries of log {0} do not match the chain hash in the checkpoint")]
+    ChainHash(LogId),
+    /// The entry's writer lacks the needed role, or the entry names a later checkpoint.
+    #[error("entry {0} is not valid at its checkpoint_count")]
+    InvalidEntry(EntryId),
+    /// An entry depends on one that is not in its cut.
+    #[error("a cut of checkpoint {0} is not causally closed")]
+    NotClosed(u64),
+    /// The effects are not those of the entries.
+    #[error("effects of checkpoint {0} do not follow from its entries")]
+    Effects(u64),
+}
+
+/// Reads slices, and treats `is_emitted_outside` as the state before them.
+struct SliceSource<'a, F> {
+    slices: &'a [Slice],
+    is_emitted_outside: F,
+}
+
+impl<F: Fn(Head) -> bool> EntrySource for SliceSource<'_, F> {
+    type Error = Infallible;
+
+    #[inline]
+    fn load_bytes(&mut self, key: u32, index: u64) -> Result<&[u8], Infallible> {
+        let slice = &self.slices[key as usize];
+        Ok(slice.entries.get_bytes((index - slice.start) as usize))
+    }
+
+    #[inline]
+    fn is_emitted_outside(&self, head: Head) -> bool {
+        (self.is_emitted_outside)(head)
+    }
+}
+
+/// Orders `slices`, at most one per log, as one segment.
+///
+/// A dependency outside the slices counts as emitted. Any prefix of the result is a closed cut, and
+/// ordering the prefix and the rest separately gives the same result. Entries on a dependency cycle,
+/// which no node holds, are omitted.
+pub fn order_segment(slices: &[Slice]) -> Vec<EntryLocation> {
+    let ranges = (0..).zip(slices);
+    let ranges = ranges.map(|(key, slice)| LogRange::new(slice.log, key, slice.start, slice.end()));
+    let mut order = Vec::with_capacity(count_entries(slices));
+    emit_ranges(slices, ranges.collect(), |_| true, &mut order);
+    order
+}
+
+/// Orders the pack of `checkpoint` cut by cut. `slices` are sorted by log id.
+pub fn order_checkpoint(checkpoint: &Checkpoint, slices: &[Slice]) -> Vec<EntryLocation> {
+    if checkpoint.inner_cuts.is_empty() {
+        return order_segment(slices);
+    }
+    emit_cuts(checkpoint, slices, None)
+}
+
+/// Checks that `slices` are the content of `checkpoint`, which follows `base`: their ranges and chain
+/// hashes, their writers' roles, the closure of each cut, and the effects.
+///
+/// The caller checks `pack_hash`, and that `base.apply(checkpoint)` succeeds.
+pub fn verify_slices(
+    base: &ChainState,
+    checkpoint: &Checkpoint,
+    slices: &[Slice],
+) -> Result<(), SliceError> {
+    if slices.len() != checkpoint.logs.len() {
+        return Err(SliceError::Ranges(checkpoint.index));
+    }
+    for (slice, update) in slices.iter().zip(&checkpoint.logs) {
+        let header = find_header(base, update).ok_or(SliceError::Ranges(checkpoint.index))?;
+        let (start, hash) = match base.logs().get(&update.log) {
+            Some(state) => (state.length, state.hash),
+            None => (0, header.initial_hash(base.database())),
+        };
+        if (slice.log, slice.start, slice.end()) != (update.log, start, update.length) {
+            return Err(SliceError::Ranges(checkpoint.index));
+        }
+        if extend_chain(hash, &slice.entries) != update.hash {
+            return Err(SliceError::ChainHash(update.log));
+        }
+        for (offset, entry) in slice.entries.iter().enumerate() {
+            let roles = base
+                .membership()
+                .get_roles_at(&header.writer, entry.checkpoint_count);
+            if entry.checkpoint_count > checkpoint.index || !roles.permits(&entry.payload) {
+                return Err(SliceError::InvalidEntry(slice.get_id(offset)));
+            }
+        }
+    }
+    verify_cuts_and_effects(base, checkpoint, slices)
+}
+
+/// The part of [`verify_slices`] that remains for entries that a graph holds.
+pub(crate) fn verify_cuts_and_effects(
+    base: &ChainState,
+    checkpoint: &Checkpoint,
+    slices: &[Slice],
+) -> Result<(), SliceError> {
+    let order = emit_cuts(checkpoint, slices, Some(base));
+    if order.len() != count_entries(slices) {
+        return Err(SliceError::NotClosed(checkpoint.index));
+    }
+    if derive_effects(base, &checkpoint.logs, slices, &order) != checkpoint.effects {
+        return Err(SliceError::Effects(checkpoint.index));
+    }
+    Ok(())
+}
+
+/// The effects of the entries at `order`. `slices` correspond to `logs`.
+pub(crate) fn derive_effects(
+    base: &ChainState,
+    logs: &[LogUpdate],
+    slices: &[Slice],
+    order: &[EntryLocation],
+) -> Vec<Effect> {
+    let headers: Vec<_> = logs.iter().map(|log| find_header(base, log)).collect();
+    base.derive_effects(order.iter().filter_map(|location| {
+        let (slice, offset) = (&slices[location.slice as usize], location.offset as usize);
+        let writer = headers[location.slice as usize]?.writer;
+        Some((
+            slice.get_id(offset),
+            writer,
+            slice.entries.get(offset).payload,
+        ))
+    }))
+}
+
+/// Whether the checkpoints of `chain` satisfy a dependency on `head`.
+pub(crate) fn is_confirmed(chain: &ChainState, head: Head) -> bool {
+    let state = chain.logs().get(&head.log);
+    head.length == 0 || state.is_some_and(|state| state.is_closed || head.length <= state.length)
+}
+
+fn find_header(base: &ChainState, update: &LogUpdate) -> Option<LogHeader> {
+    let state = base.logs().get(&update.log);
+    state.map(|state| state.header).or(update.header)
+}
+
+fn count_entries(slices: &[Slice]) -> usize {
+    slices.iter().map(|slice| slice.entries.len()).sum()
+}
+
+/// Emits each cut. With `base`, it stops at the first cut that has a dependency outside itself, the
+/// earlier cuts and `base`.
+fn emit_cuts(
+    checkpoint: &Checkpoint,
+    slices: &[Slice],
+    base: Option<&ChainState>,
+) -> Vec<EntryLocation> {
+    let find_slice = |log: &LogId| slices.binary_search_by_key(log, |slice| slice.log).ok();
+    let last_cut: Vec<_> = slices
+        .iter()
+        .map(|slice| Head {
+            log: slice.log,
+            length: slice.end(),
+        })
+        .collect();
+    let mut lengths: Vec<u64> = slices.iter().map(|slice| slice.start).collect();
+    let mut order = Vec::with_capacity(count_entries(slices));
+    let mut expected_count = 0;
+    for cut in checkpoint.inner_cuts.iter().chain([&last_cut]) {
+        let mut ranges = Vec::with_capacity(cut.len());
+        for head in cut {
+            let Some(key) = find_slice(&head.log) else {
+                continue;
+            };
+            let (start, end) = (lengths[key], head.length.min(slices[key].end()));
+            if start < end {
+                ranges.push(LogRange::new(head.log, key as u32, start, end));
+                expected_count += (end - start) as usize;
+                lengths[key] = end;
+            }
+        }
+        let is_emitted_outside = |head: Head| {
+            base.is_none_or(|base| {
+                find_slice(&head.log).is_some_and(|key| head.length <= lengths[key])
+                    || is_confirmed(base, head)
+            })
+        };
+        emit_ranges(slices, ranges, is_emitted_outside, &mut order);
+        if order.len() != expected_count {
+            break;
+        }
+    }
+    order
+}
+
+fn emit_ranges(
+    slices: &[Slice],
+    ranges: Vec<LogRange>,
+    is_emitted_outside: impl Fn(Head) -> bool,
+    order: &mut Vec<EntryLocation>,
+) {
+    let mut source = SliceSource {
+        slices,
+        is_emitted_outside,
+    };
+    let Ok(mut merger) = Merger::new(ranges, &mut source);
+    while let Ok(Some(item)) = merger.emit_next(&mut source) {
+        order.push(EntryLocation {
+            slice: item.key,
+            offset: (item.index - slices[item.key as usize].start) as u32,
+        });
+    }
+}

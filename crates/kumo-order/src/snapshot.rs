@@ -1,0 +1,279 @@
+//! An immutable copy of a graph's unconfirmed entries.
+
+use std::{ops::Range, sync::Arc};
+
+use hashbrown::HashMap;
+use imbl::Vector;
+use kumo_chain::ChainState;
+use kumo_log::{Entry, Hash, Head, LogHeader, LogId, Run, Signature, Slice};
+use parking_lot::RwLock;
+
+use crate::{
+    BatchId, LoadError, LogLengths, LogSlot,
+    anchor::AnchorTable,
+    log_tail::{COVERING_WRITER_COUNT, LogTail, RunRef},
+    segment::is_confirmed,
+    stored_batch::{BatchContent, StoredBatch},
+};
+
+/// The unconfirmed entries of a [`Graph`](crate::Graph) at one moment. Cloning is O(1).
+#[derive(Clone)]
+pub struct TailSnapshot {
+    pub(crate) chain: ChainState,
+    pub(crate) generation: u64,
+    pub(crate) anchors: AnchorTable,
+    /// By slot. A slot that another snapshot allocated is `None`.
+    logs: Vector<Option<Arc<LogTail>>>,
+    slots: Arc<RwLock<HashMap<LogId, LogSlot>>>,
+}
+
+impl TailSnapshot {
+    /// A snapshot with no unconfirmed entry, which belongs to no graph.
+    pub fn empty(chain: &ChainState) -> Self {
+        Self {
+            chain: chain.clone(),
+            generation: 0,
+            anchors: AnchorTable::default(),
+            logs: Vector::new(),
+            slots: Arc::default(),
+        }
+    }
+
+    /// The checkpoints that the entries follow.
+    pub fn chain(&self) -> &ChainState {
+        &self.chain
+    }
+
+    /// Changes whenever a held entry is withdrawn, after which its id may name other bytes.
+    pub fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// The slot of `log`, if it ever had an unconfirmed entry in this graph.
+    pub fn find_slot(&self, log: &LogId) -> Option<LogSlot> {
+        self.find_tail(log).map(|tail| tail.slot)
+    }
+
+    /// The id and header of the log in `slot`. Panics if the slot is not of this snapshot.
+    pub fn get_log(&self, slot: LogSlot) -> (LogId, LogHeader) {
+        let tail = self.get_tail(slot);
+        (tail.id, tail.header)
+    }
+
+    /// The header of `log`, if it has a stored or confirmed entry.
+    pub fn find_header(&self, log: &LogId) -> Option<LogHeader> {
+        let header = self.find_tail(log).map(|tail| tail.header);
+        header.or_else(|| Some(self.chain.logs().get(log)?.header))
+    }
+
+    /// The lengths of `log`.
+    pub fn get_lengths(&self, log: &LogId) -> LogLengths {
+        match self.find_tail(log) {
+            Some(tail) => tail.lengths,
+            None => LogLengths::new_confirmed(self.chain.get_log_length(log)),
+        }
+    }
+
+    /// The number of held entries of `log`, confirmed ones included.
+    pub fn get_held_length(&self, log: &LogId) -> u64 {
+        self.get_lengths(log).held
+    }
+
+    /// Loads the entries of `log` at `indexes`, if all are unconfirmed, and held or staged.
+    pub fn load_slice(&self, log: &LogId, indexes: Range<u64>) -> Result<Option<Slice>, LoadError> {
+        let tail = self.find_tail(log).filter(|tail| {
+            let lengths = tail.lengths;
+            lengths.confirmed <= indexes.start && indexes.end <= lengths.stored.max(lengths.held)
+        });
+        tail.map(|tail| tail.load_slice(indexes)).transpose()
+    }
+
+    /// The heads for a new entry, by ascending log id.
+    ///
+    /// A log's last entry is a head until a checkpoint, an anchor or two other writers cover it. With
+    /// `own_log`, that log and the entries that it references are omitted too.
+    pub fn compute_heads(&self, own_log: Option<LogId>) -> Vec<Head> {
+        let own_slot = own_log.and_then(|log| self.find_slot(&log));
+        self.list_uncovered_logs(own_log, |tail| {
+            tail.other_writer_count < COVERING_WRITER_COUNT
+                && !own_slot.is_some_and(|slot| tail.referrers.contains(&slot))
+        })
+    }
+
+    /// A hash that is equal on nodes that hold the same entries and checkpoints.
+    pub fn compute_heads_hash(&self) -> Result<Hash, LoadError> {
+        let tails = self.iter_tails();
+        let mut tails: Vec<_> = tails
+            .filter(|tail| tail.lengths.held > tail.lengths.confirmed)
+            .collect();
+        tails.sort_unstable_by_key(|tail| tail.id);
+        let mut bytes = Vec::with_capacity(tails.len() * size_of::<Hash>());
+        for tail in tails {
+            let LogLengths { held, stored, .. } = tail.lengths;
+            let mut hash = tail.compute_hash_at(held.min(stored))?.unwrap_or_default();
+            if stored < held {
+                hash = kumo_log::extend_chain(hash, &tail.load_slice(stored..held)?.entries);
+            }
+            bytes.extend_from_slice(&hash.0);
+        }
+        let last_hash = self.chain.last_hash();
+        Ok(Hash::compute("kumo heads 1", &[&last_hash.0, &bytes]))
+    }
+
+    /// Returns this snapshot with newer entries of the node's own log as loose entries.
+    ///
+    /// It skips entries that the snapshot has, and stops at a gap or an unmet dependency.
+    #[must_use]
+    pub fn with_local(&self, header: LogHeader, slice: &Slice) -> Self {
+        let mut next = self.clone();
+        let slot = next.allocate_slot(slice.log, header);
+        let tail = next.get_tail(slot);
+        let held = tail.lengths.held;
+        if tail.is_closed || held < tail.lengths.stored || held < slice.start {
+            return next;
+        }
+        let slice = slice.intersect(held..u64::MAX);
+        let is_holdable = |entry: &Entry<'_>| {
+            let mut heads = entry.heads;
+            entry.checkpoint_count <= self.chain.checkpoint_count()
+                && heads.all(|head| self.is_held(head))
+        };
+        let end = held + slice.entries.iter().take_while(is_holdable).count() as u64;
+        if end == held {
+            return next;
+        }
+        let slice = slice.intersect(held..end);
+        for head in slice.entries.iter().flat_map(|entry| entry.heads) {
+            next.record_reference(slot, head);
+        }
+        let tail = next.get_tail_mut(slot);
+        tail.raise_held_length(end);
+        tail.runs.insert(end, build_unsigned_run(header, slice));
+        next
+    }
+
+    /// Whether a dependency on `head` is met.
+    pub(crate) fn is_held(&self, head: Head) -> bool {
+        match self.find_tail(&head.log) {
+            Some(tail) => tail.is_closed || head.length <= tail.lengths.held,
+            None => is_confirmed(&self.chain, head),
+        }
+    }
+
+    /// Notes that a held entry of the log in `referrer` has `head`.
+    pub(crate) fn record_reference(&mut self, referrer: LogSlot, head: Head) {
+        let Some(target) = self.find_tail(&head.log) else {
+            return;
+        };
+        if head.length != target.lengths.held
+            || head.length <= target.covered_length
+            || target.other_writer_count >= COVERING_WRITER_COUNT
+            || target.slot == referrer
+        {
+            return;
+        }
+        let get_writer = |slot: LogSlot| self.get_tail(slot).header.writer;
+        let writer = get_writer(referrer);
+        let mut referrers = target.referrers.iter();
+        let known_index = referrers.position(|slot| get_writer(*slot) == writer);
+        let target = self.get_tail_mut(target.slot);
+        match known_index {
+            Some(index) => target.referrers[index] = referrer,
+            None => {
+                target.referrers.push(referrer);
+                target.other_writer_count += usize::from(writer != target.header.writer);
+            }
+        }
+    }
+
+    /// The held length of each log but `own_log` whose last entry no checkpoint or anchor covers, and
+    /// that `is_listed` accepts, by ascending log id.
+    pub(crate) fn list_uncovered_logs(
+        &self,
+        own_log: Option<LogId>,
+        is_listed: impl Fn(&LogTail) -> bool,
+    ) -> Vec<Head> {
+        let tails = self.iter_tails().filter(|tail| {
+            tail.lengths.held > tail.covered_length && Some(tail.id) != own_log && is_listed(tail)
+        });
+        let mut heads: Vec<_> = tails
+            .map(|tail| Head {
+                log: tail.id,
+                length: tail.lengths.held,
+            })
+            .collect();
+        heads.sort_unstable();
+        heads
+    }
+
+    /// Whether slots mean the same in both snapshots.
+    pub(crate) fn is_of_same_graph(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.slots, &other.slots)
+    }
+
+    /// An upper bound on the index of every slot.
+    pub(crate) fn slot_count(&self) -> usize {
+        self.logs.len()
+    }
+
+    /// Each slot's log, if it has one.
+    pub(crate) fn iter_slots(&self) -> impl Iterator<Item = Option<&LogTail>> {
+        self.logs.iter().map(Option::as_deref)
+    }
+
+    pub(crate) fn iter_tails(&self) -> impl Iterator<Item = &LogTail> {
+        self.iter_slots().flatten()
+    }
+
+    pub(crate) fn find_tail(&self, log: &LogId) -> Option<&LogTail> {
+        let slot = *self.slots.read().get(log)?;
+        self.logs.get(slot.index())?.as_deref()
+    }
+
+    pub(crate) fn get_tail(&self, slot: LogSlot) -> &LogTail {
+        let tail = self.logs[slot.index()].as_deref();
+        tail.expect("the slot belongs to this snapshot")
+    }
+
+    pub(crate) fn get_tail_mut(&mut self, slot: LogSlot) -> &mut LogTail {
+        let tail = self.logs[slot.index()].as_mut();
+        Arc::make_mut(tail.expect("the slot belongs to this snapshot"))
+    }
+
+    /// The slot of `log`, which is added to this snapshot if needed.
+    pub(crate) fn allocate_slot(&mut self, log: LogId, header: LogHeader) -> LogSlot {
+        if let Some(slot) = self.find_slot(&log) {
+            return slot;
+        }
+        let slot = {
+            let mut slots = self.slots.write();
+            let next_slot = LogSlot(slots.len() as u32);
+            *slots.entry(log).or_insert(next_slot)
+        };
+        while self.logs.len() <= slot.index() {
+            self.logs.push_back(None);
+        }
+        self.logs[slot.index()] = Some(Arc::new(LogTail::new(log, header, slot, &self.chain)));
+        slot
+    }
+}
+
+fn build_unsigned_run(header: LogHeader, slice: Slice) -> RunRef {
+    let entry_count = slice.entries.len() as u64;
+    let run = Run {
+        header,
+        previous_hash: Hash::default(),
+        end_hash: Hash::default(),
+        signature: Signature::default(),
+        slice,
+    };
+    RunRef {
+        batch: Arc::new(StoredBatch {
+            id: BatchId::default(),
+            entry_count,
+            content: BatchContent::Unsigned(Box::new(run)),
+        }),
+        run_index: 0,
+        byte_count: 0,
+    }
+}
