@@ -117,11 +117,8 @@ impl Application for Ledger {
         });
         read_result.map(|()| verdict.is_ok())
     }
-}
 
-impl Ledger {
-    /// Whether `operation` would reduce a reservation if it were applied.
-    pub fn may_use_escrow(&self, operation: &[u8]) -> bool {
+    fn may_use_escrow(&self, operation: &[u8]) -> bool {
         contains_operation(operation, |operation| {
             matches!(operation, Operation::ReleaseReservation(_))
                 || (operation.withdrawal())

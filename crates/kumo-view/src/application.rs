@@ -10,6 +10,9 @@ use crate::{Outcome, Reason, ViewError};
 /// An application's keys start with a byte below this one. The others belong to the engine.
 pub const FIRST_RESERVED_KEY_BYTE: u8 = 0xf0;
 
+/// The longest value of a row.
+pub const MAX_VALUE_BYTES: usize = 8 << 20;
+
 /// Deterministic rules that fold operations into ordered rows.
 ///
 /// No method may use a clock, floating point, randomness or hash iteration order, and none may panic:
@@ -51,6 +54,12 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Whether `operation` could reduce what was set aside for its writer. While such an operation is
+    /// unconfirmed and rejected, a merge may still apply it, so no later one of its writer is guaranteed.
+    fn may_use_escrow(&self, _operation: &[u8]) -> bool {
+        false
+    }
+
     /// Whether no merge can reject an unconfirmed operation, given the `confirmed` rows. It is asked
     /// only about operations that the latest view applied with [`Transaction::mark_escrowed`].
     fn is_guaranteed(
@@ -73,7 +82,7 @@ pub struct Context<'a> {
 }
 
 /// The member that wrote an entry, with its roles at the entry's position in the order.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Writer {
     /// The member's key.
     pub key: PublicKey,
@@ -124,7 +133,7 @@ pub trait Transaction {
     /// The row's value, or `None` if there is no row.
     fn get(&mut self, slot: Slot) -> Option<&[u8]>;
 
-    /// Sets the row's value. Values of up to 15 bytes are the fastest.
+    /// Sets the row's value, of at most [`MAX_VALUE_BYTES`]. Values of up to 7 bytes are the fastest.
     fn put(&mut self, slot: Slot, value: &[u8]);
 
     /// Deletes the row, if there is one.

@@ -30,6 +30,14 @@ impl AdditiveHash {
         EntryHash::new(id, bytes).at_position(position)
     }
 
+    /// What replacing the value `old` of `key` by `new` adds to a view's hash.
+    #[inline]
+    pub(crate) fn from_change(key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) -> Self {
+        let seed = xxh3_64(key);
+        let hash_value = |value| Self::from_bytes(value, seed);
+        new.map(hash_value).unwrap_or_default() - old.map(hash_value).unwrap_or_default()
+    }
+
     #[inline]
     fn from_bytes(bytes: &[u8], seed: u64) -> Self {
         let hash = xxh3_128_with_seed(bytes, seed);

@@ -13,13 +13,27 @@ pub enum ViewError {
     /// A stored row or pack does not have the expected format.
     #[error("stored view data is invalid: {0}")]
     Decode(#[from] DecodeError),
-    /// This node no longer has, or never had, the history that was asked for.
-    #[error("history before position {first_position} is pruned on this node")]
-    Pruned {
-        /// The first position that this node has.
-        first_position: u64,
+    /// This node no longer has, or never had, the confirmed entry that was asked for.
+    #[error("{0} is pruned on this node")]
+    Pruned(String),
+    /// A file of the history or of the overlay failed.
+    #[error(transparent)]
+    Storage(#[from] kumo_store::StoreError),
+    /// A snapshot's rows do not have the hash that its point states.
+    #[error("snapshot rows have view_hash {actual}, but {expected} was expected")]
+    SnapshotMismatch {
+        /// The hash in the snapshot's point.
+        expected: crate::AdditiveHash,
+        /// The hash of the rows.
+        actual: crate::AdditiveHash,
     },
-    /// Confirmed history or unconfirmed entries could not be loaded.
+    /// Unconfirmed entries, or the rows of a snapshot, could not be loaded.
     #[error("cannot load entries: {0}")]
     Load(String),
+}
+
+impl From<kumo_order::LoadError> for ViewError {
+    fn from(error: kumo_order::LoadError) -> Self {
+        Self::Load(error.to_string())
+    }
 }

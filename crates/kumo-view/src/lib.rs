@@ -1,18 +1,50 @@
 //! Deterministic views over the ordered entries.
-#![allow(dead_code)]
+//!
+//! An [`Application`] folds operations into ordered rows. [`open_view`] returns the two sides of a view:
+//!
+//! - The [`ViewWorker`] computes it, in bounded steps. Confirmed entries go to a store. Unconfirmed ones
+//!   go to an overlay with undo records, which spills to disk past a memory budget.
+//! - The [`ViewHandle`] gives the worker its target, and serves reads and local writes from the last
+//!   published view, so neither waits for a merge.
+//!
+//! [`reference`] has a plain replay that gives the same outcomes, rows and hashes.
 
 mod application;
+mod config;
+mod confirmed;
 mod conflict;
 mod digest;
 mod error;
+mod events;
+mod execution;
+mod handle;
+mod history;
 mod outcome;
+mod overlay;
+mod published;
+mod reader;
+mod receipt_index;
 pub mod reference;
+mod rows;
+mod snapshot;
+mod worker;
+mod write;
 
 pub use application::{
-    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, RowVisitor, Rows, Slot, Transaction,
-    Writer,
+    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, RowVisitor, Rows,
+    Slot, Transaction, Writer,
 };
+pub use config::{RebaseStrategy, ViewConfig, ViewStores};
+pub use confirmed::ConfirmedPoint;
 pub use conflict::Conflict;
 pub use digest::{AdditiveHash, Digest};
 pub use error::ViewError;
+pub use events::{Event, EventPage};
+pub use handle::{ViewHandle, ViewStatus};
+pub use history::CheckpointSource;
 pub use outcome::{Outcome, OutcomeCode, Reason};
+pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
+pub use receipt_index::ConfirmedOutcome;
+pub use snapshot::{CheckpointObserver, ConfirmedCapture, RowSink, RowSource, SnapshotImport};
+pub use worker::{Step, ViewWorker, open_view};
+pub use write::{Evaluation, WriteGuard};

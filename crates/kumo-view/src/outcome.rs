@@ -11,11 +11,11 @@ pub struct Reason {
 
 impl Reason {
     /// The writer lost its role before the entry's position in the order.
-    pub const WRITER_REVOKED: Self = Self::from_parts(2, "writer_revoked");
+    pub const WRITER_REVOKED: Self = Self::from_parts(3, "writer_revoked");
     /// The application cannot decode the operation.
-    pub const MALFORMED: Self = Self::from_parts(3, "malformed");
+    pub const MALFORMED: Self = Self::from_parts(4, "malformed");
     /// A confirmed membership entry or fork proof changed nothing.
-    pub const INVALID_CHANGE: Self = Self::from_parts(4, "invalid_change");
+    pub const INVALID_CHANGE: Self = Self::from_parts(5, "invalid_change");
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -82,6 +82,8 @@ pub struct OutcomeCode(pub u8);
 impl OutcomeCode {
     pub(crate) const APPLIED: Self = Self(0);
     pub(crate) const APPLIED_FROM_ESCROW: Self = Self(1);
+    /// A membership entry or fork proof, whose outcome its checkpoint decides.
+    pub(crate) const PENDING_CHANGE: Self = Self(2);
 
     #[inline]
     pub(crate) const fn from_reason(reason: Reason) -> Self {
@@ -90,7 +92,7 @@ impl OutcomeCode {
 
     #[inline]
     pub(crate) fn is_applied(self) -> bool {
-        self.0 <= Self::APPLIED_FROM_ESCROW.0
+        self.0 <= Self::PENDING_CHANGE.0
     }
 
     /// Returns the outcome, with its reason's name from `application`.

@@ -173,7 +173,7 @@ impl Transaction for BufferedTransaction<'_> {
 
     fn put(&mut self, slot: Slot, value: &[u8]) {
         match self.keys.get(slot.0) {
-            Some(key) if is_application_key(key) => {
+            Some(key) if is_application_key(key) && value.len() <= crate::MAX_VALUE_BYTES => {
                 self.writes.insert(key.clone(), Some(value.to_vec()));
             }
             _ => self.is_malformed = true,

@@ -1,0 +1,66 @@
+//! Settings and storage of a view.
+
+use std::sync::Arc;
+
+use kumo_store::{
+    FileSystem, MemoryFileSystem,
+    view_store::{MemoryViewStore, ViewStore},
+};
+
+/// Memory budgets, and the rebase strategy. No setting changes what a view contains.
+#[derive(Clone, Copy, Debug)]
+pub struct ViewConfig {
+    /// Unconfirmed entries spill to disk once their records in memory exceed this size.
+    pub overlay_bytes: usize,
+    /// Confirmed changes are committed to the store once they exceed this size.
+    pub unflushed_bytes: usize,
+    /// The cache of confirmed rows is emptied once it exceeds this size.
+    pub cache_bytes: usize,
+    /// One step of the worker applies about this many entries at most, or one checkpoint.
+    pub step_entry_count: usize,
+    /// How entries after a reordered position are applied again.
+    pub rebase_strategy: RebaseStrategy,
+}
+
+impl Default for ViewConfig {
+    fn default() -> Self {
+        Self {
+            overlay_bytes: 32 << 20,
+            unflushed_bytes: 12 << 20,
+            cache_bytes: 12 << 20,
+            step_entry_count: 131_072,
+            rebase_strategy: RebaseStrategy::default(),
+        }
+    }
+}
+
+/// How entries after a reordered position are applied again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum RebaseStrategy {
+    /// Executes an entry only if a row that it used has another value, and otherwise repeats its writes.
+    #[default]
+    ChangedInputs,
+    /// Executes every entry again, over its resolved slots.
+    WholeSuffix,
+}
+
+/// Where a view keeps its data. All of it can be rebuilt from history or from a snapshot.
+pub struct ViewStores {
+    /// The confirmed rows.
+    pub confirmed: Box<dyn ViewStore>,
+    /// The rows that spilled unconfirmed entries changed.
+    pub overlay: Box<dyn ViewStore>,
+    /// Gets the directory `overlay-segments`, with the undo records of spilled entries.
+    pub file_system: Arc<dyn FileSystem>,
+}
+
+impl ViewStores {
+    /// Empty stores in memory.
+    pub fn in_memory() -> Self {
+        Self {
+            confirmed: Box::new(MemoryViewStore::default()),
+            overlay: Box::new(MemoryViewStore::default()),
+            file_system: Arc::new(MemoryFileSystem::default()),
+        }
+    }
+}

@@ -1,0 +1,198 @@
+//! The confirmed view: a store, and the layers that have not been flushed to it yet.
+
+use std::sync::Arc;
+
+use kumo_log::{DecodeError, Hash, codec};
+use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Application, Digest, OutcomeCode, ViewError,
+    digest::EntryHash,
+    execution::{ChangeTracker, Executor, OrderedBatch, RowChanges},
+    receipt_index,
+    rows::{Layer, LayerList, METADATA_KEY, RowStack},
+};
+
+const FORMAT_VERSION: u8 = 1;
+
+/// The prefix of the chain that a confirmed view results from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfirmedPoint {
+    /// The number of applied checkpoints.
+    pub checkpoint_count: u64,
+    /// The hash of the last one. It has no meaning if there is none.
+    pub last_hash: Hash,
+    /// The view after them.
+    pub digest: Digest,
+}
+
+impl ConfirmedPoint {
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        codec::encode(&(FORMAT_VERSION, self))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        match codec::decode_prefix::<u8>("view metadata", bytes)? {
+            (FORMAT_VERSION, rest) => codec::decode("view metadata", rest),
+            (version, _) => Err(DecodeError::UnsupportedVersion {
+                format: "view store",
+                version: version.into(),
+            }),
+        }
+    }
+}
+
+pub(crate) struct ConfirmedView {
+    store: Box<dyn ViewStore>,
+    layers: LayerList,
+    point: ConfirmedPoint,
+    flushed_length: u64,
+    /// Its table caches the confirmed values of recently used keys.
+    executor: Executor,
+    tracker: ChangeTracker,
+}
+
+impl ConfirmedView {
+    /// The view is unusable until [`reload`](Self::reload) succeeds.
+    pub fn new(application: Arc<dyn Application>, store: Box<dyn ViewStore>) -> Self {
+        Self {
+            store,
+            layers: LayerList::default(),
+            point: ConfirmedPoint::default(),
+            flushed_length: 0,
+            executor: Executor::new(application),
+            tracker: ChangeTracker::default(),
+        }
+    }
+
+    /// Returns to the state of the store.
+    pub fn reload(&mut self) -> Result<(), ViewError> {
+        self.layers = LayerList::default();
+        self.drop_cache();
+        let metadata = self.store.snapshot().get(METADATA_KEY)?;
+        let point = metadata.map(|bytes| ConfirmedPoint::decode(&bytes));
+        let point = point
+            .transpose()
+            .map_err(|error| ViewStoreError::Corrupt(error.to_string()));
+        self.point = point?.unwrap_or_default();
+        self.flushed_length = self.point.digest.length;
+        Ok(())
+    }
+
+    pub fn store_mut(&mut self) -> &mut dyn ViewStore {
+        &mut *self.store
+    }
+
+    pub fn point(&self) -> &ConfirmedPoint {
+        &self.point
+    }
+
+    pub fn build_stack(&self) -> RowStack {
+        RowStack::from_store(self.store.snapshot()).with_layers(&self.layers)
+    }
+
+    pub fn unflushed_entry_count(&self) -> u64 {
+        self.point.digest.length - self.flushed_length
+    }
+
+    pub fn unflushed_bytes(&self) -> usize {
+        self.layers.memory_bytes()
+    }
+
+    pub fn cache_bytes(&self) -> usize {
+        self.executor.table.memory_bytes()
+    }
+
+    pub fn drop_cache(&mut self) {
+        self.executor = self.executor.clone_empty();
+        self.tracker = ChangeTracker::default();
+    }
+
+    /// Executes the entries of `batch` from offset `outcomes.len()` on, and appends their outcomes. The
+    /// caller passes the result to [`push_changes`](Self::push_changes).
+    pub fn execute_batch(
+        &mut self,
+        batch: &OrderedBatch,
+        outcomes: &mut Vec<OutcomeCode>,
+    ) -> Result<RowChanges, ViewError> {
+        let base = self.build_stack();
+        let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
+        let mut slots = Vec::with_capacity(items.len() * 3 / 2);
+        let mut slot_ends = Vec::with_capacity(items.len());
+        for &item in items {
+            executor.declare_slots(batch.get_entry(item).payload, |slot| slots.push(slot));
+            slot_ends.push(slots.len() as u32);
+        }
+        executor.table.load_new_slots(&base)?;
+        let mut start = 0;
+        for (&item, &end) in items.iter().zip(&slot_ends) {
+            let declared = slots[start..end as usize].iter().copied();
+            let (context, payload) = (batch.get_context(item), batch.get_entry(item).payload);
+            outcomes.push(executor.execute_entry(&context, payload, declared, &base)?);
+            self.tracker
+                .record_accesses(&executor.table, executor.accesses());
+            start = end as usize;
+        }
+        let table = &executor.table;
+        Ok(self
+            .tracker
+            .take_changes(table, |slot| table.get_value(slot)))
+    }
+
+    /// Adds changes that the overlay computed.
+    pub fn adopt_changes(&mut self, changes: RowChanges) {
+        let table = &mut self.executor.table;
+        if table.slot_count() > 0 {
+            for (key, value) in changes.layer.iter() {
+                if let Some(slot) = table.find_slot(key) {
+                    let value = table.store_value(value);
+                    table.set_value(slot, value);
+                }
+            }
+        }
+        self.push_changes(changes);
+    }
+
+    pub fn push_changes(&mut self, changes: RowChanges) {
+        self.point.digest.view_hash += changes.hash_change;
+        self.layers.push(changes.layer);
+    }
+
+    /// Adds rows that are not part of the view.
+    pub fn push_local_rows(&mut self, layer: Layer) {
+        self.layers.push(layer);
+    }
+
+    /// Appends `batch`, whose changes have been pushed, to the confirmed order.
+    pub fn finish_batch(
+        &mut self,
+        batch: &OrderedBatch,
+        outcomes: &[OutcomeCode],
+        checkpoint_count: u64,
+        last_hash: Hash,
+    ) {
+        for &item in &batch.order {
+            let hash = EntryHash::new(batch.get_id(item), batch.get_bytes(item));
+            self.point.digest.push_entry(hash);
+        }
+        self.point.checkpoint_count = checkpoint_count;
+        self.point.last_hash = last_hash;
+        self.layers
+            .push(receipt_index::index_batch(batch, outcomes));
+    }
+
+    /// Commits the layers and the point to the store, atomically. A failure changes nothing.
+    pub fn flush(&mut self) -> Result<(), ViewError> {
+        let layer = self.layers.merge_all();
+        let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
+        for (key, value) in layer.iter() {
+            ingestion.write(key, value)?;
+        }
+        ingestion.write(METADATA_KEY, Some(&self.point.encode()))?;
+        ingestion.commit()?;
+        self.layers = LayerList::default();
+        self.flushed_length = self.point.digest.length;
+        Ok(())
+    }
+}

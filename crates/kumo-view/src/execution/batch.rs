@@ -1,0 +1,51 @@
+//! A range of the order, with everything that executing it needs.
+
+use kumo_log::{Entry, EntryId, Slice};
+use kumo_order::EntryLocation;
+
+use crate::{Context, Writer};
+
+/// Consecutive entries of the order.
+#[derive(Default)]
+pub(crate) struct OrderedBatch {
+    /// The position of the first entry.
+    pub start: u64,
+    /// The entries. A log may have several slices.
+    pub slices: Vec<Slice>,
+    /// The writer of each slice.
+    pub writers: Vec<Writer>,
+    /// The location of each entry, by position.
+    pub order: Vec<EntryLocation>,
+}
+
+impl OrderedBatch {
+    /// The position after the last entry.
+    pub fn end(&self) -> u64 {
+        self.start + self.order.len() as u64
+    }
+
+    #[inline]
+    pub fn get_id(&self, EntryLocation { slice, offset }: EntryLocation) -> EntryId {
+        self.slices[slice as usize].get_id(offset as usize)
+    }
+
+    #[inline]
+    pub fn get_bytes(&self, EntryLocation { slice, offset }: EntryLocation) -> &[u8] {
+        self.slices[slice as usize]
+            .entries
+            .get_bytes(offset as usize)
+    }
+
+    #[inline]
+    pub fn get_entry(&self, EntryLocation { slice, offset }: EntryLocation) -> Entry<'_> {
+        self.slices[slice as usize].entries.get(offset as usize)
+    }
+
+    #[inline]
+    pub fn get_context(&self, item: EntryLocation) -> Context<'_> {
+        Context {
+            id: self.get_id(item),
+            writer: &self.writers[item.slice as usize],
+        }
+    }
+}

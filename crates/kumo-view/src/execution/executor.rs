@@ -1,0 +1,238 @@
+//! Runs one entry against a slot table.
+
+use std::sync::Arc;
+
+use kumo_log::Payload;
+
+use super::{SlotId, SlotTable, Value};
+use crate::{
+    Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Slot,
+    Transaction, ViewError, application::is_application_key, rows::RowStack,
+};
+
+/// A slot that an entry used, and its value before the entry.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Access {
+    pub slot: SlotId,
+    pub before: Value,
+}
+
+/// An application, a slot table and the buffers that executing needs.
+///
+/// After an error the table's values are undefined, and the executor must be discarded.
+pub(crate) struct Executor {
+    pub table: SlotTable,
+    application: Arc<dyn Application>,
+    keys: KeyList,
+    accesses: Vec<Access>,
+    conflict_value: Vec<u8>,
+}
+
+impl Executor {
+    pub fn new(application: Arc<dyn Application>) -> Self {
+        Self {
+            table: SlotTable::default(),
+            application,
+            keys: KeyList::default(),
+            accesses: Vec::new(),
+            conflict_value: Vec::new(),
+        }
+    }
+
+    /// Returns an executor of the same application with an empty table.
+    pub fn clone_empty(&self) -> Self {
+        Self::new(self.application.clone())
+    }
+
+    /// Interns the keys that `payload` declares, and passes their slots to `push_slot`.
+    #[inline]
+    pub fn declare_slots(&mut self, payload: Payload<'_>, mut push_slot: impl FnMut(SlotId)) {
+        if let Payload::Operation { bytes, .. } = payload {
+            self.keys.clear();
+            self.application.declare_keys(bytes, &mut self.keys);
+            for key in self.keys.iter() {
+                push_slot(self.table.intern_key(key));
+            }
+        }
+    }
+
+    /// The slots that the last executed entry used: the declared ones, then the others.
+    #[inline]
+    pub fn accesses(&self) -> &[Access] {
+        &self.accesses
+    }
+
+    /// Executes an entry whose `declared` slots are loaded. Other keys are read from `base`.
+    #[inline]
+    pub fn execute_entry(
+        &mut self,
+        context: &Context<'_>,
+        payload: Payload<'_>,
+        declared: impl Iterator<Item = SlotId>,
+        base: &RowStack,
+    ) -> Result<OutcomeCode, ViewError> {
+        self.begin_accesses(declared);
+        let (operation, writer_applied) = match payload {
+            Payload::Operation {
+                bytes,
+                writer_applied,
+            } => (bytes, writer_applied),
+            Payload::Membership(_) | Payload::ForkProof(_) => {
+                return Ok(OutcomeCode::PENDING_CHANGE);
+            }
+            Payload::Anchor(_) | Payload::Empty => return Ok(OutcomeCode::APPLIED),
+        };
+        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let outcome = match context.writer.is_revoked {
+            true => Outcome::Rejected(Reason::WRITER_REVOKED),
+            false => self.application.apply(operation, context, &mut transaction),
+        };
+        let outcome = transaction.finish(outcome)?;
+        if !outcome.is_applied() {
+            self.roll_back();
+            if writer_applied {
+                self.insert_conflict(&Conflict {
+                    id: context.id,
+                    outcome,
+                    writer: &context.writer.name,
+                    operation,
+                });
+            }
+        }
+        Ok(outcome)
+    }
+
+    /// Runs [`Application::prepare`] on an operation whose `declared` slots are loaded.
+    pub fn prepare_operation(
+        &mut self,
+        context: &Context<'_>,
+        operation: &[u8],
+        declared: impl Iterator<Item = SlotId>,
+        base: &RowStack,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        self.begin_accesses(declared);
+        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let prepared = self
+            .application
+            .prepare(operation, context, &mut transaction);
+        transaction.finish(Outcome::Applied)?;
+        self.roll_back();
+        Ok(prepared)
+    }
+
+    #[inline]
+    fn begin_accesses(&mut self, declared: impl Iterator<Item = SlotId>) {
+        self.accesses.clear();
+        for slot in declared {
+            let before = self.table.get_value(slot);
+            self.accesses.push(Access { slot, before });
+        }
+    }
+
+    fn roll_back(&mut self) {
+        for access in &self.accesses {
+            self.table.set_value(access.slot, access.before);
+        }
+    }
+
+    fn insert_conflict(&mut self, conflict: &Conflict<'_>) {
+        // Only this entry creates the row, so no earlier state has it and nothing is read.
+        let key = Conflict::encode_key(conflict.id);
+        let slot = self.table.intern_loaded_key(&key, || None::<&[u8]>);
+        let before = self.table.get_value(slot);
+        self.accesses.push(Access { slot, before });
+        self.conflict_value.clear();
+        conflict.write_value(&mut self.conflict_value);
+        let value = self.table.store_value(Some(&self.conflict_value));
+        self.table.set_value(slot, value);
+    }
+}
+
+/// Writes go straight to the table; `accesses` has what a rollback needs.
+struct SlotTransaction<'a> {
+    table: &'a mut SlotTable,
+    accesses: &'a mut Vec<Access>,
+    base: &'a RowStack,
+    failure: Option<Box<ViewError>>,
+    is_malformed: bool,
+    is_escrowed: bool,
+}
+
+impl<'a> SlotTransaction<'a> {
+    #[inline]
+    fn new(table: &'a mut SlotTable, accesses: &'a mut Vec<Access>, base: &'a RowStack) -> Self {
+        Self {
+            table,
+            accesses,
+            base,
+            failure: None,
+            is_malformed: false,
+            is_escrowed: false,
+        }
+    }
+
+    #[inline]
+    fn finish(self, outcome: Outcome) -> Result<OutcomeCode, ViewError> {
+        if let Some(failure) = self.failure {
+            return Err(*failure);
+        }
+        Ok(match outcome {
+            _ if self.is_malformed => OutcomeCode::from_reason(Reason::MALFORMED),
+            Outcome::Rejected(reason) => OutcomeCode::from_reason(reason),
+            Outcome::Applied if self.is_escrowed => OutcomeCode::APPLIED_FROM_ESCROW,
+            Outcome::Applied => OutcomeCode::APPLIED,
+        })
+    }
+
+    /// The table's slot for `slot`, if `is_permitted` accepts its key.
+    #[inline]
+    fn check_slot(&mut self, slot: Slot, is_permitted: impl Fn(&[u8]) -> bool) -> Option<SlotId> {
+        let slot = self.accesses.get(slot.0).map(|access| access.slot);
+        let slot = slot.filter(|&slot| is_permitted(self.table.get_key(slot)));
+        self.is_malformed |= slot.is_none();
+        slot
+    }
+}
+
+impl Transaction for SlotTransaction<'_> {
+    fn resolve_key(&mut self, key: &[u8]) -> Slot {
+        let slot = match self.table.resolve_key(key, self.base) {
+            Ok(slot) => slot,
+            Err(error) => {
+                self.failure = Some(Box::new(error));
+                return Slot(usize::MAX);
+            }
+        };
+        let known = self.accesses.iter().position(|access| access.slot == slot);
+        Slot(known.unwrap_or_else(|| {
+            let before = self.table.get_value(slot);
+            self.accesses.push(Access { slot, before });
+            self.accesses.len() - 1
+        }))
+    }
+
+    fn get(&mut self, slot: Slot) -> Option<&[u8]> {
+        let access = self.accesses.get(slot.0);
+        self.is_malformed |= access.is_none();
+        self.table.read_slot(access?.slot)
+    }
+
+    fn put(&mut self, slot: Slot, value: &[u8]) {
+        let is_permitted = |key: &[u8]| is_application_key(key) && value.len() <= MAX_VALUE_BYTES;
+        if let Some(slot) = self.check_slot(slot, is_permitted) {
+            let value = self.table.store_value(Some(value));
+            self.table.set_value(slot, value);
+        }
+    }
+
+    fn delete(&mut self, slot: Slot) {
+        let is_permitted = |key: &[u8]| is_application_key(key) || Conflict::is_key(key);
+        if let Some(slot) = self.check_slot(slot, is_permitted) {
+            self.table.set_value(slot, Value::ABSENT);
+        }
+    }
+
+    fn mark_escrowed(&mut self) {
+        self.is_escrowed = true;
+    }
+}

@@ -1,0 +1,81 @@
+//! Sorts byte-string keys eight bytes at a time.
+//!
+//! Keys share long prefixes, so a comparison sort over the bytes would spend its time in `memcmp` and
+//! cache misses. This one sorts integers, and loads the next eight bytes only of the keys that tie.
+
+/// Below this many items, comparing whole keys is faster than loading their chunks.
+const MIN_CHUNKED_ITEMS: usize = 8;
+
+/// Sorts `items` by `get_key`.
+pub(super) fn sort_by_key_bytes<'a>(items: &mut [u32], get_key: impl Fn(u32) -> &'a [u8]) {
+    if items.len() < MIN_CHUNKED_ITEMS {
+        return items.sort_unstable_by_key(|&item| get_key(item));
+    }
+    let mut pairs: Vec<(u64, u32)> = items.iter().map(|&item| (0, item)).collect();
+    let mut pending = vec![(0..pairs.len(), 0)];
+    while let Some((range, depth)) = pending.pop() {
+        let group = &mut pairs[range.clone()];
+        let mut has_bytes = false;
+        if group.len() >= MIN_CHUNKED_ITEMS {
+            for (chunk, item) in group.iter_mut() {
+                let key = get_key(*item);
+                has_bytes |= key.len() > depth;
+                *chunk = read_chunk(key, depth);
+            }
+        }
+        if !has_bytes {
+            group.sort_unstable_by_key(|&(_, item)| get_key(item));
+            continue;
+        }
+        group.sort_unstable_by_key(|&(chunk, _)| chunk);
+        let mut start = range.start;
+        for tie in group.chunk_by(|a, b| a.0 == b.0) {
+            if tie.len() > 1 {
+                pending.push((start..start + tie.len(), depth + 8));
+            }
+            start += tie.len();
+        }
+    }
+    for (item, pair) in items.iter_mut().zip(pairs) {
+        *item = pair.1;
+    }
+}
+
+/// The eight bytes of `key` from `depth` on as a big-endian integer, padded with zeros.
+#[inline]
+fn read_chunk(key: &[u8], depth: usize) -> u64 {
+    let rest = key.get(depth..).unwrap_or_default();
+    match (rest.first_chunk(), key.last_chunk()) {
+        (Some(chunk), _) => u64::from_be_bytes(*chunk),
+        _ if rest.is_empty() => 0,
+        (None, Some(last)) => u64::from_be_bytes(*last) << (64 - 8 * rest.len()),
+        (None, None) => {
+            let value = rest
+                .iter()
+                .fold(0, |value, &byte| value << 8 | u64::from(byte));
+            value << (64 - 8 * rest.len())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn sorts_like_byte_comparison(
+            keys in prop::collection::vec((0..24_usize, prop::collection::vec(0..3_u8, 0..12)), 0..200),
+        ) {
+            let pad_key = |(zeros, suffix): (usize, Vec<u8>)| [vec![0; zeros], suffix].concat();
+            let mut keys: Vec<_> = keys.into_iter().map(pad_key).collect();
+            let mut items: Vec<u32> = (0..keys.len() as u32).collect();
+            sort_by_key_bytes(&mut items, |item| &keys[item as usize]);
+            let actual: Vec<_> = items.iter().map(|&item| keys[item as usize].clone()).collect();
+            keys.sort();
+            prop_assert_eq!(actual, keys);
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The thread-safe entry point to a view.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use kumo_chain::ChainState;
+use kumo_log::{EntryId, LogHeader, PublicKey};
+use kumo_order::TailSnapshot;
+use kumo_store::view_store::ViewStoreError;
+use parking_lot::{Condvar, Mutex, RwLock};
+
+use crate::{
+    Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
+    SnapshotImport, ViewError, ViewKind, ViewReader, WriteGuard,
+    events::EventLog,
+    execution::OrderedBatch,
+    published::{LocalWrite, Published},
+};
+
+/// Counters and conditions of the worker. The counters run from process start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ViewStatus {
+    /// Executions of entries by the worker, repeated ones included.
+    pub entries_applied: u64,
+    /// Entries whose recorded writes were repeated after a reorder, without executing them.
+    pub entries_reused: u64,
+    /// Evaluations of local operations before they were saved. The worker executes each of those too.
+    pub entries_evaluated: u64,
+    /// Publications that followed a reorder.
+    pub reorder_count: u64,
+    /// The checkpoints that the worker has applied, published or not.
+    pub applied_checkpoint_count: u64,
+    /// The checkpoints in the store. A restart reads the history from this index on.
+    pub flushed_checkpoint_count: u64,
+    /// The memory of the unconfirmed entries' records.
+    pub overlay_bytes: usize,
+    /// Whether unconfirmed entries are spilled to disk.
+    pub is_spilled: bool,
+    /// Whether a deep reorder is waiting for more late entries.
+    pub is_reorder_deferred: bool,
+    /// Whether the history that the view needs is pruned, so that only a snapshot can advance it.
+    pub needs_snapshot: bool,
+    /// The pinned rules version at which applying stopped, because the application's is older.
+    pub unsupported_rules_version: Option<u32>,
+    /// The failure that the worker is retrying after.
+    pub last_error: Option<String>,
+}
+
+/// A request that the worker runs between steps.
+pub(crate) enum Command {
+    InstallSnapshot(SnapshotImport),
+    ImportOutcomes(EntryId, Vec<ConfirmedOutcome>),
+    PruneOutcomes(u64, PublicKey),
+    /// A reader found the stores of this generation corrupt.
+    Rebuild(u64),
+}
+
+#[derive(Default)]
+pub(crate) struct Inbox {
+    /// The newest target that the worker has not taken. It includes every local write so far.
+    pub target: Option<TailSnapshot>,
+    pub commands: VecDeque<Command>,
+    is_signaled: bool,
+}
+
+/// Locks are taken in the order of the fields.
+pub(crate) struct Shared {
+    pub application: Arc<dyn Application>,
+    pub history: Box<dyn CheckpointSource>,
+    pub observer: OnceLock<Box<dyn CheckpointObserver>>,
+    listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
+    /// Held while `published` is replaced, and from the start of a local write to its commit.
+    pub write_lock: Mutex<()>,
+    pub inbox: Mutex<Inbox>,
+    work_signal: Condvar,
+    published: RwLock<Option<Arc<Published>>>,
+    events: Mutex<EventLog>,
+    pub status: Mutex<ViewStatus>,
+    /// The checkpoint that history was last read from, since its next page is likely to follow.
+    pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
+}
+
+impl Shared {
+    pub fn new(application: Arc<dyn Application>, history: Box<dyn CheckpointSource>) -> Self {
+        Self {
+            application,
+            history,
+            observer: OnceLock::new(),
+            listener: OnceLock::new(),
+            write_lock: Mutex::default(),
+            inbox: Mutex::default(),
+            work_signal: Condvar::new(),
+            published: RwLock::default(),
+            events: Mutex::default(),
+            status: Mutex::default(),
+            history_cache: Mutex::default(),
+        }
+    }
+
+    pub fn get_published(&self) -> Option<Arc<Published>> {
+        self.published.read().clone()
+    }
+
+    /// Replaces the published view. The caller holds the write lock, and a reference to the old view so
+    /// that it is not freed under a lock that readers take.
+    pub fn publish(&self, published: Published, events: impl IntoIterator<Item = Event>) {
+        *self.published.write() = Some(Arc::new(published));
+        let mut log = self.events.lock();
+        events.into_iter().for_each(|event| log.push(event));
+    }
+
+    pub fn publish_local_write(&self, mut published: Published, write: LocalWrite, event: Event) {
+        self.status.lock().entries_evaluated += write.outcomes.len() as u64;
+        let mut inbox = self.inbox.lock();
+        if let Some(target) = &mut inbox.target {
+            *target = target.with_local(write.header, &write.slice);
+        }
+        published.local_writes.push_back(write);
+        self.publish(published, [event]);
+    }
+
+    pub fn notify_listener(&self) {
+        if let Some(listener) = self.listener.get() {
+            listener();
+        }
+    }
+
+    /// Whether the application implements the rules for entries that follow `chain`.
+    pub fn is_supported(&self, chain: &ChainState) -> bool {
+        let version = chain
+            .membership()
+            .get_rules_version_at(chain.checkpoint_count());
+        version <= self.application.rules_version()
+    }
+
+    /// Makes the worker rebuild the view if `result`, read from `published`, says that a store is corrupt.
+    pub fn report_damage<T>(
+        &self,
+        published: &Published,
+        result: Result<T, ViewError>,
+    ) -> Result<T, ViewError> {
+        if let Err(ViewError::Store(ViewStoreError::Corrupt(_))) = &result {
+            self.push_command(Command::Rebuild(published.base.store_generation));
+        }
+        result
+    }
+
+    /// The entries of the checkpoint that confirms `position`.
+    pub fn load_confirmed_batch(
+        &self,
+        position: u64,
+        chain: &ChainState,
+    ) -> Result<Arc<OrderedBatch>, ViewError> {
+        let has_position =
+            |batch: &Arc<OrderedBatch>| (batch.start..batch.end()).contains(&position);
+        if let Some(batch) = self.history_cache.lock().clone().filter(has_position) {
+            return Ok(batch);
+        }
+        let mut batch = OrderedBatch::default();
+        if let Some(index) = self.history.find_checkpoint(position)? {
+            let (checkpoint, slices) = self.history.load_checkpoint(index)?;
+            batch.push_checkpoint(&checkpoint, slices, chain)?;
+        }
+        let batch = Some(Arc::new(batch)).filter(has_position);
+        self.history_cache.lock().clone_from(&batch);
+        batch.ok_or_else(|| ViewError::Pruned(format!("position {position}")))
+    }
+
+    fn push_command(&self, command: Command) {
+        self.signal_worker(|inbox| inbox.commands.push_back(command));
+    }
+
+    fn signal_worker<T>(&self, update: impl FnOnce(&mut Inbox) -> T) -> T {
+        let mut inbox = self.inbox.lock();
+        inbox.is_signaled = true;
+        let result = update(&mut inbox);
+        drop(inbox);
+        self.work_signal.notify_one();
+        result
+    }
+}
+
+/// Reads a view, writes to it, and tells its [`ViewWorker`](crate::ViewWorker) what to compute.
+#[derive(Clone)]
+pub struct ViewHandle {
+    pub(crate) shared: Arc<Shared>,
+}
+
+impl ViewHandle {
+    /// The rules of the view.
+    pub fn application(&self) -> &Arc<dyn Application> {
+        &self.shared.application
+    }
+
+    /// Asks for the view of `target`: its chain, whose checkpoints must be in the history, and its
+    /// unconfirmed entries. It replaces any target that the worker has not started on.
+    pub fn set_target(&self, target: TailSnapshot) {
+        self.shared
+            .signal_worker(|inbox| inbox.target.replace(target));
+    }
+
+    /// The published view, or `None` until the worker has reached its first target.
+    pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
+        let published = self.shared.get_published()?;
+        Some(ViewReader::new(self.shared.clone(), published, kind))
+    }
+
+    /// Starts entries of the log `header` at `index`. Returns `None` if there is no published view, if it
+    /// lacks one of that log's earlier entries, or if applying has stopped at newer rules.
+    pub fn begin_write(&self, header: LogHeader, index: u64) -> Option<WriteGuard<'_>> {
+        WriteGuard::begin(&self.shared, header, index)
+    }
+
+    /// The worker's counters and conditions.
+    pub fn get_status(&self) -> ViewStatus {
+        self.shared.status.lock().clone()
+    }
+
+    /// The sequence number that the next event will have.
+    pub fn next_event_sequence(&self) -> u64 {
+        self.shared.events.lock().next_sequence()
+    }
+
+    /// Up to `limit` events from `sequence` on.
+    pub fn read_events(&self, sequence: u64, limit: usize) -> EventPage {
+        self.shared.events.lock().read_page(sequence, limit)
+    }
+
+    /// Sets the function that is called after each publication, on the thread that made it, and when
+    /// `needs_snapshot` becomes true. It must not block. Only the first call has an effect.
+    pub fn set_listener(&self, listener: impl Fn() + Send + Sync + 'static) {
+        let _ = self.shared.listener.set(Box::new(listener));
+    }
+
+    /// Sets who gets the confirmed view at chosen checkpoints. Only the first call has an effect.
+    pub fn set_observer(&self, observer: impl CheckpointObserver) {
+        let _ = self.shared.observer.set(Box::new(observer));
+    }
+
+    /// Replaces the confirmed rows, atomically. The published view stays until a target reaches the
+    /// snapshot's checkpoint count.
+    pub fn install_snapshot(&self, import: SnapshotImport) {
+        self.shared.push_command(Command::InstallSnapshot(import));
+    }
+
+    /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.
+    pub fn import_outcomes(&self, first: EntryId, outcomes: Vec<ConfirmedOutcome>) {
+        self.shared
+            .push_command(Command::ImportOutcomes(first, outcomes));
+    }
+
+    /// Deletes the outcomes of confirmed entries before `position`, except those that `kept_writer` wrote.
+    /// It scans every stored outcome.
+    pub fn prune_outcomes(&self, position: u64, kept_writer: PublicKey) {
+        self.shared
+            .push_command(Command::PruneOutcomes(position, kept_writer));
+    }
+
+    /// Blocks the worker's thread until it has a new target or command, [`wake_worker`](Self::wake_worker)
+    /// is called, or `timeout` passes.
+    pub fn wait_for_work(&self, timeout: Option<Duration>) {
+        let mut inbox = self.shared.inbox.lock();
+        match timeout {
+            _ if inbox.is_signaled => {}
+            Some(timeout) => drop(self.shared.work_signal.wait_for(&mut inbox, timeout)),
+            None => self.shared.work_signal.wait(&mut inbox),
+        }
+        inbox.is_signaled = false;
+    }
+
+    /// Makes the current or the next [`wait_for_work`](Self::wait_for_work) return.
+    pub fn wake_worker(&self) {
+        self.shared.signal_worker(|_| ());
+    }
+}

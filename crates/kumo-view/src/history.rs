@@ -1,0 +1,118 @@
+//! Loads confirmed and unconfirmed entries in their order.
+
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_log::{DecodeError, Slice, pack};
+use kumo_order::{EntryLocation, OrderReader, order_checkpoint};
+use kumo_store::{HistoryReader, StoreError};
+
+use crate::{ViewError, Writer, execution::OrderedBatch};
+
+/// The confirmed checkpoints that a node stores.
+pub trait CheckpointSource: Send + Sync + 'static {
+    /// The checkpoint with `index`, and the entries of its pack.
+    fn load_checkpoint(&self, index: u64) -> Result<(Checkpoint, Vec<Slice>), ViewError>;
+
+    /// The index of the stored checkpoint that confirms `position`.
+    fn find_checkpoint(&self, position: u64) -> Result<Option<u64>, ViewError>;
+
+    /// The state after `checkpoint_count` checkpoints.
+    fn load_chain(&self, checkpoint_count: u64) -> Result<ChainState, ViewError>;
+
+    /// The first index from which every checkpoint is stored.
+    fn first_index(&self) -> u64;
+
+    /// The number of checkpoints that survive a power loss.
+    fn durable_count(&self) -> u64;
+}
+
+impl CheckpointSource for HistoryReader {
+    fn load_checkpoint(&self, index: u64) -> Result<(Checkpoint, Vec<Slice>), ViewError> {
+        let record = self.read_record(index).map_err(|error| match error {
+            StoreError::MissingCheckpoint { .. } => {
+                ViewError::Pruned(format!("checkpoint {index}"))
+            }
+            error => error.into(),
+        })?;
+        let slices = pack::decode(&record.pack)?;
+        Ok((record.checkpoint, slices))
+    }
+
+    fn find_checkpoint(&self, position: u64) -> Result<Option<u64>, ViewError> {
+        Ok(self.find_checkpoint_index(position)?)
+    }
+
+    fn load_chain(&self, checkpoint_count: u64) -> Result<ChainState, ViewError> {
+        Ok(self.read_chain_state(checkpoint_count)?)
+    }
+
+    fn first_index(&self) -> u64 {
+        self.get_first_index()
+    }
+
+    fn durable_count(&self) -> u64 {
+        self.durable_checkpoint_count()
+    }
+}
+
+impl OrderedBatch {
+    /// Appends the entries of `checkpoint`, which is part of `chain`.
+    pub fn push_checkpoint(
+        &mut self,
+        checkpoint: &Checkpoint,
+        slices: Vec<Slice>,
+        chain: &ChainState,
+    ) -> Result<(), DecodeError> {
+        let order = order_checkpoint(checkpoint, &slices);
+        let start = checkpoint.confirmed_length.checked_sub(order.len() as u64);
+        if self.order.is_empty() {
+            self.start = start.unwrap_or_default();
+        }
+        if start != Some(self.start + self.order.len() as u64) {
+            return Err(DecodeError::Invalid("entry count of a confirmed pack"));
+        }
+        for slice in &slices {
+            let log = chain.logs().get(&slice.log);
+            let key = log
+                .ok_or(DecodeError::Invalid("log of a confirmed pack"))?
+                .header
+                .writer;
+            let writer = Writer::from_membership(chain.membership(), key, checkpoint.index);
+            self.writers.push(writer);
+        }
+        let first_slice = self.slices.len() as u32;
+        if first_slice == 0 {
+            self.order = order;
+        } else {
+            self.order
+                .extend(order.into_iter().map(|item| EntryLocation {
+                    slice: first_slice + item.slice,
+                    ..item
+                }));
+        }
+        self.slices.extend(slices);
+        Ok(())
+    }
+
+    /// Reads up to `max_count` unconfirmed entries from `reader`, which is at position `start`.
+    pub fn read_tail(
+        reader: &mut OrderReader,
+        start: u64,
+        max_count: usize,
+        chain: &ChainState,
+    ) -> Result<Self, ViewError> {
+        let entries = reader.read_entries(max_count)?;
+        if entries.order.is_empty() {
+            return Err(ViewError::Load(format!(
+                "the order ends early, at position {start}"
+            )));
+        }
+        let describe_writer =
+            |&key| Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+        Ok(Self {
+            start,
+            writers: entries.writers.iter().map(describe_writer).collect(),
+            slices: entries.slices,
+            order: entries.order,
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! Relates each slot of the window to the rows below it and to the rows that readers see.
+
+use crate::{
+    AdditiveHash,
+    execution::{Access, ChangeTracker, RowChanges, SlotId, SlotTable, Value, build_layer},
+    rows::{Layer, LayerList},
+};
+
+#[derive(Clone, Copy)]
+struct SlotState {
+    /// The value before the window's first entry.
+    base: Value,
+    /// The value at the last publication, or the first `base`.
+    published: Value,
+    /// Whether `layers` has a row for the slot. Otherwise readers see `base`.
+    is_in_layers: bool,
+}
+
+#[derive(Default)]
+pub(super) struct WindowSlots {
+    states: Vec<SlotState>,
+    /// Includes every slot whose value or base changed since the last publication.
+    touched: Vec<SlotId>,
+    /// Whether `touched` stopped growing at the length of `states`, so that any slot may have changed.
+    has_overflowed: bool,
+    base_changes: ChangeTracker,
+    layers: LayerList,
+    /// The hash of the published values, less that of the base values.
+    hash_change: AdditiveHash,
+}
+
+impl WindowSlots {
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(&self.states[..]) + self.layers.memory_bytes()
+    }
+
+    /// Registers the table's new slots, which no entry has written yet.
+    #[inline]
+    pub fn add_loaded_slots(&mut self, table: &SlotTable) {
+        for slot in self.states.len()..table.slot_count() {
+            self.push_state(table.get_value(slot as SlotId));
+        }
+    }
+
+    /// Registers the slot of `access` if the access created it.
+    #[inline]
+    pub fn add_accessed_slot(&mut self, access: &Access) {
+        if access.slot as usize == self.states.len() {
+            self.push_state(access.before);
+        }
+    }
+
+    /// Records that the slot's value changed.
+    #[inline]
+    pub fn touch_slot(&mut self, slot: SlotId) {
+        if self.touched.len() < self.states.len() {
+            self.touched.push(slot);
+        } else {
+            self.has_overflowed = true;
+        }
+    }
+
+    /// Moves a write of the window's first entry into the base.
+    #[inline]
+    pub fn advance_base(&mut self, slot: SlotId, value: Value) {
+        let before = std::mem::replace(&mut self.states[slot as usize].base, value);
+        self.base_changes.record_change(slot, before);
+        self.touch_slot(slot);
+    }
+
+    /// Returns the result of the calls to [`advance_base`](Self::advance_base).
+    pub fn take_base_changes(&mut self, table: &SlotTable) -> RowChanges {
+        let get_base = |slot| self.states[slot as usize].base;
+        let changes = self.base_changes.take_changes(table, get_base);
+        self.hash_change = self.hash_change - changes.hash_change;
+        changes
+    }
+
+    /// Sets the base and the value of the slots whose rows `layer` changes.
+    pub fn replace_base_rows(&mut self, table: &mut SlotTable, layer: &Layer) {
+        // A binary search costs about as much as eight hash lookups.
+        if 8 * table.slot_count() < layer.row_count() {
+            for slot in 0..table.slot_count() as SlotId {
+                if let Ok(index) = layer.search(table.get_key(slot)) {
+                    self.replace_base(table, slot, layer.get_value(index));
+                }
+            }
+        } else {
+            for (key, value) in layer.iter() {
+                if let Some(slot) = table.find_slot(key) {
+                    self.replace_base(table, slot, value);
+                }
+            }
+        }
+    }
+
+    /// Adds a layer with the rows that readers would otherwise see with another value than the table's.
+    pub fn publish_rows(&mut self, table: &SlotTable) -> (&LayerList, AdditiveHash) {
+        if std::mem::take(&mut self.has_overflowed) {
+            self.touched.clear();
+            self.touched.extend(0..self.states.len() as SlotId);
+        }
+        self.touched.retain(|&slot| {
+            let (state, value) = (&mut self.states[slot as usize], table.get_value(slot));
+            let is_changed = !table.are_equal(state.published, value);
+            if is_changed {
+                self.hash_change += table.hash_change(slot, state.published, value);
+                state.published = value;
+            }
+            let needs_row = match state.is_in_layers {
+                true => is_changed,
+                false => !table.are_equal(state.base, value),
+            };
+            state.is_in_layers |= needs_row;
+            needs_row
+        });
+        let layer = build_layer(table, &mut self.touched, |slot| table.get_value(slot));
+        self.layers.push(layer);
+        self.touched.clear();
+        (&self.layers, self.hash_change)
+    }
+
+    #[inline]
+    fn push_state(&mut self, base: Value) {
+        self.states.push(SlotState {
+            base,
+            published: base,
+            is_in_layers: false,
+        });
+    }
+
+    fn replace_base(&mut self, table: &mut SlotTable, slot: SlotId, bytes: Option<&[u8]>) {
+        let value = table.store_value(bytes);
+        table.set_value(slot, value);
+        let before = std::mem::replace(&mut self.states[slot as usize].base, value);
+        self.hash_change = self.hash_change - table.hash_change(slot, before, value);
+        self.touch_slot(slot);
+    }
+}

@@ -1,0 +1,331 @@
+//! Consistent reads of one published view.
+
+use std::{ops::Range, sync::Arc};
+
+use kumo_chain::ChainState;
+use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
+
+use crate::{
+    Application, Context, Digest, Outcome, OutcomeCode, RowVisitor, Rows, ViewError, Writer,
+    execution::OrderedBatch, handle::Shared, published::Published, receipt_index::ConfirmedOutcome,
+    rows::RowStack,
+};
+
+/// A page of history ends after the entry that takes its entries past this size.
+const MAX_PAGE_BYTES: usize = 32 << 20;
+
+/// Selects the confirmed prefix, or the whole order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ViewKind {
+    /// Every entry of the published order.
+    #[default]
+    Latest,
+    /// The confirmed entries only.
+    Confirmed,
+}
+
+/// The current state of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The entry.
+    pub id: EntryId,
+    /// Its position in the order.
+    pub position: u64,
+    /// Whether its position and outcome are final.
+    pub is_confirmed: bool,
+    /// What the view did with it.
+    pub outcome: Outcome,
+    /// Whether it draws on a confirmed reservation, so that no merge can reject it.
+    pub is_guaranteed: bool,
+}
+
+/// One entry of the order.
+#[derive(Clone, Debug)]
+pub struct HistoryItem {
+    /// Its position.
+    pub position: u64,
+    /// Its id.
+    pub id: EntryId,
+    /// Its writer, whose name is in the reader's [`chain`](ViewReader::chain).
+    pub writer: PublicKey,
+    /// What the view did with it.
+    pub outcome: Outcome,
+    entries: Entries,
+}
+
+impl HistoryItem {
+    /// The entry.
+    pub fn entry(&self) -> Entry<'_> {
+        self.entries.get(0)
+    }
+
+    /// The entry's canonical bytes.
+    pub fn bytes(&self) -> &[u8] {
+        self.entries.get_bytes(0)
+    }
+}
+
+/// One view, which does not change while it is read. Its rows are read through [`Rows`].
+#[derive(Clone)]
+pub struct ViewReader {
+    shared: Arc<Shared>,
+    published: Arc<Published>,
+    kind: ViewKind,
+    rows: RowStack,
+}
+
+impl ViewReader {
+    pub(crate) fn new(shared: Arc<Shared>, published: Arc<Published>, kind: ViewKind) -> Self {
+        let rows = match kind {
+            ViewKind::Latest => published.build_latest_stack(),
+            ViewKind::Confirmed => published.base.confirmed_rows.clone(),
+        };
+        Self {
+            shared,
+            published,
+            kind,
+            rows,
+        }
+    }
+
+    /// The rules of the view.
+    pub fn application(&self) -> &dyn Application {
+        &*self.shared.application
+    }
+
+    /// The number of entries in this view. In a confirmed view, it is the confirmed length.
+    pub fn length(&self) -> u64 {
+        self.digest().length
+    }
+
+    /// The number of confirmed entries.
+    pub fn confirmed_length(&self) -> u64 {
+        self.published.base.point.digest.length
+    }
+
+    /// The hashes of this view's order and rows.
+    pub fn digest(&self) -> Digest {
+        match self.kind {
+            ViewKind::Latest => self.published.digest,
+            ViewKind::Confirmed => self.published.base.point.digest,
+        }
+    }
+
+    /// A hash that is equal on nodes whose latest views have the same entries and checkpoints.
+    pub fn compute_heads_hash(&self) -> Result<Hash, ViewError> {
+        Ok(self.published.tail.compute_heads_hash()?)
+    }
+
+    /// The number of heads that a new log's first entry would have.
+    pub fn count_heads(&self) -> usize {
+        self.published.tail.compute_heads(None).len()
+    }
+
+    /// The state after the view's checkpoints.
+    pub fn chain(&self) -> &ChainState {
+        self.published.chain()
+    }
+
+    /// The number of entries of `log` in this view.
+    pub fn get_log_length(&self, log: &LogId) -> u64 {
+        match self.kind {
+            ViewKind::Latest => self.published.get_log_length(log),
+            ViewKind::Confirmed => self.chain().get_log_length(log),
+        }
+    }
+
+    /// The receipt of `id`, or `None` if the view does not have that entry.
+    pub fn get_receipt(&self, id: EntryId) -> Result<Option<Receipt>, ViewError> {
+        let indexes = id.index..id.index.saturating_add(1);
+        Ok(self.get_receipts(id.log, indexes)?.pop())
+    }
+
+    /// The receipts of the entries of `log` in `indexes`, up to the log's length in this view.
+    pub fn get_receipts(&self, log: LogId, indexes: Range<u64>) -> Result<Vec<Receipt>, ViewError> {
+        let items = self.read_outcomes(log, indexes.clone())?;
+        let receipts = items.into_iter().zip(indexes).map(|(item, index)| {
+            let id = EntryId { log, index };
+            let is_confirmed = item.position < self.confirmed_length();
+            let is_escrowed = item.outcome == OutcomeCode::APPLIED_FROM_ESCROW;
+            Ok(Receipt {
+                id,
+                position: item.position,
+                is_confirmed,
+                outcome: item.outcome.decode(self.application()),
+                is_guaranteed: is_escrowed
+                    && (is_confirmed || self.check_guarantee(id, item.position)?),
+            })
+        });
+        self.report_damage(receipts.collect())
+    }
+
+    /// The positions and outcomes of the entries of `log` in `indexes`, up to the log's length in this
+    /// view. Another node can pass confirmed ones to [`import_outcomes`](crate::ViewHandle::import_outcomes).
+    pub fn read_outcomes(
+        &self,
+        log: LogId,
+        indexes: Range<u64>,
+    ) -> Result<Vec<ConfirmedOutcome>, ViewError> {
+        let indexes = indexes.start..indexes.end.min(self.get_log_length(&log));
+        let items = self.report_damage(self.published.locate_entries(log, indexes.clone()))?;
+        let items = items.into_iter().zip(indexes).map(|(item, index)| {
+            item.ok_or_else(|| ViewError::Pruned(format!("entry {}", EntryId { log, index })))
+        });
+        items.collect()
+    }
+
+    /// Up to `limit` entries of this view from `position` on. Very large entries give a shorter page.
+    pub fn read_history(&self, position: u64, limit: usize) -> Result<Vec<HistoryItem>, ViewError> {
+        let end = self.length().min(position.saturating_add(limit as u64));
+        let (mut items, mut byte_count) = (Vec::new(), 0);
+        while position + (items.len() as u64) < end && byte_count < MAX_PAGE_BYTES {
+            let positions = position + items.len() as u64..end;
+            let first_new = items.len();
+            if positions.start < self.confirmed_length() {
+                self.read_confirmed_items(positions, &mut items)?;
+            } else if positions.start < self.published.base.order.length() {
+                self.read_tail_items(positions, &mut items)?;
+            } else {
+                self.read_local_items(positions, &mut items);
+            }
+            byte_count += items[first_new..]
+                .iter()
+                .map(|item| item.bytes().len())
+                .sum::<usize>();
+        }
+        Ok(items)
+    }
+
+    /// Appends the entries at `positions` that are in the same checkpoint as the first.
+    fn read_confirmed_items(
+        &self,
+        positions: Range<u64>,
+        items: &mut Vec<HistoryItem>,
+    ) -> Result<(), ViewError> {
+        let batch = self
+            .shared
+            .load_confirmed_batch(positions.start, self.chain())?;
+        let order = batch
+            .order
+            .iter()
+            .skip((positions.start - batch.start) as usize);
+        let order: Vec<_> = order
+            .take((positions.end - positions.start) as usize)
+            .collect();
+        let mut offsets = vec![None; batch.slices.len()];
+        for item in &order {
+            offsets[item.slice as usize]
+                .get_or_insert((item.offset, item.offset))
+                .1 = item.offset + 1;
+        }
+        let read_slice = |(slice, offsets): (&kumo_log::Slice, Option<(u32, u32)>)| {
+            let (start, end) = offsets.unwrap_or_default();
+            let indexes = slice.start + u64::from(start)..slice.start + u64::from(end);
+            Ok(self.read_outcomes(slice.log, indexes)?.into_iter())
+        };
+        let outcomes = batch.slices.iter().zip(offsets).map(read_slice);
+        let mut outcomes: Vec<_> = outcomes.collect::<Result<_, ViewError>>()?;
+        for (position, &&item) in positions.zip(&order) {
+            let outcome = outcomes[item.slice as usize]
+                .next()
+                .unwrap_or_default()
+                .outcome;
+            items.push(self.build_item(&batch, item, position, outcome));
+        }
+        Ok(())
+    }
+
+    fn read_tail_items(
+        &self,
+        positions: Range<u64>,
+        items: &mut Vec<HistoryItem>,
+    ) -> Result<(), ViewError> {
+        let base = &self.published.base;
+        let count = (positions.end - positions.start) as usize;
+        let mut reader = base.order.open_reader(positions.start);
+        let batch = OrderedBatch::read_tail(&mut reader, positions.start, count, self.chain())?;
+        for (position, &item) in positions.zip(&batch.order) {
+            let outcome = base.outcomes.get(position).unwrap_or_default();
+            items.push(self.build_item(&batch, item, position, outcome));
+        }
+        Ok(())
+    }
+
+    fn read_local_items(&self, positions: Range<u64>, items: &mut Vec<HistoryItem>) {
+        for write in &self.published.local_writes {
+            let end = positions
+                .end
+                .min(write.position + write.outcomes.len() as u64);
+            for position in positions.start.max(write.position)..end {
+                let offset = (position - write.position) as usize;
+                items.push(HistoryItem {
+                    position,
+                    id: write.slice.get_id(offset),
+                    writer: write.header.writer,
+                    outcome: write.outcomes[offset].decode(self.application()),
+                    entries: write.slice.entries.slice(offset..offset + 1),
+                });
+            }
+        }
+    }
+
+    fn build_item(
+        &self,
+        batch: &OrderedBatch,
+        item: kumo_order::EntryLocation,
+        position: u64,
+        outcome: OutcomeCode,
+    ) -> HistoryItem {
+        let (slice, offset) = (item.slice as usize, item.offset as usize);
+        HistoryItem {
+            position,
+            id: batch.get_id(item),
+            writer: batch.writers[slice].key,
+            outcome: outcome.decode(self.application()),
+            entries: batch.slices[slice].entries.slice(offset..offset + 1),
+        }
+    }
+
+    /// Asks the application whether the unconfirmed entry `id` is guaranteed.
+    fn check_guarantee(&self, id: EntryId, position: u64) -> Result<bool, ViewError> {
+        let tail = &self.published.tail;
+        let (Some(header), Some(slice)) = (
+            tail.find_header(&id.log),
+            tail.load_slice(&id.log, id.index..id.index + 1)?,
+        ) else {
+            return Ok(false);
+        };
+        let Payload::Operation { bytes, .. } = slice.entries.get(0).payload else {
+            return Ok(false);
+        };
+        let (chain, key) = (self.chain(), header.writer);
+        let mut rejections = self.published.escrow_rejections.range(..position);
+        if rejections.any(|(_, writer)| *writer == key) {
+            return Ok(false);
+        }
+        let writer = &Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+        let confirmed = &self.published.base.confirmed_rows;
+        self.application()
+            .is_guaranteed(bytes, &Context { id, writer }, confirmed)
+    }
+
+    /// Makes the worker rebuild the view if `result` says that its store is corrupt.
+    fn report_damage<T>(&self, result: Result<T, ViewError>) -> Result<T, ViewError> {
+        self.shared.report_damage(&self.published, result)
+    }
+}
+
+impl Rows for ViewReader {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        self.report_damage(self.rows.get_view_row(key))
+    }
+
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        self.report_damage(self.rows.scan_view_rows(start, end, visit))
+    }
+}

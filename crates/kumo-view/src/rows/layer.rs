@@ -1,0 +1,176 @@
+//! Sorted, immutable lists of changed rows.
+
+use std::{cmp::Ordering, sync::Arc};
+
+/// Two adjacent layers are merged once the older has at most this many times the rows of the newer.
+const MERGE_RATIO: usize = 2;
+
+/// Changed rows by ascending key. A value of `None` deletes the row.
+#[derive(Debug, Default)]
+pub(crate) struct Layer {
+    bytes: Vec<u8>,
+    rows: Vec<RowLocation>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct RowLocation {
+    start: u32,
+    key_length: u16,
+    is_deleted: bool,
+}
+
+impl Layer {
+    pub fn with_capacity(row_count: usize, byte_count: usize) -> Self {
+        Self {
+            bytes: Vec::with_capacity(byte_count),
+            rows: Vec::with_capacity(row_count),
+        }
+    }
+
+    #[inline]
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.rows[..])
+    }
+
+    /// Appends a row whose key is greater than all previous ones.
+    #[inline]
+    pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) {
+        debug_assert!(
+            self.rows
+                .last()
+                .is_none_or(|&last| self.read_key(last) < key)
+        );
+        self.rows.push(RowLocation {
+            start: u32::try_from(self.bytes.len()).expect("a layer is below 4 GiB"),
+            key_length: key.len() as u16,
+            is_deleted: value.is_none(),
+        });
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(value.unwrap_or_default());
+    }
+
+    #[inline]
+    pub fn get_key(&self, index: usize) -> Option<&[u8]> {
+        self.rows.get(index).map(|&row| self.read_key(row))
+    }
+
+    #[inline]
+    pub fn get_value(&self, index: usize) -> Option<&[u8]> {
+        let row = self.rows[index];
+        let start = row.start as usize + usize::from(row.key_length);
+        (!row.is_deleted).then(|| &self.bytes[start..self.get_offset(index + 1)])
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
+        let rows = self.rows.iter().enumerate();
+        rows.map(|(index, &row)| (self.read_key(row), self.get_value(index)))
+    }
+
+    /// The index of the row with `key`, or of the first row after it.
+    pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        self.rows
+            .binary_search_by(|&row| self.read_key(row).cmp(key))
+    }
+
+    /// Like [`search`](Self::search) for a key at or after `start`, in time logarithmic in the distance.
+    #[inline]
+    pub fn search_from(&self, mut start: usize, key: &[u8]) -> Result<usize, usize> {
+        let mut stride = 1;
+        let end = loop {
+            let probe = start + stride - 1;
+            match self.get_key(probe).map(|other| other.cmp(key)) {
+                None => break self.rows.len(),
+                Some(Ordering::Greater) => break probe,
+                Some(Ordering::Equal) => return Ok(probe),
+                Some(Ordering::Less) => (start, stride) = (probe + 1, stride * 2),
+            }
+        };
+        let result = self.rows[start..end].binary_search_by(|&row| self.read_key(row).cmp(key));
+        result
+            .map(|index| start + index)
+            .map_err(|index| start + index)
+    }
+
+    /// The rows of both layers. Where both have a key, `newer` wins.
+    fn merge(older: &Self, newer: &Self) -> Self {
+        let mut merged = Self::with_capacity(
+            older.rows.len() + newer.rows.len(),
+            older.bytes.len() + newer.bytes.len(),
+        );
+        let mut next = 0;
+        for (key, value) in newer.iter() {
+            let found = older.search_from(next, key);
+            let (Ok(end) | Err(end)) = found;
+            merged.copy_rows(older, next, end);
+            merged.push(key, value);
+            next = end + usize::from(found.is_ok());
+        }
+        merged.copy_rows(older, next, older.rows.len());
+        merged
+    }
+
+    #[inline]
+    fn copy_rows(&mut self, source: &Self, start: usize, end: usize) {
+        if start == end {
+            return;
+        }
+        let bytes = source.get_offset(start)..source.get_offset(end);
+        let shift = (self.bytes.len() as u32).wrapping_sub(bytes.start as u32);
+        let rows = source.rows[start..end].iter().map(|row| RowLocation {
+            start: row.start.wrapping_add(shift),
+            ..*row
+        });
+        self.rows.extend(rows);
+        self.bytes.extend_from_slice(&source.bytes[bytes]);
+    }
+
+    #[inline]
+    fn get_offset(&self, index: usize) -> usize {
+        let row = self.rows.get(index);
+        row.map_or(self.bytes.len(), |row| row.start as usize)
+    }
+
+    #[inline]
+    fn read_key(&self, row: RowLocation) -> &[u8] {
+        &self.bytes[row.start as usize..][..row.key_length.into()]
+    }
+}
+
+/// Layers from oldest to newest, merged as they arrive so that their number stays logarithmic.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LayerList(Vec<Arc<Layer>>);
+
+impl LayerList {
+    pub fn push(&mut self, mut layer: Layer) {
+        if layer.rows.is_empty() {
+            return;
+        }
+        while let Some(older) = self
+            .0
+            .pop_if(|older| older.row_count() <= MERGE_RATIO * layer.row_count())
+        {
+            layer = Layer::merge(&older, &layer);
+        }
+        self.0.push(Arc::new(layer));
+    }
+
+    pub fn layers(&self) -> &[Arc<Layer>] {
+        &self.0
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.iter().map(|layer| layer.memory_bytes()).sum()
+    }
+
+    /// Merges all layers into one, and returns it.
+    pub fn merge_all(&mut self) -> Arc<Layer> {
+        let layers = self.0.drain(..).rev();
+        let merged = layers.reduce(|newer, older| Arc::new(Layer::merge(&older, &newer)));
+        self.0.extend(merged.clone());
+        merged.unwrap_or_default()
+    }
+}

@@ -1,0 +1,274 @@
+//! Reads through a stack of layers and store snapshots.
+
+use std::{ops::ControlFlow, sync::Arc};
+
+use kumo_store::view_store::{MAX_KEY_BYTES, RowCursor, StoreSnapshot};
+
+use super::{Layer, LayerList, VIEW_KEY_END};
+use crate::{RowVisitor, Rows, ViewError};
+
+/// Row sets from oldest to newest. The newest one that has a key decides its value.
+#[derive(Clone, Default)]
+pub(crate) struct RowStack {
+    levels: Vec<Level>,
+}
+
+#[derive(Clone)]
+enum Level {
+    Memory(Arc<Layer>),
+    Store {
+        snapshot: Arc<dyn StoreSnapshot>,
+        /// Whether the values are from [`encode_overlay_value`], and so can record a deletion.
+        is_overlay: bool,
+    },
+}
+
+/// Encodes a change to a row for a store that is stacked on other rows.
+pub(crate) fn encode_overlay_value<'a>(value: Option<&[u8]>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    buffer.clear();
+    buffer.push(u8::from(value.is_some()));
+    buffer.extend_from_slice(value.unwrap_or_default());
+    buffer
+}
+
+#[inline]
+fn decode_stored_value(stored: &[u8], is_overlay: bool) -> Option<&[u8]> {
+    match stored {
+        _ if !is_overlay => Some(stored),
+        [1, value @ ..] => Some(value),
+        _ => None,
+    }
+}
+
+impl RowStack {
+    pub fn from_store(snapshot: Arc<dyn StoreSnapshot>) -> Self {
+        let is_overlay = false;
+        Self {
+            levels: vec![Level::Store {
+                snapshot,
+                is_overlay,
+            }],
+        }
+    }
+
+    pub fn with_overlay_store(mut self, snapshot: Arc<dyn StoreSnapshot>) -> Self {
+        let is_overlay = true;
+        self.levels.push(Level::Store {
+            snapshot,
+            is_overlay,
+        });
+        self
+    }
+
+    pub fn with_layers(mut self, list: &LayerList) -> Self {
+        let layers = list.layers().iter().cloned();
+        self.levels.extend(layers.map(Level::Memory));
+        self
+    }
+
+    /// Like [`Rows::get`], without the rows that are local to this node.
+    pub fn get_view_row(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        match key < VIEW_KEY_END {
+            true => self.get(key),
+            false => Ok(None),
+        }
+    }
+
+    /// Like [`Rows::scan`], without the rows that are local to this node.
+    pub fn scan_view_rows(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        let end = end.map_or(VIEW_KEY_END, |end| end.min(VIEW_KEY_END));
+        self.scan(start, Some(end), visit)
+    }
+
+    /// Calls `visit(index, value)` once for each `keys[index]` that has a row. `keys` must ascend.
+    pub fn get_sorted(
+        &self,
+        mut keys: Vec<&[u8]>,
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<(), ViewError> {
+        let mut indexes: Vec<u32> = (0..keys.len() as u32).collect();
+        let mut is_found = Vec::new();
+        for (depth, level) in self.levels.iter().enumerate().rev() {
+            if keys.is_empty() {
+                break;
+            }
+            is_found.clear();
+            is_found.resize(keys.len(), false);
+            level.get_sorted(&keys, |offset, value| {
+                is_found[offset] = true;
+                if let Some(value) = value {
+                    visit(indexes[offset] as usize, value);
+                }
+            })?;
+            if depth > 0 && is_found.contains(&true) {
+                let mut flags = is_found.iter().chain(&is_found);
+                keys.retain(|_| flags.next() == Some(&false));
+                indexes.retain(|_| flags.next() == Some(&false));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Level {
+    fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        mut visit: impl FnMut(usize, Option<&[u8]>),
+    ) -> Result<(), ViewError> {
+        match self {
+            Self::Memory(layer) => {
+                let mut next = 0;
+                for (offset, key) in keys.iter().enumerate() {
+                    next = match layer.search_from(next, key) {
+                        Ok(index) => {
+                            visit(offset, layer.get_value(index));
+                            index + 1
+                        }
+                        Err(index) if index == layer.row_count() => break,
+                        Err(index) => index,
+                    };
+                }
+            }
+            Self::Store {
+                snapshot,
+                is_overlay,
+            } => snapshot.get_sorted(keys, &mut |offset, stored| {
+                visit(offset, decode_stored_value(stored, *is_overlay));
+            })?,
+        }
+        Ok(())
+    }
+}
+
+impl Rows for RowStack {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
+        if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
+            return Ok(None);
+        }
+        for level in self.levels.iter().rev() {
+            match level {
+                Level::Memory(layer) => {
+                    if let Ok(index) = layer.search(key) {
+                        return Ok(layer.get_value(index).map(<[u8]>::to_vec));
+                    }
+                }
+                Level::Store {
+                    snapshot,
+                    is_overlay,
+                } => {
+                    if let Some(stored) = snapshot.get(key)? {
+                        return Ok(decode_stored_value(&stored, *is_overlay).map(<[u8]>::to_vec));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(
+        &self,
+        start: &[u8],
+        end: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<(), ViewError> {
+        if end.is_some_and(|end| end <= start) {
+            return Ok(());
+        }
+        let levels = self.levels.iter().rev();
+        let cursors = levels.map(|level| Cursor::open(level, start, end));
+        let mut cursors = cursors.collect::<Result<Vec<_>, _>>()?;
+        let mut key = Vec::new();
+        loop {
+            cursors.retain(|cursor| cursor.peek_row().is_some());
+            // `min_by_key` returns the first of equal keys, which is the newest level's.
+            let rows = cursors.iter().filter_map(Cursor::peek_row);
+            let Some((next_key, value)) = rows.min_by_key(|(key, _)| *key) else {
+                return Ok(());
+            };
+            if value.is_some_and(|value| visit(next_key, value) == ControlFlow::Break(())) {
+                return Ok(());
+            }
+            next_key.clone_into(&mut key);
+            for cursor in &mut cursors {
+                if cursor.peek_row().is_some_and(|(other, _)| *other == key) {
+                    cursor.advance()?;
+                }
+            }
+        }
+    }
+}
+
+/// The remaining rows of one level in a scan.
+enum Cursor<'a> {
+    Memory {
+        layer: &'a Layer,
+        indexes: std::ops::Range<usize>,
+    },
+    Store {
+        rows: Box<dyn RowCursor>,
+        is_overlay: bool,
+        /// Empty at the end of the range.
+        key: Vec<u8>,
+        stored: Vec<u8>,
+    },
+}
+
+impl<'a> Cursor<'a> {
+    fn open(level: &'a Level, start: &[u8], end: Option<&[u8]>) -> Result<Self, ViewError> {
+        match level {
+            Level::Memory(layer) => {
+                let find_index = |key| layer.search(key).unwrap_or_else(|index| index);
+                let indexes = find_index(start)..end.map_or(layer.row_count(), find_index);
+                Ok(Self::Memory { layer, indexes })
+            }
+            Level::Store {
+                snapshot,
+                is_overlay,
+            } => {
+                let mut cursor = Self::Store {
+                    rows: snapshot.range(start, end),
+                    is_overlay: *is_overlay,
+                    key: Vec::new(),
+                    stored: Vec::new(),
+                };
+                cursor.advance()?;
+                Ok(cursor)
+            }
+        }
+    }
+
+    fn peek_row(&self) -> Option<(&[u8], Option<&[u8]>)> {
+        match self {
+            Self::Memory { layer, indexes } => {
+                let index = indexes.clone().next()?;
+                Some((layer.get_key(index)?, layer.get_value(index)))
+            }
+            Self::Store {
+                is_overlay,
+                key,
+                stored,
+                ..
+            } => (!key.is_empty()).then(|| (&key[..], decode_stored_value(stored, *is_overlay))),
+        }
+    }
+
+    fn advance(&mut self) -> Result<(), ViewError> {
+        match self {
+            Self::Memory { indexes, .. } => indexes.start += 1,
+            Self::Store {
+                rows, key, stored, ..
+            } => {
+                let (next_key, next_stored) = rows.next_row()?.unwrap_or_default();
+                next_key.clone_into(key);
+                next_stored.clone_into(stored);
+            }
+        }
+        Ok(())
+    }
+}

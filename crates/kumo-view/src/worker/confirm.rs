@@ -1,0 +1,174 @@
+//! The first phase of a round: applying checkpoints.
+
+use std::time::Duration;
+
+use kumo_chain::ChainState;
+use kumo_log::{EntryId, Hash};
+use kumo_order::TailSnapshot;
+
+use super::{Step, ViewWorker, pacing::SHALLOW_ENTRY_COUNT};
+use crate::{ConfirmedCapture, OutcomeCode, Reason, ViewError, execution::OrderedBatch};
+
+/// No further checkpoint is added to a batch whose entries have this size.
+const MAX_BATCH_BYTES: usize = 12 << 20;
+/// The most checkpoints in one batch.
+const MAX_BATCH_CHECKPOINTS: u64 = 8192;
+
+/// Consecutive checkpoints, whose keys are read together.
+#[derive(Default)]
+struct CheckpointBatch {
+    entries: OrderedBatch,
+    /// The membership entries and fork proofs that took effect.
+    effects: Vec<EntryId>,
+    parent_hash: Hash,
+    checkpoint_count: u64,
+    last_hash: Hash,
+    is_capture_due: bool,
+}
+
+impl ViewWorker {
+    /// Applies the next checkpoints of the round's target, or moves on to its tail.
+    pub(super) fn advance_confirmed(&mut self, now: Duration) -> Result<Step, ViewError> {
+        let chain = self.limit_target_to_supported_rules()?;
+        let point = *self.confirmed.point();
+        let is_behind = point.checkpoint_count < chain.checkpoint_count();
+        self.status.needs_snapshot =
+            is_behind && point.checkpoint_count < self.shared.history.first_index();
+        if self.status.needs_snapshot || chain.checkpoint_count() < self.maintenance.installed_count
+        {
+            return Ok(self.retry_later(now));
+        }
+        let batch = is_behind
+            .then(|| self.load_checkpoints(&chain))
+            .transpose()?;
+        let expected_hash = batch
+            .as_ref()
+            .map_or(chain.last_hash(), |batch| batch.parent_hash);
+        if point.checkpoint_count > 0 && point.last_hash != expected_hash {
+            // The store is ahead of a history that lost checkpoints, or is from another chain.
+            self.store_generation += 1;
+            self.clear_confirmed_view()?;
+            return Ok(Step::Busy);
+        }
+        match batch {
+            Some(batch) => self.apply_checkpoints(&batch, now).map(|()| Step::Busy),
+            None => self.start_tail(now),
+        }
+    }
+
+    /// Returns the target's chain. If that pins newer rules, the target becomes its last supported state.
+    fn limit_target_to_supported_rules(&mut self) -> Result<ChainState, ViewError> {
+        let round = self.round.as_mut().expect("a round is in progress");
+        let chain = round.target.chain();
+        if !self.shared.is_supported(chain) {
+            let get_version = |count| chain.membership().get_rules_version_at(count);
+            self.status.unsupported_rules_version = Some(get_version(chain.checkpoint_count()));
+            let mut counts = self.confirmed.point().checkpoint_count..chain.checkpoint_count();
+            let count =
+                counts.find(|&count| get_version(count) > self.shared.application.rules_version());
+            let chain = match (count, self.shared.get_published()) {
+                (Some(count), Some(view)) if view.chain().checkpoint_count() == count => {
+                    view.chain().clone()
+                }
+                (Some(count), _) => self.shared.history.load_chain(count)?,
+                (None, _) => chain.clone(),
+            };
+            round.target = TailSnapshot::empty(&chain);
+            self.tracker = None;
+        }
+        Ok(round.target.chain().clone())
+    }
+
+    fn load_checkpoints(&self, chain: &ChainState) -> Result<CheckpointBatch, ViewError> {
+        let first_index = self.confirmed.point().checkpoint_count;
+        let end = chain
+            .checkpoint_count()
+            .min(first_index + MAX_BATCH_CHECKPOINTS);
+        let (mut batch, mut byte_count) = (CheckpointBatch::default(), 0);
+        for index in first_index..end {
+            let (checkpoint, slices) = self.shared.history.load_checkpoint(index)?;
+            let entry_count = slices
+                .iter()
+                .map(|slice| slice.entries.len())
+                .sum::<usize>();
+            byte_count += slices
+                .iter()
+                .map(|slice| slice.entries.byte_count())
+                .sum::<usize>();
+            batch.entries.push_checkpoint(&checkpoint, slices, chain)?;
+            batch
+                .effects
+                .extend(checkpoint.effects.iter().map(|effect| effect.entry));
+            batch.checkpoint_count = index + 1;
+            if index == first_index {
+                batch.parent_hash = checkpoint.parent;
+            }
+            let previous_length = checkpoint.confirmed_length - entry_count as u64;
+            let observer = self.shared.observer.get();
+            batch.is_capture_due = observer
+                .is_some_and(|observer| observer.is_capture_due(&checkpoint, previous_length));
+            let is_full = batch.entries.order.len() >= self.config.step_entry_count
+                || byte_count >= MAX_BATCH_BYTES;
+            if batch.checkpoint_count == chain.checkpoint_count() {
+                batch.last_hash = chain.last_hash();
+            } else if batch.checkpoint_count == end || batch.is_capture_due || is_full {
+                batch.last_hash = checkpoint.compute_hash();
+                break;
+            }
+        }
+        Ok(batch)
+    }
+
+    fn apply_checkpoints(
+        &mut self,
+        batch: &CheckpointBatch,
+        now: Duration,
+    ) -> Result<(), ViewError> {
+        self.discard_replaced_entries();
+        let entries = &batch.entries;
+        // A failure leaves the confirmed view in the middle of the batch.
+        self.needs_reload = true;
+        let (mut outcomes, executed_count) =
+            self.overlay.confirm_batch(entries, &mut self.confirmed)?;
+        self.needs_reload = false;
+        for (outcome, &item) in outcomes.iter_mut().zip(&entries.order) {
+            if *outcome == OutcomeCode::PENDING_CHANGE {
+                let id = entries.get_id(item);
+                *outcome = match batch.effects.contains(&id) {
+                    true => OutcomeCode::APPLIED,
+                    false => OutcomeCode::from_reason(Reason::INVALID_CHANGE),
+                };
+                let changes = self.overlay.changes_mut();
+                changes.record_outcome(id, Some(OutcomeCode::APPLIED), *outcome);
+            }
+        }
+        self.confirmed
+            .finish_batch(entries, &outcomes, batch.checkpoint_count, batch.last_hash);
+        self.status.entries_applied += executed_count;
+        self.pacing.record_work(executed_count, 0);
+        if entries.order.len() as u64 >= SHALLOW_ENTRY_COUNT {
+            self.pacing.record_late_entries();
+        }
+        self.maintenance.record_batch(now, entries.order.len());
+        if let Some(observer) = self.shared.observer.get().filter(|_| batch.is_capture_due) {
+            observer.handle_capture(ConfirmedCapture {
+                point: *self.confirmed.point(),
+                rows: self.confirmed.build_stack(),
+            });
+        }
+        self.enforce_budgets(now)
+    }
+
+    /// Discards the overlay if a fork may have replaced one of its entries, since it knows them by id.
+    pub(super) fn discard_replaced_entries(&mut self) {
+        let generation = self.round.as_ref().map(|round| round.target.generation());
+        let executed_generation = self
+            .tracker
+            .as_ref()
+            .map(|tracker| tracker.order().snapshot().generation());
+        if executed_generation != generation {
+            self.overlay.reset(&self.confirmed);
+            self.tracker = None;
+        }
+    }
+}

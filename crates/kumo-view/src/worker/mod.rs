@@ -1,0 +1,300 @@
+//! Computes the view of each target in the background.
+//!
+//! A round works towards one target: it applies the new checkpoints, reorders the overlay, applies the
+//! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
+//! round are coalesced into the next one.
+
+mod confirm;
+mod maintenance;
+mod pacing;
+mod tail;
+
+use std::{sync::Arc, time::Duration};
+
+use kumo_order::{OrderTracker, TailSnapshot};
+use kumo_store::view_store::ViewStoreError;
+
+use self::{maintenance::Maintenance, pacing::ReorderPacing};
+use crate::{
+    Application, CheckpointSource, ViewConfig, ViewError, ViewHandle, ViewStatus, ViewStores,
+    confirmed::ConfirmedView,
+    handle::{Command, Shared},
+    overlay::Overlay,
+    receipt_index,
+    rows::Layer,
+    snapshot,
+};
+
+/// The wait after a failure, or while the history lacks what the view needs.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Creates a view over `stores`. It reads nothing until the worker's first step.
+pub fn open_view(
+    config: ViewConfig,
+    application: Arc<dyn Application>,
+    stores: ViewStores,
+    history: impl CheckpointSource,
+) -> (ViewHandle, ViewWorker) {
+    let shared = Arc::new(Shared::new(application.clone(), Box::new(history)));
+    let worker = ViewWorker {
+        config,
+        shared: shared.clone(),
+        confirmed: ConfirmedView::new(application.clone(), stores.confirmed),
+        overlay: Overlay::new(application, stores.overlay, stores.file_system),
+        needs_reload: true,
+        store_generation: 0,
+        tracker: None,
+        round: None,
+        retry_deadline: None,
+        pacing: ReorderPacing::default(),
+        maintenance: Maintenance::default(),
+        status: ViewStatus::default(),
+    };
+    (ViewHandle { shared }, worker)
+}
+
+/// What a [`ViewWorker`] needs after a step.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Another step.
+    Busy,
+    /// A step after the next target or command, and at the deadline.
+    Idle {
+        /// On the clock of [`ViewWorker::step`].
+        deadline: Option<Duration>,
+    },
+}
+
+/// The work towards one target.
+struct Round {
+    target: TailSnapshot,
+    /// How many of the published view's local writes `target` includes.
+    local_write_count: usize,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Applying checkpoints.
+    Confirm,
+    /// The overlay is a prefix of the order, and a deep reorder is waiting.
+    Deferred,
+    /// Applying the rest of the order.
+    Apply,
+}
+
+/// Owns the mutable state of a view. It has no thread and no clock: a caller runs its steps.
+pub struct ViewWorker {
+    config: ViewConfig,
+    shared: Arc<Shared>,
+    confirmed: ConfirmedView,
+    overlay: Overlay,
+    /// Whether `confirmed` and `overlay` must return to the state of the store.
+    needs_reload: bool,
+    store_generation: u64,
+    /// The overlay is a prefix of this order, apart from what has been confirmed since.
+    tracker: Option<OrderTracker>,
+    round: Option<Round>,
+    retry_deadline: Option<Duration>,
+    pacing: ReorderPacing,
+    maintenance: Maintenance,
+    status: ViewStatus,
+}
+
+impl ViewWorker {
+    /// Does a bounded amount of work. `now` is the time since any fixed origin.
+    ///
+    /// Failures are retried, and reported in [`ViewStatus::last_error`].
+    pub fn step(&mut self, now: Duration) -> Step {
+        let needed_snapshot = self.status.needs_snapshot;
+        let step = self.try_step(now).unwrap_or_else(|error| {
+            self.handle_error(&error);
+            self.retry_later(now)
+        });
+        self.share_status();
+        if self.status.needs_snapshot && !needed_snapshot {
+            self.shared.notify_listener();
+        }
+        step
+    }
+
+    fn try_step(&mut self, now: Duration) -> Result<Step, ViewError> {
+        if self.needs_reload {
+            self.confirmed.reload()?;
+            self.overlay.reset(&self.confirmed);
+            self.status.flushed_checkpoint_count = self.confirmed.point().checkpoint_count;
+            self.needs_reload = false;
+        }
+        let command = self.shared.inbox.lock().commands.pop_front();
+        if let Some(command) = command {
+            self.retry_deadline = None;
+            self.run_command(command, now)?;
+            return Ok(Step::Busy);
+        }
+        match self.retry_deadline {
+            Some(deadline) if now < deadline && self.status.last_error.is_some() => {
+                return Ok(Step::Idle {
+                    deadline: Some(deadline),
+                });
+            }
+            Some(_) => self.take_target(),
+            None if self.round.is_none() => self.take_target(),
+            None if self.pacing.deadline().is_some() => self.take_deferred_target(now),
+            None => {}
+        }
+        self.retry_deadline = None;
+        match self.round.as_ref().map(|round| round.phase) {
+            None => self.run_maintenance(now, None),
+            Some(Phase::Confirm) => self.advance_confirmed(now),
+            Some(Phase::Deferred) => self.check_deferral(now),
+            Some(Phase::Apply) => self.advance_tail(now),
+        }
+    }
+
+    /// Starts a round if there is a new target.
+    fn take_target(&mut self) {
+        let mut inbox = self.shared.inbox.lock();
+        if let Some(target) = inbox.target.take() {
+            let published = self.shared.get_published();
+            drop(inbox);
+            self.round = Some(Round {
+                target,
+                local_write_count: published.map_or(0, |view| view.local_writes.len()),
+                phase: Phase::Confirm,
+            });
+        }
+    }
+
+    /// While a reorder waits, new unconfirmed entries are ordered only at each deadline.
+    fn take_deferred_target(&mut self, now: Duration) {
+        let applied_count = self.confirmed.point().checkpoint_count;
+        let has_checkpoints =
+            |target: &TailSnapshot| target.chain().checkpoint_count() != applied_count;
+        let is_deferred = self
+            .round
+            .as_ref()
+            .is_some_and(|round| round.phase == Phase::Deferred);
+        let is_due = self
+            .pacing
+            .deadline()
+            .is_some_and(|deadline| now >= deadline);
+        if is_deferred
+            && (is_due
+                || self
+                    .shared
+                    .inbox
+                    .lock()
+                    .target
+                    .as_ref()
+                    .is_some_and(has_checkpoints))
+        {
+            self.take_target();
+        }
+    }
+
+    /// Makes the current round, or one for the published entries, start from the confirmed view.
+    fn restart_round(&mut self) {
+        if let Some(round) = &mut self.round {
+            round.phase = Phase::Confirm;
+        } else if let Some(published) = self.shared.get_published() {
+            self.round = Some(Round {
+                target: published.tail.clone(),
+                local_write_count: published.local_writes.len(),
+                phase: Phase::Confirm,
+            });
+        }
+    }
+
+    fn run_command(&mut self, command: Command, now: Duration) -> Result<(), ViewError> {
+        match command {
+            Command::InstallSnapshot(import) => {
+                let result =
+                    snapshot::replace_rows(&mut self.confirmed, &import.point, import.read_rows);
+                if result.is_ok() {
+                    self.maintenance.installed_count = import.point.checkpoint_count;
+                    self.status.flushed_checkpoint_count = import.point.checkpoint_count;
+                    self.status.needs_snapshot = false;
+                    self.store_generation += 1;
+                    self.needs_reload = true;
+                    self.share_status();
+                }
+                (import.handle_result)(result);
+            }
+            Command::ImportOutcomes(first, outcomes) => {
+                let mut layer = Layer::default();
+                receipt_index::push_rows(&mut layer, first, outcomes.into_iter());
+                self.confirmed.push_local_rows(layer);
+            }
+            Command::PruneOutcomes(position, kept_writer) => {
+                let Some(published) = self.shared.get_published() else {
+                    return Ok(());
+                };
+                let logs = published.chain().logs();
+                let is_kept = |log: &_| {
+                    logs.get(log)
+                        .is_none_or(|state| state.header.writer == kept_writer)
+                };
+                let layer =
+                    receipt_index::prune_rows(&self.confirmed.build_stack(), position, is_kept)?;
+                self.confirmed.push_local_rows(layer);
+            }
+            Command::Rebuild(generation) if generation == self.store_generation => {
+                self.discard_corrupt_data()?
+            }
+            Command::Rebuild(_) => return Ok(()),
+        }
+        self.maintenance.record_batch(now, 0);
+        self.restart_round();
+        Ok(())
+    }
+
+    fn retry_later(&mut self, now: Duration) -> Step {
+        self.retry_deadline = Some(now + RETRY_INTERVAL);
+        Step::Idle {
+            deadline: self.retry_deadline,
+        }
+    }
+
+    fn handle_error(&mut self, error: &ViewError) {
+        let message = error.to_string();
+        if self.status.last_error.as_ref() != Some(&message) {
+            tracing::warn!(%error, "the view cannot advance, and will retry");
+        }
+        self.status.last_error = Some(message);
+        let is_corrupt = matches!(error, ViewError::Store(ViewStoreError::Corrupt(_)));
+        if is_corrupt && let Err(error) = self.discard_corrupt_data() {
+            tracing::warn!(%error, "cannot clear the corrupt view store");
+        }
+        self.overlay.reset(&self.confirmed);
+        self.tracker = None;
+        self.restart_round();
+    }
+
+    /// Discards the spilled overlay, which is cheaper to recompute, or else the confirmed view. If the damage
+    /// was not in the overlay, a later read finds it again.
+    fn discard_corrupt_data(&mut self) -> Result<(), ViewError> {
+        self.store_generation += 1;
+        if self.overlay.is_spilled() && !self.maintenance.has_discarded_overlay {
+            self.maintenance.has_discarded_overlay = true;
+            self.overlay.reset(&self.confirmed);
+            return Ok(());
+        }
+        self.clear_confirmed_view()
+    }
+
+    fn clear_confirmed_view(&mut self) -> Result<(), ViewError> {
+        self.needs_reload = true;
+        self.maintenance = Maintenance::default();
+        Ok(self.confirmed.store_mut().clear()?)
+    }
+
+    fn share_status(&mut self) {
+        self.status.applied_checkpoint_count = self.confirmed.point().checkpoint_count;
+        self.status.overlay_bytes = self.overlay.memory_bytes();
+        self.status.is_spilled = self.overlay.is_spilled();
+        self.status.is_reorder_deferred = self.pacing.deadline().is_some();
+        let mut shared = self.shared.status.lock();
+        self.status.entries_evaluated = shared.entries_evaluated;
+        shared.clone_from(&self.status);
+    }
+}

@@ -1,0 +1,200 @@
+//! Local writes, which extend the published view without waiting for the worker.
+
+use std::sync::Arc;
+
+use kumo_log::{EntryId, Head, LogHeader, Payload, Slice};
+use parking_lot::MutexGuard;
+
+use crate::{
+    Context, Event, Outcome, OutcomeCode, ViewError, Writer,
+    digest::EntryHash,
+    execution::{ChangeTracker, Executor, SlotId},
+    handle::Shared,
+    published::{LocalWrite, Published},
+    rows::RowStack,
+};
+
+/// What the published view does with one new operation.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Evaluation {
+    /// The bytes to sign instead of the operation, if the application added to it.
+    pub prepared: Option<Vec<u8>>,
+    /// The outcome that the writer sees.
+    pub outcome: Outcome,
+}
+
+/// Evaluates new entries of one log on the published view, which does not change meanwhile.
+///
+/// Dropping the guard without a commit changes nothing. After an error, it must be dropped.
+pub struct WriteGuard<'a> {
+    shared: &'a Shared,
+    _lock: MutexGuard<'a, ()>,
+    published: Arc<Published>,
+    rows: RowStack,
+    header: LogHeader,
+    writer: Writer,
+    first: EntryId,
+    executor: Executor,
+    tracker: ChangeTracker,
+    declared: Vec<SlotId>,
+    outcomes: Vec<OutcomeCode>,
+    /// The offsets of the rejected operations that may use escrow.
+    escrow_rejections: Vec<u64>,
+}
+
+impl<'a> WriteGuard<'a> {
+    pub(crate) fn begin(shared: &'a Shared, header: LogHeader, index: u64) -> Option<Self> {
+        let lock = shared.write_lock.lock();
+        let published = shared.get_published()?;
+        let chain = published.chain();
+        let log = header.log_id(chain.database());
+        if published.get_log_length(&log) != index || !shared.is_supported(chain) {
+            return None;
+        }
+        Some(Self {
+            shared,
+            _lock: lock,
+            rows: published.build_latest_stack(),
+            header,
+            writer: Writer::from_membership(
+                chain.membership(),
+                header.writer,
+                chain.checkpoint_count(),
+            ),
+            first: EntryId { log, index },
+            executor: Executor::new(shared.application.clone()),
+            tracker: ChangeTracker::default(),
+            declared: Vec::new(),
+            outcomes: Vec::new(),
+            escrow_rejections: Vec::new(),
+            published,
+        })
+    }
+
+    /// The state after the published view's checkpoints.
+    pub fn chain(&self) -> &kumo_chain::ChainState {
+        self.published.chain()
+    }
+
+    /// The `checkpoint_count` of the new entries.
+    pub fn checkpoint_count(&self) -> u64 {
+        self.chain().checkpoint_count()
+    }
+
+    /// The number of entries of `log` in the published view.
+    pub fn get_log_length(&self, log: &kumo_log::LogId) -> u64 {
+        self.published.get_log_length(log)
+    }
+
+    /// The heads of the first new entry: those of the view that the log's earlier entries do not cover.
+    pub fn compute_heads(&self) -> Vec<Head> {
+        self.published.tail.compute_heads(Some(self.first.log))
+    }
+
+    /// Reads the keys of `operations` in one sorted pass, which makes evaluating many of them faster.
+    pub fn prefetch<'b>(
+        &mut self,
+        operations: impl IntoIterator<Item = &'b [u8]>,
+    ) -> Result<(), ViewError> {
+        for operation in operations {
+            self.executor
+                .declare_slots(wrap_operation(operation), |_| {});
+        }
+        let result = self.executor.table.load_new_slots(&self.rows);
+        self.shared.report_damage(&self.published, result)
+    }
+
+    /// Prepares and applies the operation of the next entry. That entry's `writer_applied` must be whether
+    /// the outcome is applied.
+    pub fn evaluate(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
+        let result = self.execute_operation(operation);
+        self.shared.report_damage(&self.published, result)
+    }
+
+    /// Makes the evaluated entries visible to reads, and returns the position of the first.
+    ///
+    /// `slice` must be those entries, with this guard's heads and checkpoint count, and every later target
+    /// must include them.
+    pub fn commit(mut self, slice: Slice) -> u64 {
+        assert_eq!(
+            (slice.get_id(0), slice.entries.len()),
+            (self.first, self.outcomes.len())
+        );
+        let table = &self.executor.table;
+        let changes = self
+            .tracker
+            .take_changes(table, |slot| table.get_value(slot));
+        let mut next = Published::clone(&self.published);
+        let start = next.digest.length;
+        for (offset, bytes) in slice.entries.iter_bytes().enumerate() {
+            next.digest
+                .push_entry(EntryHash::new(slice.get_id(offset), bytes));
+        }
+        next.digest.view_hash += changes.hash_change;
+        next.escrow_rejections.extend(
+            self.escrow_rejections
+                .iter()
+                .map(|offset| (start + offset, self.header.writer)),
+        );
+        next.local_layers.push(changes.layer);
+        next.tail = next.tail.with_local(self.header, &slice);
+        let write = LocalWrite {
+            header: self.header,
+            slice,
+            position: start,
+            outcomes: self.outcomes.into(),
+        };
+        let end = next.digest.length;
+        self.shared
+            .publish_local_write(next, write, Event::Appended { start, end });
+        drop(self._lock);
+        self.shared.notify_listener();
+        start
+    }
+
+    fn execute_operation(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
+        self.load_slots(operation)?;
+        let id = EntryId {
+            index: self.first.index + self.outcomes.len() as u64,
+            ..self.first
+        };
+        let (declared, writer) = (self.declared.iter().copied(), &self.writer);
+        let prepared = self.executor.prepare_operation(
+            &Context { id, writer },
+            operation,
+            declared,
+            &self.rows,
+        )?;
+        if let Some(prepared) = &prepared {
+            self.load_slots(prepared)?;
+        }
+        let payload = wrap_operation(prepared.as_deref().unwrap_or(operation));
+        let (declared, writer) = (self.declared.iter().copied(), &self.writer);
+        let code =
+            self.executor
+                .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;
+        self.tracker
+            .record_accesses(&self.executor.table, self.executor.accesses());
+        if !code.is_applied() && self.shared.application.may_use_escrow(operation) {
+            self.escrow_rejections.push(self.outcomes.len() as u64);
+        }
+        self.outcomes.push(code);
+        let outcome = code.decode(&*self.shared.application);
+        Ok(Evaluation { prepared, outcome })
+    }
+
+    fn load_slots(&mut self, operation: &[u8]) -> Result<(), ViewError> {
+        self.declared.clear();
+        self.executor
+            .declare_slots(wrap_operation(operation), |slot| self.declared.push(slot));
+        self.executor.table.load_new_slots(&self.rows)
+    }
+}
+
+/// An operation that its writer's own view rejects is not a conflict.
+fn wrap_operation(bytes: &[u8]) -> Payload<'_> {
+    Payload::Operation {
+        bytes,
+        writer_applied: false,
+    }
+}
