@@ -16,7 +16,8 @@ pub enum StoreError {
         /// The operating system's error.
         source: io::Error,
     },
-    /// An earlier fsync failed, so the contents of the disk are unknown.
+    /// An fsync failed or unconfirmed entries became unreadable, so the state in memory no longer
+    /// describes the disk. Opening the storage again recovers.
     #[error("storage refuses writes until restart, after this error: {cause}")]
     Stopped {
         /// The message of the first error.
@@ -38,6 +39,9 @@ pub enum StoreError {
         /// The version found.
         version: u8,
     },
+    /// Bytes with a valid checksum have a format that this release cannot read.
+    #[error("cannot decode a stored batch: {0}")]
+    Undecodable(#[from] kumo_log::DecodeError),
     /// A payload is larger than a frame may be.
     #[error("payload length {length} exceeds the limit of {limit} bytes")]
     TooLarge {
@@ -85,6 +89,13 @@ impl StoreError {
     /// Turns the error into one that ends all writes.
     pub(crate) fn into_stopped(self) -> Self {
         let cause = self.to_string();
+        Self::Stopped { cause }
+    }
+}
+
+impl From<kumo_order::LoadError> for StoreError {
+    fn from(error: kumo_order::LoadError) -> Self {
+        let cause = error.to_string();
         Self::Stopped { cause }
     }
 }

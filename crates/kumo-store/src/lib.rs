@@ -12,6 +12,7 @@ mod history;
 mod report;
 mod storage;
 mod sync_job;
+mod tail;
 pub mod view_store;
 mod wal;
 

@@ -1,16 +1,20 @@
 //! The facade that the replica uses for all of its durable state.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kumo_chain::{ChainState, Genesis};
-use kumo_log::codec;
+use kumo_log::batch::Batch;
+use kumo_log::{LogId, codec};
+use kumo_order::{Graph, Insertion, LosingBranch};
 
 use crate::error::StoreError;
 use crate::fs::FileSystem;
 use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
+use crate::tail::Tail;
 use crate::wal::{RecordChange, Wal, WalScan};
 
 /// The record that holds a second copy of the genesis record. Callers' keys must not start with 0.
@@ -26,7 +30,7 @@ pub struct StorageConfig {
     /// The checkpoints in a full history segment, which opening replays.
     pub history_segment_checkpoints: u64,
     /// The bytes of unconfirmed batches above which the oldest are read from the WAL on demand.
-    pub tail_memory_bytes: u64,
+    pub tail_memory_bytes: usize,
 }
 
 impl Default for StorageConfig {
@@ -43,13 +47,17 @@ impl Default for StorageConfig {
 /// The chain state, the graph of unconfirmed entries, the history and the keyed records.
 ///
 /// Changes are visible at once, and durable only after a [`SyncJob`] that began later. After a
-/// crash, the storage holds a prefix of its changes. A change that fails with
+/// crash, the batches and records are those of a prefix of the changes, and the history is at
+/// least that prefix's. A change that fails with
 /// [`StoreError::Io`] has no effect and may be retried; after [`StoreError::Stopped`], every
 /// change fails until the storage is opened again.
 pub struct Storage {
     file_system: Arc<dyn FileSystem>,
     wal: Wal,
     history: History,
+    /// Present if there is a chain.
+    tail: Option<Tail>,
+    tail_memory_bytes: usize,
     report: RecoveryReport,
     sequence: u64,
     /// The last sequence number that a sync job covers.
@@ -85,7 +93,7 @@ impl Storage {
             lost_checkpoint_count: durable_count.saturating_sub(durable.checkpoint_count),
             ..RecoveryReport::default()
         };
-        let wal = scan.recover(
+        let mut wal = scan.recover(
             durable.checkpoint_count,
             config.wal_segment_bytes,
             &mut report,
@@ -93,8 +101,11 @@ impl Storage {
         for problem in report.describe_problems() {
             tracing::error!("{problem}");
         }
-        Ok(Self {
+        let tail = history.chain().map(|chain| Tail::restore(chain, &mut wal));
+        let mut storage = Self {
             file_system,
+            tail: tail.transpose()?,
+            tail_memory_bytes: config.tail_memory_bytes,
             wal,
             history,
             report,
@@ -102,7 +113,9 @@ impl Storage {
             syncing_sequence: 0,
             durable,
             stop_cause: None,
-        })
+        };
+        storage.restore_genesis_record()?;
+        Ok(storage)
     }
 
     /// The damage that [`open`](Self::open) found. The caller must act on it before its first
@@ -136,13 +149,80 @@ impl Storage {
         let chain = ChainState::new(genesis);
         let chain = chain.map_err(|error| StoreError::new_invalid_checkpoint(0, error))?;
         self.put_record(GENESIS_KEY, bytes)?;
-        self.apply_change(|storage| storage.history.restart_at(chain))
+        self.apply_change(|storage| {
+            storage.history.restart_at(chain.clone())?;
+            let tail = Tail::restore(&chain, &mut storage.wal);
+            storage.tail = Some(tail.map_err(StoreError::into_stopped)?);
+            Ok(())
+        })
+    }
+
+    /// The unconfirmed entries, or `None` before a genesis is installed.
+    pub fn graph(&self) -> Option<&Graph> {
+        self.tail.as_ref().map(|tail| &tail.graph)
+    }
+
+    /// The graph, for proposals and transfers. Batches and checkpoints must be added through the
+    /// storage instead.
+    pub fn graph_mut(&mut self) -> Option<&mut Graph> {
+        self.tail.as_mut().map(|tail| &mut tail.graph)
+    }
+
+    /// Stores a verified batch, atomically with `changes`, and inserts it into the graph.
+    pub fn append_batch(
+        &mut self,
+        batch: Batch,
+        changes: Vec<RecordChange>,
+    ) -> Result<Insertion, StoreError> {
+        self.change_tail(|tail, wal, _| tail.append_batch(wal, batch, changes))
     }
 
     /// Atomically appends consecutive checkpoints, whose certificate and packs the caller has
-    /// verified. The last one should carry the certificate.
-    pub fn commit_checkpoints(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
-        self.apply_change(|storage| storage.history.append_records(records).map(drop))
+    /// verified. The last one should carry the certificate. Returns the unconfirmed branches that
+    /// they contradict.
+    pub fn commit_checkpoints(
+        &mut self,
+        records: &[HistoryRecord],
+    ) -> Result<Vec<LosingBranch>, StoreError> {
+        self.change_tail(|tail, _, history| {
+            let mut losing_branches = Vec::new();
+            for (record, chain) in records.iter().zip(history.append_records(records)?) {
+                let (checkpoint, pack) = (&record.checkpoint, &record.pack);
+                losing_branches.extend(tail.graph.apply_checkpoint(checkpoint, pack, &chain)?);
+            }
+            Ok(losing_branches)
+        })
+    }
+
+    /// Jumps to the later `chain` of a certified snapshot. The checkpoints in between are absent
+    /// from the history, and every entry that is still unconfirmed is kept.
+    pub fn install_chain_state(
+        &mut self,
+        chain: ChainState,
+    ) -> Result<Vec<LosingBranch>, StoreError> {
+        self.change_tail(|tail, _, history| {
+            let checkpoint_count = chain.checkpoint_count();
+            if checkpoint_count <= tail.graph.chain().checkpoint_count() {
+                let reason = "the snapshot is not ahead of the history";
+                return Err(StoreError::new_invalid_checkpoint(checkpoint_count, reason));
+            }
+            history.restart_at(chain.clone())?;
+            Ok(tail.graph.reset(&chain)?)
+        })
+    }
+
+    /// The number of stored entries that cannot be used, because an earlier entry of their log was
+    /// lost to damage. They join the graph when a peer supplies that entry.
+    pub fn get_detached_entry_count(&self) -> u64 {
+        self.tail.as_ref().map_or(0, Tail::count_detached_entries)
+    }
+
+    /// The detached entries that have joined the graph since the last call. Treat them like
+    /// [`Insertion::stored`].
+    pub fn take_reattached_ranges(&mut self) -> Vec<(LogId, Range<u64>)> {
+        self.tail
+            .as_mut()
+            .map_or_else(Vec::new, Tail::take_reattached_ranges)
     }
 
     /// Stores the checkpoints from `records[0]` up to one that is stored, to refill pruned or
@@ -257,11 +337,57 @@ impl Storage {
     /// Does one bounded step of background work, and returns whether more is ready. It is cheap
     /// when there is none; call it after each sync.
     pub fn maintain(&mut self) -> Result<bool, StoreError> {
-        self.run_write(|storage| storage.wal.write_watermark())?;
-        if self.wal.needs_compaction() {
+        let has_spilled = self.run_write(|storage| {
+            let Some(tail) = &mut storage.tail else {
+                return Ok(false);
+            };
+            tail.check_blocks()?;
+            tail.release_unused_batches(&mut storage.wal);
+            storage.wal.write_watermark()?;
+            storage.sequence += u64::from(tail.reattach_runs(&mut storage.wal)?);
+            tail.spill_block(&mut storage.wal, storage.tail_memory_bytes)
+        })?;
+        self.sequence += u64::from(has_spilled);
+        if !has_spilled && self.wal.needs_compaction() {
             self.apply_change(|storage| storage.wal.compact_step())?;
         }
-        Ok(self.wal.needs_compaction())
+        Ok(has_spilled || self.wal.needs_compaction())
+    }
+
+    /// Writes the genesis record again if recovery used it and then discarded it with a torn tail.
+    fn restore_genesis_record(&mut self) -> Result<(), StoreError> {
+        let Some(chain) = self
+            .chain()
+            .filter(|_| self.get_record(GENESIS_KEY).is_none())
+        else {
+            return Ok(());
+        };
+        if chain.checkpoint_count() > 0 || self.report.has_lost_state() {
+            return Ok(());
+        }
+        self.put_record(GENESIS_KEY, codec::encode(chain.genesis()))?;
+        self.sync_now()
+    }
+
+    /// Runs a change of the graph, then reattaches the runs that it made usable.
+    fn change_tail<T>(
+        &mut self,
+        change: impl FnOnce(&mut Tail, &mut Wal, &mut History) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let value = self.apply_change(|storage| {
+            let tail = storage.tail.as_mut().ok_or(StoreError::NoGenesis)?;
+            change(tail, &mut storage.wal, &mut storage.history)
+        })?;
+        // The change has succeeded, and `maintain` retries this step.
+        let reattachment = self.run_write(|storage| {
+            let tail = storage.tail.as_mut().ok_or(StoreError::NoGenesis)?;
+            tail.release_unused_batches(&mut storage.wal);
+            tail.reattach_runs(&mut storage.wal)
+        });
+        if let Err(error) = reattachment {
+            tracing::warn!("cannot reattach salvaged entries: {error}");
+        }
+        Ok(value)
     }
 
     /// Runs a write that the next sync must cover.

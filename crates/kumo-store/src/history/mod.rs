@@ -10,7 +10,7 @@ mod segment;
 use std::sync::Arc;
 
 use kumo_chain::ChainState;
-use kumo_log::codec;
+use kumo_log::{codec, pack};
 use parking_lot::RwLock;
 
 use crate::blob::write_frames_atomically;
@@ -272,15 +272,5 @@ impl History {
         self.has_unsynced_records = true;
         self.has_unsynced_directory = true;
         Ok((info, active))
-    }
-}
-
-mod pack {
-    use kumo_log::{DecodeError, Hash, Slice};
-    pub fn decode(_: &[u8]) -> Result<Vec<Slice>, DecodeError> {
-        todo!("use kumo_log::pack")
-    }
-    pub fn compute_hash(_: &[u8]) -> Result<Hash, DecodeError> {
-        todo!("use kumo_log::pack")
     }
 }

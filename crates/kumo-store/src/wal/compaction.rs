@@ -35,8 +35,6 @@ impl Wal {
     }
 
     /// Copies about [`STEP_BYTES`] of live data. A later sync removes the emptied segment.
-    ///
-    /// An unreadable batch is released, and its error returned: a restart recovers without it.
     pub fn compact_step(&mut self) -> Result<(), StoreError> {
         let mut compaction = match self.compaction.take() {
             Some(compaction) => compaction,
@@ -113,9 +111,8 @@ impl Wal {
             let Some(batch) = self.batches.get(&id) else {
                 continue;
             };
-            let bytes = batch.read_bytes()?;
-            let position = self.append_write(Some(id), &bytes, Vec::new())?;
-            self.index_batch(id, bytes.len() as u64, position);
+            let (block, bytes) = batch.read_content().map_err(StoreError::into_stopped)?;
+            self.append_write(Some(id), block, &bytes, Vec::new())?;
             byte_count += bytes.len();
         }
         Ok(())

@@ -47,7 +47,20 @@ pub(super) struct Write {
     pub checkpoint_count: u64,
     /// The batch's arrival number, which compaction preserves.
     pub batch_id: Option<u64>,
+    /// Present if the batch is a block, which replaces earlier batches.
+    pub block: Option<BlockHeader>,
     pub changes: Vec<RecordChange>,
+}
+
+/// Describes a re-encoding of consecutive batches.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BlockHeader {
+    /// The id of the first batch that the block replaces.
+    pub first_id: u64,
+    /// The ids from `first_id` on that it does not replace.
+    pub retained_ids: Vec<u64>,
+    /// The encoded summary from which the graph restores the block.
+    pub summary: Bytes,
 }
 
 /// What was durable when the frame was written. It starts each segment and follows each sync.

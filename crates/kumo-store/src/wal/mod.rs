@@ -7,7 +7,7 @@ mod compaction;
 mod format;
 mod recovery;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
 use crate::sync_job::{SyncPoint, SyncTarget};
 pub use format::RecordChange;
-pub(crate) use format::WalPosition;
+pub(crate) use format::{BlockHeader, WalPosition};
 use format::{DIRECTORY, WATERMARK_FRAME, WRITE_FRAME, Watermark, Write};
 pub(crate) use recovery::WalScan;
 
@@ -35,6 +35,8 @@ pub(crate) struct Wal {
     segments: BTreeMap<u64, Segment>,
     batches: BTreeMap<u64, Arc<StoredBatch>>,
     records: BTreeMap<Bytes, Record>,
+    /// Batches whose usable runs a block holds, and that stay for their other runs.
+    retained_ids: BTreeSet<u64>,
     next_batch_id: u64,
     total_bytes: u64,
     live_bytes: u64,
@@ -69,39 +71,57 @@ pub(crate) struct StoredBatch {
 }
 
 impl StoredBatch {
-    /// Reads the batch's encoded bytes and verifies their checksum.
-    pub fn read_bytes(&self) -> Result<Bytes, StoreError> {
+    /// Reads the batch's encoded bytes, with its header if it is a block.
+    pub fn read_content(&self) -> Result<(Option<BlockHeader>, Bytes), StoreError> {
         let (file, position) = self.location.lock().clone();
         let (_, payload) = file.read_frame(position.offset)?;
         match codec::decode_prefix::<Write>("WAL write", &payload) {
-            Ok((write, bytes)) if write.batch_id == Some(self.id) => Ok(payload.slice_ref(bytes)),
+            Ok((write, bytes)) if write.batch_id == Some(self.id) => {
+                Ok((write.block, payload.slice_ref(bytes)))
+            }
             _ => Err(file.create_damage_error(position.offset)),
         }
     }
 }
 
 impl Wal {
-    /// Appends a batch and `changes` atomically.
+    /// Appends a batch and `changes` atomically, and returns the batch's id, which is even.
     pub fn append_batch(
         &mut self,
         bytes: &[u8],
         changes: Vec<RecordChange>,
-    ) -> Result<Arc<StoredBatch>, StoreError> {
+    ) -> Result<u64, StoreError> {
         let id = self.next_batch_id;
-        let position = self.append_write(Some(id), bytes, changes)?;
-        Ok(self.index_batch(id, bytes.len() as u64, position))
+        self.append_write(Some(id), None, bytes, changes)?;
+        Ok(id)
+    }
+
+    /// Appends a block that replaces the batches up to `last_id`. Its own id is `last_id + 1`.
+    pub fn append_block(
+        &mut self,
+        last_id: u64,
+        header: BlockHeader,
+        bytes: &[u8],
+    ) -> Result<Arc<StoredBatch>, StoreError> {
+        self.append_write(Some(last_id + 1), Some(header), bytes, Vec::new())?;
+        Ok(Arc::clone(&self.batches[&(last_id + 1)]))
     }
 
     /// Appends `changes` atomically.
     pub fn change_records(&mut self, changes: Vec<RecordChange>) -> Result<(), StoreError> {
-        self.append_write(None, &[], changes).map(drop)
+        self.append_write(None, None, &[], changes)
     }
 
     /// Lets compaction drop a batch. Its bytes are removed only after a later sync.
     pub fn release_batch(&mut self, id: u64) {
         if let Some(batch) = self.batches.remove(&id) {
-            self.live_bytes -= batch.byte_count + RECORD_OVERHEAD_BYTES;
+            self.live_bytes -= batch.byte_count;
         }
+    }
+
+    /// Returns whether a block holds the runs of batch `id` that the graph could store.
+    pub fn is_replaced(&self, id: u64) -> bool {
+        self.retained_ids.contains(&id)
     }
 
     pub fn get_batch(&self, id: u64) -> Option<&Arc<StoredBatch>> {
@@ -174,20 +194,26 @@ impl Wal {
     fn append_write(
         &mut self,
         batch_id: Option<u64>,
+        block: Option<BlockHeader>,
         batch_bytes: &[u8],
         changes: Vec<RecordChange>,
-    ) -> Result<WalPosition, StoreError> {
+    ) -> Result<(), StoreError> {
         let write = Write {
             checkpoint_count: self.checkpoint_count,
             batch_id,
+            block,
             changes,
         };
         let (segment, mut frames) = self.prepare_append()?;
         let offset = frames.push_frame(WRITE_FRAME, &[&codec::encode(&write), batch_bytes])?;
         self.append_frames(segment, &frames)?;
         self.request_sync();
-        self.index_changes(write.changes, segment);
-        Ok(WalPosition { segment, offset })
+        self.index_write(
+            write,
+            WalPosition { segment, offset },
+            frames.get_end() - offset,
+        );
+        Ok(())
     }
 
     /// Makes the next sync job cover everything appended so far.
@@ -241,21 +267,37 @@ impl Wal {
         (self.live_bytes / TARGET_SEGMENT_COUNT).max(self.min_segment_bytes)
     }
 
-    fn index_batch(&mut self, id: u64, byte_count: u64, position: WalPosition) -> Arc<StoredBatch> {
+    fn index_write(&mut self, write: Write, position: WalPosition, byte_count: u64) {
+        self.index_changes(write.changes, position.segment);
+        let Some(id) = write.batch_id else {
+            return;
+        };
+        if let Some(block) = write.block {
+            let ids = self
+                .batches
+                .range(block.first_id.min(id)..id)
+                .map(|(id, _)| *id);
+            let is_replaced =
+                |id: &u64| id % 2 == 0 && block.retained_ids.binary_search(id).is_err();
+            for id in ids.filter(is_replaced).collect::<Vec<_>>() {
+                self.release_batch(id);
+            }
+            self.retained_ids.extend(block.retained_ids);
+        }
         let location = (self.segments[&position.segment].file.clone(), position);
         if let Some(batch) = self.batches.get(&id) {
             *batch.location.lock() = location;
-            return Arc::clone(batch);
+            return;
         }
-        let batch = Arc::new(StoredBatch {
+        let location = Mutex::new(location);
+        let batch = StoredBatch {
             id,
             byte_count,
-            location: Mutex::new(location),
-        });
-        self.batches.insert(id, Arc::clone(&batch));
-        self.live_bytes += byte_count + RECORD_OVERHEAD_BYTES;
-        self.next_batch_id = self.next_batch_id.max(id + 1);
-        batch
+            location,
+        };
+        self.batches.insert(id, Arc::new(batch));
+        self.live_bytes += byte_count;
+        self.next_batch_id = self.next_batch_id.max((id | 1) + 1);
     }
 
     fn index_changes(&mut self, changes: Vec<RecordChange>, segment: u64) {

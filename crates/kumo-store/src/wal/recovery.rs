@@ -1,9 +1,10 @@
 //! Opens the WAL: truncates a torn tail, and salvages what follows damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kumo_log::codec;
 
 use super::format::{self, DIRECTORY, WATERMARK_FRAME, WRITE_FRAME, Watermark, Write};
@@ -17,7 +18,7 @@ use crate::report::{DamagedRange, RecoveryReport};
 pub(crate) struct WalScan {
     file_system: Arc<dyn FileSystem>,
     segments: BTreeMap<u64, Segment>,
-    /// Each write, with the length of its batch.
+    /// Each write, with the length of its frame.
     writes: Vec<(WalPosition, Write, u64)>,
     /// Invalid or missing bytes, by segment.
     defects: Vec<(u64, Range<u64>)>,
@@ -100,6 +101,7 @@ impl WalScan {
             segments: self.segments,
             batches: BTreeMap::new(),
             records: BTreeMap::new(),
+            retained_ids: BTreeSet::new(),
             next_batch_id: 0,
             live_bytes: 0,
             checkpoint_count,
@@ -111,10 +113,7 @@ impl WalScan {
         };
         wal.watermark.durable_position = wal.get_end();
         for (position, write, byte_count) in self.writes {
-            if let Some(id) = write.batch_id {
-                wal.index_batch(id, byte_count, position);
-            }
-            wal.index_changes(write.changes, position.segment);
+            wal.index_write(write, position, byte_count);
         }
         Ok(wal)
     }
@@ -135,10 +134,16 @@ impl WalScan {
             let (segment, offset) = (number, header.offset);
             let payload = scanner.read_payload(&header)?.unwrap_or_default();
             if header.kind == WRITE_FRAME
-                && let Ok((write, batch)) = codec::decode_prefix("WAL write", payload)
+                && let Ok((mut write, _)) = codec::decode_prefix::<Write>("WAL write", payload)
             {
+                // Summaries are read again, one at a time.
+                write
+                    .block
+                    .iter_mut()
+                    .for_each(|block| block.summary = Bytes::new());
                 let position = WalPosition { segment, offset };
-                self.writes.push((position, write, batch.len() as u64));
+                self.writes
+                    .push((position, write, header.get_end() - offset));
             } else if header.kind == WATERMARK_FRAME
                 && let Ok(watermark) = codec::decode::<Watermark>("WAL watermark", payload)
             {

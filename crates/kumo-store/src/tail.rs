@@ -1,0 +1,237 @@
+//! Keeps the graph of unconfirmed entries and the WAL's batches in step.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_log::batch::{self, Batch, RunInfo};
+use kumo_log::{LogId, codec};
+use kumo_order::{BatchId, BatchLoader, BlockSummary, Graph, Insertion};
+
+use crate::error::StoreError;
+use crate::wal::{BlockHeader, RecordChange, StoredBatch, Wal};
+
+pub(crate) struct Tail {
+    pub graph: Graph,
+    /// Runs in the WAL whose predecessors were lost, by log, start index and WAL id, with their end
+    /// index. They may be the only copy of a saved write, so they wait for a peer to fill the gap.
+    detached_runs: BTreeMap<LogId, BTreeMap<(u64, u64), u64>>,
+    /// The batches that have a detached run, by WAL id.
+    pins: BTreeMap<u64, Pin>,
+    reattached_ranges: Vec<(LogId, Range<u64>)>,
+    /// The first failure to read a block, on any thread.
+    load_failure: Arc<OnceLock<String>>,
+}
+
+#[derive(Default)]
+struct Pin {
+    detached_run_count: usize,
+    /// Whether the graph no longer uses the batch.
+    is_released: bool,
+}
+
+struct BlockLoader {
+    block: Arc<StoredBatch>,
+    failure: Arc<OnceLock<String>>,
+}
+
+impl BatchLoader for BlockLoader {
+    fn load(&self) -> io::Result<Bytes> {
+        let content = self.block.read_content().map_err(|error| {
+            self.failure.get_or_init(|| error.to_string());
+            io::Error::other(error)
+        });
+        Ok(content?.1)
+    }
+}
+
+impl Tail {
+    /// Builds the graph from the WAL. It decodes neither blocks nor confirmed batches.
+    pub fn restore(chain: &ChainState, wal: &mut Wal) -> Result<Self, StoreError> {
+        let mut tail = Self {
+            graph: Graph::new(chain),
+            detached_runs: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            reattached_ranges: Vec::new(),
+            load_failure: Arc::default(),
+        };
+        for stored in wal.iter_batches().cloned().collect::<Vec<_>>() {
+            tail.restore_batch(wal, &stored)?;
+        }
+        tail.release_unused_batches(wal);
+        Ok(tail)
+    }
+
+    /// Writes `batch` and `changes` to the WAL, then inserts the batch into the graph.
+    pub fn append_batch(
+        &mut self,
+        wal: &mut Wal,
+        batch: Batch,
+        changes: Vec<RecordChange>,
+    ) -> Result<Insertion, StoreError> {
+        let id = wal.append_batch(batch.bytes(), changes)?;
+        Ok(self.graph.insert(batch, BatchId(id))?)
+    }
+
+    /// Tells the WAL which batches the graph has dropped.
+    pub fn release_unused_batches(&mut self, wal: &mut Wal) {
+        for BatchId(id) in self.graph.take_released_batches() {
+            // The graph gives a block the id of its last batch; the WAL gives it the next one.
+            self.release_batch(wal, id);
+            self.release_batch(wal, id + 1);
+        }
+    }
+
+    /// Replaces the oldest batches in memory with one block, if they exceed `memory_bytes`.
+    /// Returns whether it did.
+    pub fn spill_block(&mut self, wal: &mut Wal, memory_bytes: usize) -> Result<bool, StoreError> {
+        let Some(plan) = self.graph.plan_spill(memory_bytes) else {
+            return Ok(false);
+        };
+        let block = plan.encode();
+        let ids = block.first_id.0..=block.id.0;
+        let header = BlockHeader {
+            first_id: block.first_id.0,
+            retained_ids: self.pins.range(ids.clone()).map(|(id, _)| *id).collect(),
+            summary: codec::encode(&block.summary).into(),
+        };
+        let stored = wal.append_block(block.id.0, header, &block.bytes)?;
+        for (_, pin) in self.pins.range_mut(ids) {
+            pin.is_released = true;
+        }
+        self.graph.finish_spill(&block, self.create_loader(stored));
+        Ok(true)
+    }
+
+    /// Appends each detached run whose gap has been filled. Returns whether it wrote anything.
+    pub fn reattach_runs(&mut self, wal: &mut Wal) -> Result<bool, StoreError> {
+        let mut is_changed = false;
+        loop {
+            let mut ready_runs = BTreeMap::<u64, Vec<(LogId, u64)>>::new();
+            for (log, runs) in &self.detached_runs {
+                let first = runs.keys().next();
+                if let Some(&(start, id)) = first.filter(|key| !self.is_after_gap(log, key.0)) {
+                    ready_runs.entry(id).or_default().push((*log, start));
+                }
+            }
+            if ready_runs.is_empty() {
+                return Ok(is_changed);
+            }
+            for (id, starts) in ready_runs {
+                self.reattach_batch_runs(wal, id, &starts)?;
+                is_changed = true;
+            }
+        }
+    }
+
+    pub fn take_reattached_ranges(&mut self) -> Vec<(LogId, Range<u64>)> {
+        std::mem::take(&mut self.reattached_ranges)
+    }
+
+    pub fn count_detached_entries(&self) -> u64 {
+        let runs = self.detached_runs.values().flatten();
+        runs.map(|((start, _), end)| end - start).sum()
+    }
+
+    /// Fails if a block could not be read.
+    pub fn check_blocks(&self) -> Result<(), StoreError> {
+        match self.load_failure.get().cloned() {
+            Some(cause) => Err(StoreError::Stopped { cause }),
+            None => Ok(()),
+        }
+    }
+
+    fn restore_batch(
+        &mut self,
+        wal: &mut Wal,
+        stored: &Arc<StoredBatch>,
+    ) -> Result<(), StoreError> {
+        let (block, bytes) = stored.read_content()?;
+        let directory = batch::read_directory(&bytes)?;
+        let is_new = |run: &RunInfo| {
+            let stored_length = self.graph.get_stored_length(&run.log);
+            (run.start..run.end).contains(&stored_length)
+        };
+        let is_used = directory.iter().any(is_new) && !wal.is_replaced(stored.id);
+        if let (true, Some(block)) = (is_used, &block) {
+            let summary: BlockSummary = codec::decode("block summary", &block.summary)?;
+            let loader = self.create_loader(Arc::clone(stored));
+            (self.graph).restore_block(BatchId(stored.id - 1), &summary, loader)?;
+        } else if is_used {
+            self.graph
+                .insert(Batch::decode(bytes)?, BatchId(stored.id))?;
+        }
+        for run in directory {
+            if self.is_after_gap(&run.log, run.start) {
+                let runs = self.detached_runs.entry(run.log).or_default();
+                if runs.insert((run.start, stored.id), run.end).is_none() {
+                    self.pins.entry(stored.id).or_default().detached_run_count += 1;
+                }
+            }
+        }
+        if !is_used {
+            self.release_batch(wal, stored.id);
+        }
+        Ok(())
+    }
+
+    /// Appends the runs of the batch `id` that begin at `starts`, which are sorted.
+    fn reattach_batch_runs(
+        &mut self,
+        wal: &mut Wal,
+        id: u64,
+        starts: &[(LogId, u64)],
+    ) -> Result<(), StoreError> {
+        let stored = wal.get_batch(id).expect("a pinned batch is not released");
+        let (_, bytes) = stored.read_content().map_err(StoreError::into_stopped)?;
+        let (_, mut runs) = Batch::decode(bytes)?.into_parts();
+        runs.retain(|run| {
+            let slice = &run.slice;
+            starts.binary_search(&(slice.log, slice.start)).is_ok()
+                && slice.end() > self.graph.get_stored_length(&slice.log)
+        });
+        if !runs.is_empty() {
+            let insertion = self.append_batch(wal, Batch::encode(runs), Vec::new())?;
+            self.reattached_ranges.extend(insertion.stored);
+        }
+        for (log, start) in starts {
+            let runs = self.detached_runs.entry(*log).or_default();
+            runs.remove(&(*start, id));
+            if runs.is_empty() {
+                self.detached_runs.remove(log);
+            }
+        }
+        let pin = self.pins.entry(id).or_default();
+        pin.detached_run_count -= starts.len();
+        if pin.detached_run_count == 0 && self.pins.remove(&id).is_some_and(|pin| pin.is_released) {
+            wal.release_batch(id);
+        }
+        Ok(())
+    }
+
+    fn is_after_gap(&self, log: &LogId, start: u64) -> bool {
+        let is_closed = || {
+            self.graph
+                .chain()
+                .logs()
+                .get(log)
+                .is_some_and(|state| state.is_closed)
+        };
+        start > self.graph.get_stored_length(log) && !is_closed()
+    }
+
+    fn release_batch(&mut self, wal: &mut Wal, id: u64) {
+        match self.pins.get_mut(&id) {
+            Some(pin) => pin.is_released = true,
+            None => wal.release_batch(id),
+        }
+    }
+
+    fn create_loader(&self, block: Arc<StoredBatch>) -> Arc<dyn BatchLoader> {
+        let failure = Arc::clone(&self.load_failure);
+        Arc::new(BlockLoader { block, failure })
+    }
+}

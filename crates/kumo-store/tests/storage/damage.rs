@@ -1,0 +1,120 @@
+//! Damage to synced data is never silent, and never takes intact data with it.
+
+use kumo_store::FileSystem;
+
+use crate::fixture::*;
+
+#[test]
+fn any_flipped_wal_bit_is_reported_or_harmless_and_later_entries_are_salvaged() {
+    let (original, mut storage) = create_storage();
+    save_entries(&mut storage, 0..8);
+    for (path, length) in list_paths(&original, "wal/") {
+        for offset in 0..length {
+            let disk = original.copy_disk();
+            assert!(disk.flip_bit(&path, offset * 8 + offset % 8));
+            let mut storage = open_storage(&disk);
+            let (length, record_count) = (
+                get_stored_length(&storage),
+                storage.iter_records(b"k").count(),
+            );
+            assert!(record_count >= 7, "{path} at {offset}");
+            if length == 8 && record_count == 8 {
+                continue;
+            }
+            assert!(
+                storage.recovery_report().has_lost_state(),
+                "{path} at {offset}"
+            );
+
+            // The entries after the damaged one outlast compaction and a restart.
+            finish_maintenance(&mut storage);
+            let mut storage = open_storage(&disk);
+            assert!(
+                !storage.recovery_report().has_lost_state(),
+                "{path} at {offset}"
+            );
+            save_entries(&mut storage, length..length + 1);
+            assert_eq!(get_stored_length(&storage), 8, "{path} at {offset}");
+            assert_eq!(get_stored_length(&open_storage(&disk)), 8);
+        }
+    }
+}
+
+#[test]
+fn a_missing_or_shortened_wal_segment_is_reported() {
+    let (original, mut storage) = create_storage();
+    save_entries(&mut storage, 0..12);
+    let segments = list_paths(&original, "wal/");
+    assert!(segments.len() > 2);
+    for (path, _) in &segments[..segments.len() - 1] {
+        let disk = original.copy_disk();
+        disk.open_file(path).unwrap().truncate(0).unwrap();
+        assert!(
+            open_storage(&disk).recovery_report().has_lost_state(),
+            "{path}"
+        );
+        disk.remove_file(path).unwrap();
+        assert!(
+            open_storage(&disk).recovery_report().has_lost_state(),
+            "{path}"
+        );
+    }
+}
+
+#[test]
+fn any_flipped_history_bit_is_harmless_or_repaired_by_refetching() {
+    const COUNT: u64 = 10;
+    let (original, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..COUNT);
+    for (path, length) in list_paths(&original, "history/") {
+        for offset in (0..length).step_by(3) {
+            let disk = original.copy_disk();
+            assert!(disk.flip_bit(&path, offset * 8 + offset % 8));
+            let mut storage = open_storage(&disk);
+            let count = get_checkpoint_count(&storage);
+            assert_eq!(
+                storage.recovery_report().lost_checkpoint_count,
+                COUNT - count
+            );
+            save_checkpoints(&mut storage, count..COUNT);
+            let history = storage.history().clone();
+            let is_unreadable = |index: &u64| history.read_record(*index).is_err();
+            let unreadable: Vec<_> = (0..COUNT).filter(is_unreadable).collect();
+            let missing = history.find_missing_range(0).unwrap_or(0..0);
+            assert_eq!(
+                Vec::from_iter(missing.clone()),
+                unreadable,
+                "{path} at {offset}"
+            );
+            storage.backfill_history(get_records(missing)).unwrap();
+            save_checkpoints(&mut storage, COUNT..COUNT + 2);
+
+            let history = open_storage(&disk).history().clone();
+            for index in 0..COUNT + 2 {
+                let record = history.read_record(index).ok();
+                assert_eq!(
+                    record.as_ref(),
+                    Some(&FIXTURE.records[index as usize]),
+                    "{path} at {offset}"
+                );
+            }
+            assert_eq!(history.find_missing_range(0), None, "{path} at {offset}");
+        }
+    }
+}
+
+#[test]
+fn a_deleted_history_keeps_the_unconfirmed_entries_that_follow_it() {
+    let (disk, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..4);
+    save_entries(&mut storage, 8..10);
+    for (path, _) in list_paths(&disk, "history/") {
+        disk.remove_file(&path).unwrap();
+    }
+    let mut storage = open_storage(&disk);
+    assert_eq!(storage.recovery_report().lost_checkpoint_count, 4);
+    assert_eq!(storage.get_detached_entry_count(), 2);
+    save_checkpoints(&mut storage, 0..4);
+    assert_eq!(get_stored_length(&storage), 10);
+    assert_eq!(storage.get_detached_entry_count(), 0);
+}

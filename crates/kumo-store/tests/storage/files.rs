@@ -1,0 +1,78 @@
+//! Blobs, the boot marker and the real file system.
+
+use std::sync::Arc;
+
+use kumo_store::blob::{read_blob, write_blob};
+use kumo_store::{
+    BootMarker, DiskFileSystem, FileBootMarker, MAX_MARKER_LENGTH, MemoryFileSystem, Storage,
+    StoreError,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::fixture::*;
+
+#[test]
+fn a_blob_is_replaced_atomically_and_its_damage_is_detected() {
+    for seed in 0..200 {
+        let disk = MemoryFileSystem::new();
+        assert_eq!(read_blob(&disk, "blob").unwrap(), None);
+        write_blob(&disk, "blob", b"old").unwrap();
+        disk.crash_after_calls(seed % 7);
+        let is_written = write_blob(&disk, "blob", b"new").is_ok();
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+        let content = read_blob(&disk, "blob").unwrap().unwrap();
+        assert!(
+            content == "new" || content == "old" && !is_written,
+            "seed {seed}"
+        );
+
+        assert!(disk.flip_bit("blob", seed % 184));
+        assert!(matches!(
+            read_blob(&disk, "blob"),
+            Err(StoreError::Damaged { .. })
+        ));
+    }
+}
+
+#[test]
+fn a_file_marker_returns_its_last_content_unless_it_is_damaged() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("kumo/marker");
+    let mut marker = FileBootMarker::new(&path);
+    assert_eq!(marker.read_marker(), None);
+    marker.write_marker(&[1; MAX_MARKER_LENGTH]).unwrap();
+    marker.write_marker(&[2, 3]).unwrap();
+    assert!(marker.write_marker(&[4; MAX_MARKER_LENGTH + 1]).is_err());
+    assert_eq!(FileBootMarker::new(&path).read_marker(), Some(vec![2, 3]));
+
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[2] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    assert_eq!(marker.read_marker(), None);
+}
+
+#[test]
+fn storage_survives_a_restart_on_the_real_file_system() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_storage = || {
+        let file_system = DiskFileSystem::open(directory.path().join("node/data")).unwrap();
+        Storage::open(Arc::new(file_system), SMALL_CONFIG).unwrap()
+    };
+    let mut storage = open_storage();
+    storage.install_genesis(FIXTURE.genesis.clone()).unwrap();
+    save_entries(&mut storage, 0..50);
+    save_checkpoints(&mut storage, 0..20);
+    finish_maintenance(&mut storage);
+
+    let storage = open_storage();
+    assert_eq!(
+        (get_checkpoint_count(&storage), get_stored_length(&storage)),
+        (20, 50)
+    );
+    assert_eq!(storage.iter_records(b"k").count(), 50);
+    assert_eq!(
+        storage.history().read_record(3).unwrap(),
+        FIXTURE.records[3]
+    );
+}
