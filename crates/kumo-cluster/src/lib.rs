@@ -1,4 +1,18 @@
 //! Clusters of real `kumo serve` processes: workloads, link emulation, launcher and benchmarks.
+//!
+//! The `kumo` program mounts [`ClusterCommand`], [`BenchCommand`] and [`DemoArguments`].
 
+pub mod bench;
+pub mod client;
+mod commands;
+pub mod emulator;
+pub mod launcher;
 pub mod names;
+pub mod output;
+pub mod subnet;
+pub mod tasks;
+pub mod verify;
 pub mod workload;
+
+pub use bench::BenchCommand;
+pub use commands::{ClusterCommand, DemoArguments};

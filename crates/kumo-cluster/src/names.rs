@@ -20,3 +20,30 @@ pub fn parse_device_index(name: &str) -> Option<usize> {
     let index = name.strip_prefix("device-")?.parse().ok()?;
     (format_device_name(index) == name).then_some(index)
 }
+
+/// Returns `truck-0`, `truck-1` and so on.
+pub fn format_truck_name(index: usize) -> String {
+    format!("truck-{index}")
+}
+
+/// The kind of a site, which its name determines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SiteKind {
+    /// One confirmer. The name starts with `hub`.
+    Hub,
+    /// Devices behind the uplink of a truck. The name starts with `truck`.
+    Truck,
+    /// Devices behind any other uplink.
+    Camp,
+}
+
+impl SiteKind {
+    /// Returns the kind of the site named `site`.
+    pub fn classify(site: &str) -> SiteKind {
+        match site {
+            _ if site.starts_with("hub") => SiteKind::Hub,
+            _ if site.starts_with("truck") => SiteKind::Truck,
+            _ => SiteKind::Camp,
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! The timed part: heals the partition and waits for every peer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::{Instant, interval, sleep};
+
+use super::Benchmark;
+use super::fault::FaultReport;
+use super::observer::{Observer, Progress, wait_for_peer};
+use super::setup::Setup;
+use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
+use crate::client::{NodeClient, Status};
+use crate::emulator::ByteCounts;
+use crate::output::print_step;
+
+const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The counters of one node at one time.
+pub(super) struct NodeCounters {
+    pub(super) status: Status,
+    pub(super) confirmed_length: u64,
+    /// From the emulator for a local node, with TLS framing; otherwise the node's own count.
+    pub(super) bytes_received: u64,
+}
+
+/// The traffic of each truck's uplink at one time.
+pub(super) type LinkSample = (Instant, Vec<ByteCounts>);
+
+/// The raw data of the timed part.
+pub(super) struct Measurement {
+    pub(super) warmup_start: Instant,
+    pub(super) heal_time: Instant,
+    /// When each node served the merged view.
+    pub(super) completion_times: Vec<Instant>,
+    pub(super) before: Vec<NodeCounters>,
+    pub(super) after: Vec<NodeCounters>,
+    /// The first sample is from the heal, and the last from the end.
+    pub(super) link_samples: Vec<LinkSample>,
+    pub(super) progress: Progress,
+    pub(super) probes: ProbeResults,
+    pub(super) fault: Option<FaultReport>,
+}
+
+impl Benchmark {
+    pub(super) async fn measure_merge(&self, setup: &Setup) -> anyhow::Result<Measurement> {
+        let cluster = &self.cluster;
+        let mut observer = Observer::start(cluster, setup).await?;
+        let progress = observer.subscribe();
+        cluster.get_emulator().set_shaping(true);
+        let min_length = setup.confirmed_length + setup.backlog_count;
+        let wait_for_peers = cluster.map_clients(cluster.list_nodes(), |client| {
+            wait_for_peer(client, min_length, progress.clone())
+        });
+        let warmup_start = Instant::now();
+        let probes = self.start_probes().await?;
+        sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
+        self.reset_peak_memory();
+        let before = self.read_counters().await?;
+
+        print_step(format_args!(
+            "the truck returns with {} operations",
+            setup.backlog_count
+        ));
+        let mut link_samples = vec![self.sample_links()];
+        let heal_time = Instant::now();
+        cluster.get_emulator().set_partition(&[]);
+        let merge = async {
+            tokio::try_join!(
+                wait_for_peers,
+                self.inject_fault(setup, heal_time, progress.clone())
+            )
+        };
+        let (completion_times, fault) = tokio::select! {
+            result = observer.supervise(merge) => result?,
+            never = self.record_link_samples(&mut link_samples) => match never {},
+        };
+        link_samples.push(self.sample_links());
+        print_step(format_args!(
+            "every peer has merged after {:.2} s",
+            heal_time.elapsed().as_secs_f64()
+        ));
+
+        let after = self.read_counters().await?;
+        let probes = probes.finish().await?;
+        let progress = progress.borrow().clone();
+        Ok(Measurement {
+            warmup_start,
+            heal_time,
+            completion_times,
+            before,
+            after,
+            link_samples,
+            progress,
+            probes,
+            fault,
+        })
+    }
+
+    async fn start_probes(&self) -> anyhow::Result<Probes> {
+        let config = ProbeConfig {
+            nodes: self.fleet.clone(),
+            write_rate: self.args.write_rate,
+            workload: self.live_workload.clone(),
+            saved: self.saved.clone(),
+        };
+        Probes::start(&self.cluster, config).await
+    }
+
+    /// Makes the peak RSS of local nodes refer to the merge. Where the kernel refuses, it stays the
+    /// peak since the process started, which is an upper bound.
+    fn reset_peak_memory(&self) {
+        for pid in self
+            .cluster
+            .list_nodes()
+            .filter_map(|node| self.cluster.get_pid(node))
+        {
+            let _ = std::fs::write(format!("/proc/{pid}/clear_refs"), "5");
+        }
+    }
+
+    async fn read_counters(&self) -> anyhow::Result<Vec<NodeCounters>> {
+        let read = |client: NodeClient| async move {
+            let confirmed_length = client.wait_for_confirmed_length(0).await?.confirmed_length;
+            let status = client.wait_for_status(|_| true).await?;
+            Ok(NodeCounters {
+                bytes_received: status.bytes_received,
+                confirmed_length,
+                status,
+            })
+        };
+        let mut counters = self
+            .cluster
+            .map_clients(self.cluster.list_nodes(), read)
+            .await?;
+        for node in self
+            .cluster
+            .list_nodes()
+            .filter(|&node| self.cluster.get_nodes()[node].is_local())
+        {
+            counters[node].bytes_received =
+                self.cluster.get_emulator().get_node_bytes(node).received;
+        }
+        Ok(counters)
+    }
+
+    fn sample_links(&self) -> LinkSample {
+        let sites: BTreeSet<&str> = self
+            .truck
+            .iter()
+            .map(|&node| self.cluster.get_nodes()[node].site.as_str())
+            .collect();
+        (
+            Instant::now(),
+            sites
+                .iter()
+                .map(|site| self.cluster.get_emulator().get_uplink_bytes(site))
+                .collect(),
+        )
+    }
+
+    async fn record_link_samples(&self, samples: &mut Vec<LinkSample>) -> std::convert::Infallible {
+        let mut timer = interval(LINK_SAMPLE_INTERVAL);
+        loop {
+            timer.tick().await;
+            samples.push(self.sample_links());
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! `kumo bench merge`: the truck returns, and every peer confirms its backlog.
+
+mod backlog;
+mod fault;
+mod measure;
+mod observer;
+mod report;
+mod setup;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+
+use fault::FaultArgs;
+use report::MergeReport;
+
+use crate::emulator::{LinkArgs, LinkProfile};
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement};
+use crate::names::{SiteKind, parse_device_index};
+use crate::output::{print_result, print_step};
+use crate::tasks::{run_command, run_with_timeout};
+use crate::verify::{SavedOperations, verify_cluster};
+use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory};
+
+const DEVICES_PER_CAMP: usize = 30;
+
+/// The options of `kumo bench merge`.
+#[derive(Debug, clap::Args)]
+pub struct MergeArgs {
+    /// A workload directory, in place of the generated workload.
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["truck_devices", "backlog", "missed_operations", "items"])]
+    workload: Option<PathBuf>,
+    /// Number of hubs, each a confirmer.
+    #[arg(long, default_value_t = 15)]
+    confirmers: usize,
+    /// Number of camps [default: one per 30 devices].
+    #[arg(long)]
+    camps: Option<usize>,
+    #[command(flatten)]
+    size: WorkloadArgs,
+    #[command(flatten)]
+    links: LinkArgs,
+    /// Writes per second of the devices that stay, in total, during the merge.
+    #[arg(long, default_value_t = 28)]
+    write_rate: u32,
+    /// Seconds for which they write before the heal; gives the idle confirmation latency.
+    #[arg(long, default_value_t = 1)]
+    warmup_seconds: u32,
+    /// Offline writes in flight per sync group. More shortens the setup and adds heads.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    backlog_concurrency: u8,
+    /// Offline operations per request. More than 1 shortens the setup, but is not the standard.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    backlog_batch: u16,
+    #[command(flatten)]
+    fault: FaultArgs,
+    /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// The limit for each of setup, merge and verification.
+    #[arg(long, default_value_t = 1_800)]
+    timeout_seconds: u32,
+    /// Waits for Enter before the merge and before the verification, to change real links meanwhile.
+    #[arg(long)]
+    interactive: bool,
+    #[command(flatten)]
+    hosts: HostArgs,
+}
+
+/// One run of the benchmark.
+struct Benchmark {
+    args: MergeArgs,
+    profile: LinkProfile,
+    cluster: Arc<Cluster>,
+    workload: Arc<dyn Workload>,
+    /// The source of the writes during the merge.
+    live_workload: StandardWorkload,
+    saved: SavedOperations,
+    /// The devices that stay.
+    fleet: Vec<usize>,
+    /// The devices of all trucks.
+    truck: Vec<usize>,
+}
+
+impl MergeArgs {
+    pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        let report = run_command(async {
+            let benchmark = Benchmark::create(self)?;
+            benchmark.cluster.supervise(benchmark.run()).await
+        })?;
+        print_result(is_json, &report, &report)?;
+        report.verification_error.map_or(Ok(()), |message| {
+            anyhow::bail!("verification failed: {message}")
+        })
+    }
+
+    fn build_plan(
+        &self,
+        workload: &dyn Workload,
+        default_device_count: usize,
+    ) -> anyhow::Result<ClusterPlan> {
+        let parse_names = |names: Vec<String>| -> anyhow::Result<Vec<usize>> {
+            let parse = |name: &String| {
+                parse_device_index(name)
+                    .with_context(|| format!("the workload names {name:?}; expected device-NNNN"))
+            };
+            names.iter().map(parse).collect()
+        };
+        let mut offline = parse_names(workload.get_scenario().offline_devices)?;
+        offline.sort_unstable();
+        offline.dedup();
+        ensure!(
+            !offline.is_empty(),
+            "offline_devices of the workload is empty"
+        );
+        ensure!(self.size.trucks > 0, "--trucks is 0; expected at least 1");
+        let writers = parse_names(workload.list_writers())?;
+        let min_count = writers
+            .iter()
+            .chain(&offline)
+            .max()
+            .map_or(0, |index| index.saturating_add(1));
+        let device_count = self
+            .size
+            .devices
+            .unwrap_or(min_count.max(default_device_count).max(offline.len() + 1));
+        ensure!(
+            device_count >= min_count,
+            "--devices is {device_count}, but the workload needs {min_count}"
+        );
+        let camp_count = self
+            .camps
+            .unwrap_or(device_count.div_ceil(DEVICES_PER_CAMP));
+        let mut plan = ClusterPlan::new(self.confirmers, camp_count, device_count)?;
+        plan.trucks = offline
+            .chunks(offline.len().div_ceil(self.size.trucks))
+            .map(<[usize]>::to_vec)
+            .collect();
+        if !self.hosts.hub_hosts.is_empty() {
+            ensure!(
+                offline[0] + offline.len() == device_count,
+                "with --hub-hosts, the offline devices must be the last ones"
+            );
+            ensure!(
+                self.fault.kill.is_none(),
+                "--kill cannot reach other hosts; stop the node on its host"
+            );
+            plan.secret = self.hosts.secret.clone().unwrap_or_default();
+        }
+        Ok(plan)
+    }
+}
+
+impl Benchmark {
+    fn create(args: MergeArgs) -> anyhow::Result<Benchmark> {
+        let (workload, live_workload, default_device_count): (Arc<dyn Workload>, _, _) =
+            match &args.workload {
+                Some(directory) => {
+                    let live_workload = StandardWorkload::new(&WorkloadArgs::default())?;
+                    (
+                        Arc::new(WorkloadDirectory::open(directory)?),
+                        live_workload,
+                        0,
+                    )
+                }
+                None => {
+                    let standard = StandardWorkload::new(&args.size)?;
+                    (
+                        Arc::new(standard.clone()),
+                        standard.clone(),
+                        standard.get_device_count(),
+                    )
+                }
+            };
+        let plan = args.build_plan(workload.as_ref(), default_device_count)?;
+        args.fault.check_plan(&plan)?;
+        let profile = args.links.build_profile();
+        let placement = match args.hosts.hub_hosts.is_empty() {
+            true => Placement::Local,
+            false => Placement::Trucks(args.hosts.clone()),
+        };
+        let config = ClusterConfig {
+            directory: args.directory.clone(),
+            links: profile,
+            placement,
+            ..ClusterConfig::new(plan)?
+        };
+        let cluster = Cluster::create_new(config)?;
+        let is_on_truck =
+            |&node: &usize| cluster.get_nodes()[node].get_site_kind() == SiteKind::Truck;
+        let (truck, fleet) = cluster.list_devices().partition(is_on_truck);
+        Ok(Benchmark {
+            args,
+            profile,
+            cluster,
+            workload,
+            live_workload,
+            saved: SavedOperations::default(),
+            fleet,
+            truck,
+        })
+    }
+
+    async fn run(&self) -> anyhow::Result<MergeReport> {
+        let timeout = Duration::from_secs(self.args.timeout_seconds.into());
+        let setup = run_with_timeout(timeout, "the setup", self.run_setup()).await?;
+        self.wait_for_operator("start the merge").await?;
+        let measurement =
+            run_with_timeout(timeout, "the merge", self.measure_merge(&setup)).await?;
+        self.cluster.get_emulator().set_shaping(false);
+        self.wait_for_operator("verify").await?;
+        print_step("verifying every saved operation, all digests, and a plain replay");
+        let verification = run_with_timeout(
+            timeout,
+            "the verification",
+            verify_cluster(&self.cluster, &self.saved),
+        )
+        .await;
+        print_step("stopping the cluster");
+        Ok(self.build_report(&setup, &measurement, verification))
+    }
+
+    async fn wait_for_operator(&self, next_step: &str) -> anyhow::Result<()> {
+        if self.args.interactive {
+            print_step(format_args!("press Enter to {next_step}"));
+            // A detached thread, because the runtime would wait for a blocking task after a signal.
+            let (sender, receiver) = tokio::sync::oneshot::channel();
+            std::thread::spawn(move || sender.send(std::io::stdin().read_line(&mut String::new())));
+            receiver.await??;
+        }
+        Ok(())
+    }
+}

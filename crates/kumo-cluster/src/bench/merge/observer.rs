@@ -1,0 +1,237 @@
+//! Follows the merge with long polls: the checkpoints at a few hubs, and each peer's confirmed length.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use kumo_log::LogId;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::setup::Setup;
+use crate::client::{Checkpoint, NodeClient, Page, repeat_until};
+use crate::launcher::Cluster;
+
+/// Checkpoints are followed at several hubs, so that the loss of one does not look like a pause.
+const OBSERVED_HUB_COUNT: usize = 3;
+
+/// One checkpoint, as first seen at a hub.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Advance {
+    pub(super) time: Instant,
+    /// The truck's entries that are confirmed after it.
+    pub(super) backlog_count: u64,
+}
+
+/// The confirmation of the truck's backlog so far.
+#[derive(Clone, Debug)]
+pub(super) struct Progress {
+    /// For each log of the truck, its confirmed length and its full length.
+    log_lengths: HashMap<String, (u64, u64)>,
+    checkpoint_count: u64,
+    confirmed_length: u64,
+    pub(super) advances: Vec<Advance>,
+    /// The confirmed length at which the whole backlog is confirmed, once that has happened.
+    pub(super) target_length: Option<u64>,
+}
+
+impl Progress {
+    fn new(
+        backlog_lengths: &HashMap<LogId, u64>,
+        last_checkpoint: Option<&Checkpoint>,
+    ) -> Progress {
+        let confirmed_length = last_checkpoint.map_or(0, |checkpoint| checkpoint.confirmed_length);
+        Progress {
+            log_lengths: backlog_lengths
+                .iter()
+                .map(|(log, &length)| (log.to_string(), (0, length)))
+                .collect(),
+            checkpoint_count: last_checkpoint.map_or(0, |checkpoint| checkpoint.index + 1),
+            confirmed_length,
+            advances: Vec::new(),
+            target_length: backlog_lengths.is_empty().then_some(confirmed_length),
+        }
+    }
+
+    /// Ignores a checkpoint that another hub has already reported.
+    fn add_checkpoint(&mut self, checkpoint: &Checkpoint, time: Instant) {
+        if checkpoint.index != self.checkpoint_count {
+            return;
+        }
+        (self.checkpoint_count, self.confirmed_length) =
+            (checkpoint.index + 1, checkpoint.confirmed_length);
+        for (log, &length) in checkpoint.cuts.iter().flatten() {
+            if let Some((confirmed_length, full_length)) = self.log_lengths.get_mut(log) {
+                *confirmed_length = length.min(*full_length);
+            }
+        }
+        let backlog_count = self
+            .log_lengths
+            .values()
+            .map(|(confirmed_length, _)| confirmed_length)
+            .sum();
+        self.advances.push(Advance {
+            time,
+            backlog_count,
+        });
+        if self
+            .log_lengths
+            .values()
+            .all(|(confirmed_length, full_length)| confirmed_length == full_length)
+        {
+            self.target_length
+                .get_or_insert(checkpoint.confirmed_length);
+        }
+    }
+
+    pub(super) fn get_backlog_count(&self) -> u64 {
+        self.advances
+            .last()
+            .map_or(0, |advance| advance.backlog_count)
+    }
+
+    /// Returns the longest time without a checkpoint between `start` and `end`, in seconds.
+    pub(super) fn compute_longest_pause(&self, start: Instant, end: Instant) -> f64 {
+        let times = self
+            .advances
+            .iter()
+            .map(|advance| advance.time)
+            .filter(|time| (start..end).contains(time));
+        let times: Vec<Instant> = [start].into_iter().chain(times).chain([end]).collect();
+        times
+            .windows(2)
+            .map(|pair| (pair[1] - pair[0]).as_secs_f64())
+            .fold(0.0, f64::max)
+    }
+}
+
+/// Follows the checkpoints until it is dropped.
+pub(super) struct Observer {
+    progress: Arc<watch::Sender<Progress>>,
+    tasks: JoinSet<anyhow::Result<()>>,
+}
+
+impl Observer {
+    pub(super) async fn start(cluster: &Cluster, setup: &Setup) -> anyhow::Result<Observer> {
+        let checkpoints: Vec<Checkpoint> =
+            cluster.get_client(0).list_items("/v1/checkpoints").await?;
+        let progress = Arc::new(watch::Sender::new(Progress::new(
+            &setup.backlog_lengths,
+            checkpoints.last(),
+        )));
+        let hubs = cluster.list_hubs().rev().take(OBSERVED_HUB_COUNT);
+        let tasks = hubs
+            .map(|hub| follow_checkpoints(cluster.get_client(hub).clone(), progress.clone()))
+            .collect();
+        Ok(Observer { progress, tasks })
+    }
+
+    pub(super) fn subscribe(&self) -> watch::Receiver<Progress> {
+        self.progress.subscribe()
+    }
+
+    /// Runs `task`, but fails if the observation fails.
+    pub(super) async fn supervise<T>(
+        &mut self,
+        task: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            result = task => result,
+            Some(Ok(Err(error))) = self.tasks.join_next() => Err(error),
+        }
+    }
+}
+
+async fn follow_checkpoints(
+    hub: NodeClient,
+    progress: Arc<watch::Sender<Progress>>,
+) -> anyhow::Result<()> {
+    loop {
+        let known_length = progress.borrow().confirmed_length;
+        hub.wait_for_confirmed_length(known_length + 1).await?;
+        let time = Instant::now();
+        let path = format!(
+            "/v1/checkpoints?from={}&limit=1000",
+            progress.borrow().checkpoint_count
+        );
+        let page: Page<Checkpoint> = repeat_until(|| hub.get_json(&path), |_| true).await?;
+        progress.send_modify(|progress| {
+            let time = progress
+                .advances
+                .last()
+                .map_or(time, |advance| advance.time.max(time));
+            page.items
+                .iter()
+                .for_each(|checkpoint| progress.add_checkpoint(checkpoint, time));
+        });
+    }
+}
+
+/// Returns when `client` first served a confirmed view with the whole backlog.
+///
+/// The target length is known only after a hub has applied the last checkpoint, which a device may
+/// do sooner. So the peer is polled from `min_length`, a lower bound, and judged afterwards.
+pub(super) async fn wait_for_peer(
+    client: NodeClient,
+    mut min_length: u64,
+    mut progress: watch::Receiver<Progress>,
+) -> anyhow::Result<Instant> {
+    let mut observations: Vec<(u64, Instant)> = Vec::new();
+    let find_completion = |observations: &[(u64, Instant)], target_length: u64| {
+        observations
+            .iter()
+            .find(|(length, _)| *length >= target_length)
+            .map(|(_, time)| *time)
+    };
+    loop {
+        let is_complete = |progress: &Progress| {
+            progress.target_length.is_some_and(|target_length| {
+                find_completion(&observations, target_length).is_some()
+            })
+        };
+        let target_length = progress.borrow().target_length;
+        if let Some(time) =
+            target_length.and_then(|target_length| find_completion(&observations, target_length))
+        {
+            return Ok(time);
+        }
+        let digest = tokio::select! {
+            digest = client.wait_for_confirmed_length(target_length.unwrap_or(min_length)) => digest?,
+            true = async { progress.wait_for(is_complete).await.is_ok() }, if !observations.is_empty() => continue,
+        };
+        observations.push((digest.confirmed_length, Instant::now()));
+        min_length = digest.confirmed_length + 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn target_is_the_first_checkpoint_with_the_whole_backlog() {
+        let (log, start) = (LogId([7; 16]), Instant::now());
+        let at = |second| start + Duration::from_secs(second);
+        let mut progress = Progress::new(&HashMap::from([(log, 5)]), None);
+        for (index, confirmed_length, log_length, second) in
+            [(0, 10, 2, 1), (0, 10, 2, 2), (1, 20, 5, 4), (2, 30, 6, 5)]
+        {
+            let cuts = vec![[(log.to_string(), log_length)].into()];
+            progress.add_checkpoint(
+                &Checkpoint {
+                    index,
+                    confirmed_length,
+                    cuts,
+                },
+                at(second),
+            );
+        }
+        assert_eq!(
+            (progress.target_length, progress.get_backlog_count()),
+            (Some(20), 5)
+        );
+        assert_eq!(progress.compute_longest_pause(at(0), at(6)), 3.0);
+    }
+}

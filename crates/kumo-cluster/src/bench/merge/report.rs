@@ -1,0 +1,470 @@
+//! The figures of one run. `docs/benchmarks.md` defines each of them.
+
+use std::fmt;
+
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::Benchmark;
+use super::fault::FaultReport;
+use super::measure::{Measurement, NodeCounters};
+use super::setup::Setup;
+use crate::bench::probe::ProbeKind;
+use crate::bench::statistics::Samples;
+use crate::emulator::{ByteCounts, ProfileName};
+use crate::verify::{LogSummary, Verification};
+
+const MIB: f64 = (1 << 20) as f64;
+
+#[derive(Debug, Serialize)]
+pub(super) struct MergeReport {
+    verified: bool,
+    pub(super) verification_error: Option<String>,
+    links: ProfileName,
+    peer_count: usize,
+    merged_operations: u64,
+    missed_operations: u64,
+    merge_seconds: f64,
+    fleet_seconds_p50: f64,
+    fleet_seconds_p99: f64,
+    truck_seconds_max: f64,
+    hub_seconds_max: f64,
+    longest_confirmation_pause_seconds: f64,
+    checkpoint_count: usize,
+    #[serde(flatten)]
+    costs: Costs,
+    #[serde(flatten)]
+    latencies: Latencies,
+    #[serde(flatten)]
+    truck_link: TruckLink,
+    #[serde(flatten)]
+    content: Option<Content>,
+    fault: Option<FaultReport>,
+    timeline: Vec<Stage>,
+}
+
+#[derive(Debug, Serialize)]
+struct Costs {
+    cpu_seconds_per_peer: f64,
+    cpu_seconds_per_truck_device: f64,
+    cpu_seconds_per_hub: f64,
+    wire_bytes_per_operation: f64,
+    applies_per_entry: f64,
+    peak_rss_bytes: u64,
+    fleet_peak_rss_bytes: u64,
+    hub_peak_rss_bytes: u64,
+    idle_rss_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+struct Latencies {
+    write_count: usize,
+    write_latency_ms_p50: f64,
+    write_latency_ms_p99: f64,
+    read_count: usize,
+    read_latency_ms_p50: f64,
+    read_latency_ms_p99: f64,
+    confirm_latency_ms_p50: f64,
+    confirm_latency_ms_p99: f64,
+    warmup_confirm_latency_ms_p99: f64,
+}
+
+/// The traffic of the busiest truck in each direction.
+#[derive(Debug, Serialize)]
+struct TruckLink {
+    truck_upload_bytes: u64,
+    truck_download_bytes: u64,
+    /// The transmission time of those bytes in the slower direction, if the link has a rate.
+    truck_link_floor_seconds: Option<f64>,
+}
+
+#[derive(Debug, Serialize)]
+struct Content {
+    verified_entries: u64,
+    view_rows: usize,
+    rejected_fraction: f64,
+    heads_per_entry: f64,
+}
+
+#[derive(Debug, Serialize)]
+struct Stage {
+    stage: &'static str,
+    seconds: f64,
+}
+
+impl Measurement {
+    fn compute_seconds(&self, time: Instant) -> f64 {
+        (time - self.heal_time).as_secs_f64()
+    }
+
+    fn get_killed_node(&self) -> Option<usize> {
+        self.fault.as_ref().map(|fault| fault.node)
+    }
+
+    /// Samples `measure` over `nodes`, less the killed one, whose counters have restarted.
+    fn collect_samples(&self, nodes: &[usize], measure: impl Fn(usize) -> f64) -> Samples {
+        nodes
+            .iter()
+            .copied()
+            .filter(|&node| Some(node) != self.get_killed_node())
+            .map(measure)
+            .collect()
+    }
+
+    fn collect_completions(&self, nodes: &[usize]) -> Samples {
+        self.collect_samples(nodes, |node| {
+            self.compute_seconds(self.completion_times[node])
+        })
+    }
+
+    fn compute_mean_increase(
+        &self,
+        nodes: &[usize],
+        get_counter: impl Fn(&NodeCounters) -> f64,
+    ) -> f64 {
+        let increase = |node: usize| {
+            (get_counter(&self.after[node]) - get_counter(&self.before[node])).max(0.0)
+        };
+        self.collect_samples(nodes, increase).compute_mean()
+    }
+
+    /// Returns the bytes of the busiest truck in one direction since the heal, over time.
+    fn list_link_bytes(&self, get_bytes: fn(&ByteCounts) -> u64) -> Vec<(Instant, u64)> {
+        let compute_max = |trucks: &[ByteCounts]| {
+            let increases = trucks
+                .iter()
+                .zip(&self.link_samples[0].1)
+                .map(|(now, first)| get_bytes(now) - get_bytes(first));
+            increases.max().unwrap_or(0)
+        };
+        self.link_samples
+            .iter()
+            .map(|(time, trucks)| (*time, compute_max(trucks)))
+            .collect()
+    }
+
+    fn summarize_latencies(&self, end: Instant) -> Latencies {
+        let select = |kind, period| {
+            self.probes
+                .select_latencies(kind, &period, self.get_killed_node())
+        };
+        let [write, read, confirmation] =
+            [ProbeKind::Write, ProbeKind::Read, ProbeKind::Confirmation]
+                .map(|kind| select(kind, self.heal_time..end));
+        let warmup = select(ProbeKind::Confirmation, self.warmup_start..self.heal_time);
+        Latencies {
+            write_count: write.get_count(),
+            write_latency_ms_p50: write.get_percentile(50),
+            write_latency_ms_p99: write.get_percentile(99),
+            read_count: read.get_count(),
+            read_latency_ms_p50: read.get_percentile(50),
+            read_latency_ms_p99: read.get_percentile(99),
+            confirm_latency_ms_p50: confirmation.get_percentile(50),
+            confirm_latency_ms_p99: confirmation.get_percentile(99),
+            warmup_confirm_latency_ms_p99: warmup.get_percentile(99),
+        }
+    }
+}
+
+impl Benchmark {
+    pub(super) fn build_report(
+        &self,
+        setup: &Setup,
+        measurement: &Measurement,
+        verification: anyhow::Result<Verification>,
+    ) -> MergeReport {
+        let hubs: Vec<usize> = self.cluster.list_hubs().collect();
+        let [hub_seconds, fleet_seconds, truck_seconds] =
+            [&hubs, &self.fleet, &self.truck].map(|nodes| measurement.collect_completions(nodes));
+        let merge_seconds = hub_seconds
+            .get_max()
+            .max(fleet_seconds.get_max())
+            .max(truck_seconds.get_max());
+        let end = measurement.heal_time + std::time::Duration::from_secs_f64(merge_seconds);
+        let fault = measurement.fault.clone().map(|fault| FaultReport {
+            restarted_node_seconds: measurement
+                .compute_seconds(measurement.completion_times[fault.node]),
+            ..fault
+        });
+        let advances = &measurement.progress.advances;
+        MergeReport {
+            verified: verification.is_ok(),
+            verification_error: verification
+                .as_ref()
+                .err()
+                .map(|error| format!("{error:#}")),
+            links: self.args.links.links,
+            peer_count: self.cluster.get_nodes().len(),
+            merged_operations: setup.backlog_count,
+            missed_operations: setup.missed_operation_count,
+            merge_seconds,
+            fleet_seconds_p50: fleet_seconds.get_percentile(50),
+            fleet_seconds_p99: fleet_seconds.get_percentile(99),
+            truck_seconds_max: truck_seconds.get_max(),
+            hub_seconds_max: hub_seconds.get_max(),
+            longest_confirmation_pause_seconds: measurement
+                .progress
+                .compute_longest_pause(measurement.heal_time, end),
+            checkpoint_count: advances
+                .iter()
+                .filter(|advance| (measurement.heal_time..end).contains(&advance.time))
+                .count(),
+            costs: self.summarize_costs(setup, measurement, &hubs),
+            latencies: measurement.summarize_latencies(end),
+            truck_link: self.summarize_truck_link(measurement),
+            content: verification
+                .ok()
+                .map(|verification| summarize_content(setup, &verification)),
+            fault,
+            timeline: build_timeline(
+                setup,
+                measurement,
+                [&hub_seconds, &fleet_seconds, &truck_seconds],
+            ),
+        }
+    }
+
+    fn summarize_costs(&self, setup: &Setup, measurement: &Measurement, hubs: &[usize]) -> Costs {
+        let compute_cpu = |nodes| {
+            measurement.compute_mean_increase(nodes, |counters| counters.status.cpu_seconds)
+        };
+        let compute_peak = |nodes| {
+            measurement
+                .collect_samples(nodes, |node| {
+                    measurement.after[node].status.peak_rss_bytes as f64
+                })
+                .get_max() as u64
+        };
+        let compute_fleet_increase = |get_counter: fn(&NodeCounters) -> u64| {
+            measurement.compute_mean_increase(&self.fleet, |counters| get_counter(counters) as f64)
+        };
+        let idle_rss = measurement.collect_samples(&self.fleet, |node| {
+            measurement.before[node].status.rss_bytes as f64
+        });
+        Costs {
+            cpu_seconds_per_peer: compute_cpu(&self.fleet),
+            cpu_seconds_per_truck_device: compute_cpu(&self.truck),
+            cpu_seconds_per_hub: compute_cpu(hubs),
+            wire_bytes_per_operation: compute_fleet_increase(|counters| counters.bytes_received)
+                / setup.backlog_count.max(1) as f64,
+            applies_per_entry: compute_fleet_increase(|counters| counters.status.entries_applied)
+                / compute_fleet_increase(|counters| counters.confirmed_length).max(1.0),
+            peak_rss_bytes: compute_peak(&self.fleet).max(compute_peak(&self.truck)),
+            fleet_peak_rss_bytes: compute_peak(&self.fleet),
+            hub_peak_rss_bytes: compute_peak(hubs),
+            idle_rss_bytes: idle_rss.get_percentile(50) as u64,
+        }
+    }
+
+    fn summarize_truck_link(&self, measurement: &Measurement) -> TruckLink {
+        let compute_total = |get_bytes| {
+            measurement
+                .list_link_bytes(get_bytes)
+                .last()
+                .map_or(0, |(_, bytes)| *bytes)
+        };
+        let (upload_bytes, download_bytes) = (
+            compute_total(|bytes| bytes.sent),
+            compute_total(|bytes| bytes.received),
+        );
+        let shape = self.profile.truck_uplink;
+        let directions = [
+            (upload_bytes, shape.up_rate),
+            (download_bytes, shape.down_rate),
+        ];
+        let seconds = directions
+            .into_iter()
+            .filter_map(|(bytes, rate)| Some(bytes as f64 / rate?));
+        TruckLink {
+            truck_upload_bytes: upload_bytes,
+            truck_download_bytes: download_bytes,
+            truck_link_floor_seconds: seconds.reduce(f64::max),
+        }
+    }
+}
+
+fn summarize_content(setup: &Setup, verification: &Verification) -> Content {
+    let compute_fraction = |get_count: fn(&LogSummary) -> u64| {
+        let logs = setup
+            .backlog_lengths
+            .keys()
+            .filter_map(|log| verification.logs.get(log));
+        logs.map(get_count).sum::<u64>() as f64 / setup.backlog_count.max(1) as f64
+    };
+    Content {
+        verified_entries: verification.digest.length,
+        view_rows: verification.row_count,
+        rejected_fraction: compute_fraction(|log| log.rejected_count),
+        heads_per_entry: compute_fraction(|log| log.head_count),
+    }
+}
+
+fn build_timeline(
+    setup: &Setup,
+    measurement: &Measurement,
+    [hubs, fleet, truck]: [&Samples; 3],
+) -> Vec<Stage> {
+    let find_time = |series: &[(Instant, u64)], percent: u64| {
+        let threshold = (series.last()?.1 * percent / 100).max(1);
+        series
+            .iter()
+            .find(|(_, count)| *count >= threshold)
+            .map(|(time, _)| measurement.compute_seconds(*time))
+    };
+    let upload = measurement.list_link_bytes(|bytes| bytes.sent);
+    let download = measurement.list_link_bytes(|bytes| bytes.received);
+    let advances = measurement.progress.advances.iter();
+    let confirmed: Vec<_> = advances
+        .map(|advance| (advance.time, advance.backlog_count.min(setup.backlog_count)))
+        .collect();
+    let stages = [
+        ("truck link: first byte at a hub", find_time(&upload, 0)),
+        ("truck link: 2% uploaded", find_time(&upload, 2)),
+        ("truck link: 98% uploaded", find_time(&upload, 98)),
+        ("truck link: 2% downloaded", find_time(&download, 2)),
+        ("truck link: 98% downloaded", find_time(&download, 98)),
+        (
+            "backlog: first operation confirmed",
+            find_time(&confirmed, 0),
+        ),
+        ("backlog: half confirmed", find_time(&confirmed, 50)),
+        ("backlog: all confirmed", find_time(&confirmed, 100)),
+        ("hubs: last has merged", Some(hubs.get_max())),
+        ("fleet: first has merged", Some(fleet.get_percentile(0))),
+        ("fleet: half have merged", Some(fleet.get_percentile(50))),
+        ("fleet: last has merged", Some(fleet.get_max())),
+        ("truck: first has merged", Some(truck.get_percentile(0))),
+        ("truck: last has merged", Some(truck.get_max())),
+    ];
+    let mut timeline: Vec<Stage> = stages
+        .into_iter()
+        .filter_map(|(stage, seconds)| {
+            Some(Stage {
+                stage,
+                seconds: seconds?,
+            })
+        })
+        .collect();
+    timeline.sort_by(|left, right| left.seconds.total_cmp(&right.seconds));
+    timeline
+}
+
+impl fmt::Display for MergeReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let MergeReport {
+            merged_operations,
+            peer_count,
+            merge_seconds,
+            missed_operations,
+            costs,
+            latencies,
+            truck_link,
+            ..
+        } = self;
+        let verdict = if self.verified {
+            "verified"
+        } else {
+            "NOT VERIFIED"
+        };
+        writeln!(
+            formatter,
+            "{merged_operations} operations merged on {peer_count} peers in {merge_seconds:.2} s, {verdict}. The truck had missed {missed_operations}.\n"
+        )?;
+        for Stage { stage, seconds } in &self.timeline {
+            writeln!(formatter, "{seconds:8.2} s  {stage}")?;
+        }
+        writeln!(formatter)?;
+        let to_mib = |bytes: u64| bytes as f64 / MIB;
+        let floor = truck_link
+            .truck_link_floor_seconds
+            .map(|seconds| format!(", floor {seconds:.1} s"));
+        let format_latency = |p50: f64, p99: f64| format!("p50 {p50:.1} ms, p99 {p99:.1} ms");
+        let mut rows = vec![
+            (
+                "Truck link",
+                format!(
+                    "{} bytes up, {} down{}",
+                    truck_link.truck_upload_bytes,
+                    truck_link.truck_download_bytes,
+                    floor.unwrap_or_default()
+                ),
+            ),
+            (
+                "Checkpoints",
+                format!(
+                    "{}, longest pause {:.2} s",
+                    self.checkpoint_count, self.longest_confirmation_pause_seconds
+                ),
+            ),
+            (
+                "CPU",
+                format!(
+                    "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub",
+                    costs.cpu_seconds_per_peer,
+                    costs.cpu_seconds_per_truck_device,
+                    costs.cpu_seconds_per_hub
+                ),
+            ),
+            (
+                "Per device",
+                format!(
+                    "{:.1} bytes per operation, {:.2} applies per entry",
+                    costs.wire_bytes_per_operation, costs.applies_per_entry
+                ),
+            ),
+            (
+                "Peak RSS",
+                format!(
+                    "{:.0} MiB any device, {:.0} MiB fleet ({:.0} idle), {:.0} MiB hub",
+                    to_mib(costs.peak_rss_bytes),
+                    to_mib(costs.fleet_peak_rss_bytes),
+                    to_mib(costs.idle_rss_bytes),
+                    to_mib(costs.hub_peak_rss_bytes)
+                ),
+            ),
+            (
+                "Write",
+                format_latency(
+                    latencies.write_latency_ms_p50,
+                    latencies.write_latency_ms_p99,
+                ),
+            ),
+            (
+                "Read",
+                format_latency(latencies.read_latency_ms_p50, latencies.read_latency_ms_p99),
+            ),
+            (
+                "Write to confirmed",
+                format_latency(
+                    latencies.confirm_latency_ms_p50,
+                    latencies.confirm_latency_ms_p99,
+                ),
+            ),
+        ];
+        if let Some(Content {
+            view_rows,
+            rejected_fraction,
+            heads_per_entry,
+            ..
+        }) = &self.content
+        {
+            let rejected_percent = rejected_fraction * 100.0;
+            rows.push(("Backlog", format!("{rejected_percent:.1}% rejected, {heads_per_entry:.2} heads per entry, into {view_rows} rows")));
+        }
+        if let Some(FaultReport {
+            killed_node,
+            kill_seconds,
+            confirmation_pause_seconds: pause,
+            restarted_node_seconds: end,
+            ..
+        }) = &self.fault
+        {
+            rows.push(("Fault", format!("{killed_node} killed at {kill_seconds:.2} s, pause {pause:.2} s, itself merged at {end:.2} s")));
+        }
+        let lines: Vec<String> = rows
+            .iter()
+            .map(|(label, text)| format!("{label:<20}{text}"))
+            .collect();
+        formatter.write_str(&lines.join("\n"))
+    }
+}

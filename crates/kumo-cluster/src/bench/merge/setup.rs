@@ -1,0 +1,122 @@
+//! Brings the cluster into its state just before the truck returns. Links are unshaped meanwhile.
+
+use std::collections::HashMap;
+
+use kumo_log::LogId;
+
+use super::Benchmark;
+use crate::bench::wait_until_quiet;
+use crate::client::NodeClient;
+use crate::output::print_step;
+use crate::tasks::map_concurrently;
+
+/// In a larger local fleet, devices write the missed work in waves of this size and are stopped in
+/// between, so that each catches up from a snapshot. Otherwise one machine would have to apply every
+/// missed operation once per device: 11 billion executions at full size.
+const WAVE_SIZE: usize = 60;
+const MAX_FLEET_SIZE_WITHOUT_WAVES: usize = 2 * WAVE_SIZE;
+
+/// The result of the setup.
+pub(super) struct Setup {
+    /// The confirmed length of the hubs and the fleet.
+    pub(super) confirmed_length: u64,
+    pub(super) missed_operation_count: u64,
+    pub(super) backlog_count: u64,
+    /// The length of each log that the truck wrote.
+    pub(super) backlog_lengths: HashMap<LogId, u64>,
+}
+
+impl Benchmark {
+    pub(super) async fn run_setup(&self) -> anyhow::Result<Setup> {
+        let cluster = &self.cluster;
+        print_step(format_args!(
+            "starting {} hubs and enrolling {} devices",
+            cluster.list_hubs().len(),
+            cluster.list_devices().len()
+        ));
+        cluster.start_hubs().await?;
+        let admin = cluster.get_client(0);
+        admin.wait_for_status(|status| status.quorum).await?;
+        print_step("writing the initial stock");
+        self.saved
+            .write_confirmed(admin, self.workload.open_setup()?)
+            .await?;
+        print_step(format_args!(
+            "starting the truck's {} devices",
+            self.truck.len()
+        ));
+        self.start_caught_up(&self.truck).await?;
+        print_step(
+            "the truck leaves and writes its backlog; the fleet writes what the truck misses",
+        );
+        let groups = self.partition_truck()?;
+        let ((backlog_count, backlog_lengths), missed_operation_count) =
+            tokio::try_join!(self.write_backlog(groups), self.write_missed_work())?;
+        print_step(format_args!(
+            "waiting for the fleet's {} devices to catch up",
+            self.fleet.len()
+        ));
+        let confirmed_length = self.start_caught_up(&self.fleet).await?;
+        print_step("waiting until every node is idle");
+        wait_until_quiet(cluster).await?;
+        Ok(Setup {
+            confirmed_length,
+            missed_operation_count,
+            backlog_count,
+            backlog_lengths,
+        })
+    }
+
+    /// Starts `nodes`, and waits until they and all hubs have the length of the most advanced hub.
+    async fn start_caught_up(&self, nodes: &[usize]) -> anyhow::Result<u64> {
+        let cluster = &self.cluster;
+        let read_length = |client: NodeClient| async move {
+            Ok(client.wait_for_confirmed_length(0).await?.length)
+        };
+        let length = cluster
+            .map_clients(cluster.list_hubs(), read_length)
+            .await?
+            .into_iter()
+            .max()
+            .unwrap_or(0);
+        cluster.start_nodes(nodes.iter().copied()).await?;
+        cluster
+            .wait_for_confirmed_length(cluster.list_hubs().chain(nodes.iter().copied()), length)
+            .await?;
+        Ok(length)
+    }
+
+    /// Returns the number of operations written.
+    async fn write_missed_work(&self) -> anyhow::Result<u64> {
+        let (nodes, writer_names) = (self.cluster.get_nodes(), self.workload.list_writers());
+        let has_waves = self.fleet.len() > MAX_FLEET_SIZE_WITHOUT_WAVES && nodes[0].is_local();
+        let mut writers = self.fleet.clone();
+        writers.retain(|&node| writer_names.binary_search(&nodes[node].name).is_ok());
+        let mut operation_count = 0;
+        for wave in writers.chunks(if has_waves { WAVE_SIZE } else { usize::MAX }) {
+            let length = self.start_caught_up(wave).await?;
+            let write = |&node: &usize| {
+                let (client, saved) = (nodes[node].client.clone(), self.saved.clone());
+                let workload = self.workload.clone();
+                async move {
+                    saved
+                        .write_confirmed(&client, workload.open_device(client.get_name())?)
+                        .await
+                }
+            };
+            let wave_count: u64 = map_concurrently(wave, WAVE_SIZE, write).await?.iter().sum();
+            // A writer has seen its operations confirmed, but no hub's view need have them yet.
+            self.cluster
+                .wait_for_confirmed_length(self.cluster.list_hubs(), length + wave_count)
+                .await?;
+            operation_count += wave_count;
+            if has_waves {
+                self.cluster.stop_nodes(wave.iter().copied());
+            }
+            print_step(format_args!(
+                "{operation_count} missed operations are confirmed"
+            ));
+        }
+        Ok(operation_count)
+    }
+}

@@ -1,0 +1,90 @@
+//! The `kumo bench` commands, and the parts that benchmarks share.
+
+mod merge;
+pub mod probe;
+pub mod statistics;
+mod throughput;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::launcher::Cluster;
+use crate::output::{print_result, print_step};
+use crate::workload::{StandardWorkload, WorkloadArgs, write_workload};
+
+const QUIET_INTERVAL: Duration = Duration::from_millis(500);
+const QUIET_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node is quiet if it uses less than this fraction of a core.
+const QUIET_CPU_FRACTION: f64 = 0.05;
+
+/// Runs a verified benchmark on real processes.
+#[derive(Debug, clap::Subcommand)]
+pub enum BenchCommand {
+    /// Times and verifies the truck merge.
+    Merge(Box<merge::MergeArgs>),
+    /// Measures the sustained rate of confirmed operations.
+    Throughput(Box<throughput::ThroughputArgs>),
+    /// Writes the standard workload into a directory, for `merge --workload`.
+    Workload {
+        /// The directory to create.
+        output_directory: PathBuf,
+        /// The size of the workload.
+        #[command(flatten)]
+        workload: WorkloadArgs,
+    },
+}
+
+impl BenchCommand {
+    /// Runs the command to its end.
+    pub fn run(self, is_json: bool) -> anyhow::Result<()> {
+        match self {
+            Self::Merge(args) => args.run(is_json),
+            Self::Throughput(args) => args.run(is_json),
+            Self::Workload {
+                output_directory,
+                workload,
+            } => {
+                let path = output_directory.to_string_lossy();
+                let result = write_workload(&StandardWorkload::new(&workload)?, &output_directory);
+                anyhow::Context::with_context(result, || {
+                    format!("cannot write the workload into {path}")
+                })?;
+                print_result(
+                    is_json,
+                    &json!({"directory": path}),
+                    &format_args!("wrote {path}"),
+                )
+            }
+        }
+    }
+}
+
+/// Waits until no node of `cluster` uses the CPU and the setup's writes have reached the disk, so
+/// that background work of the setup is not measured.
+pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
+    let deadline = Instant::now() + QUIET_TIMEOUT;
+    let mut previous = cluster.fetch_statuses(cluster.list_nodes()).await?;
+    loop {
+        sleep(QUIET_INTERVAL).await;
+        let current = cluster.fetch_statuses(cluster.list_nodes()).await?;
+        let cpu_seconds = current
+            .iter()
+            .zip(&previous)
+            .map(|(now, before)| now.cpu_seconds - before.cpu_seconds);
+        if cpu_seconds.fold(0.0, f64::max) < QUIET_CPU_FRACTION * QUIET_INTERVAL.as_secs_f64() {
+            break;
+        }
+        if Instant::now() > deadline {
+            print_step(format_args!(
+                "warning: a node is still busy after {QUIET_TIMEOUT:?}"
+            ));
+            break;
+        }
+        previous = current;
+    }
+    let directory = std::fs::File::open(cluster.get_directory())?;
+    Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
+}

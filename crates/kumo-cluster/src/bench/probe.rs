@@ -1,0 +1,207 @@
+//! Open-loop writes and reads on random devices, with their latencies.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use reqwest::Method;
+use serde::Deserialize;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, interval};
+
+use super::statistics::Samples;
+use crate::client::{NodeClient, Page, Receipt, repeat_until};
+use crate::launcher::Cluster;
+use crate::verify::SavedOperations;
+use crate::workload::StandardWorkload;
+
+const READ_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What a latency was measured for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProbeKind {
+    /// A durable write of one operation.
+    Write,
+    /// From the start of a write until its writer reports it as confirmed.
+    Confirmation,
+    /// A read of the stock of one site and item.
+    Read,
+}
+
+struct Measurement {
+    kind: ProbeKind,
+    node: usize,
+    start: Instant,
+    latency: Duration,
+}
+
+impl Measurement {
+    fn finish(kind: ProbeKind, node: usize, start: Instant) -> Measurement {
+        Measurement {
+            kind,
+            node,
+            start,
+            latency: start.elapsed(),
+        }
+    }
+}
+
+/// The latencies of all probes.
+pub struct ProbeResults(Vec<Measurement>);
+
+impl ProbeResults {
+    /// Returns the milliseconds of the probes of `kind` that started during `period` on a node other
+    /// than `excluded_node`.
+    pub fn select_latencies(
+        &self,
+        kind: ProbeKind,
+        period: &Range<Instant>,
+        excluded_node: Option<usize>,
+    ) -> Samples {
+        let is_selected = |probe: &&Measurement| {
+            probe.kind == kind && period.contains(&probe.start) && Some(probe.node) != excluded_node
+        };
+        self.0
+            .iter()
+            .filter(is_selected)
+            .map(|probe| probe.latency.as_secs_f64() * 1e3)
+            .collect()
+    }
+}
+
+#[derive(Clone, Deserialize)]
+struct StockKey {
+    site: String,
+    item: String,
+}
+
+/// The parameters of the load.
+pub struct ProbeConfig {
+    /// The nodes that write and read. Each request goes to a random one.
+    pub nodes: Vec<usize>,
+    /// Writes per second over all `nodes`. Reads run at 100 per second.
+    pub write_rate: u32,
+    /// The source of the operations.
+    pub workload: StandardWorkload,
+    /// Where the writes are recorded.
+    pub saved: SavedOperations,
+}
+
+/// A running load. A slow node delays no other request, and a failed request is retried.
+pub struct Probes {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<anyhow::Result<ProbeResults>>,
+}
+
+impl Probes {
+    /// Starts the load.
+    pub async fn start(cluster: &Arc<Cluster>, config: ProbeConfig) -> anyhow::Result<Probes> {
+        let page: Page<StockKey> = cluster
+            .get_client(0)
+            .get_json("/v1/stock?limit=10000")
+            .await?;
+        let (stop, stopped) = oneshot::channel();
+        Ok(Probes {
+            stop,
+            task: tokio::spawn(run_probes(cluster.clone(), config, page.items, stopped)),
+        })
+    }
+
+    /// Stops the load, and waits until each of its writes is confirmed.
+    pub async fn finish(self) -> anyhow::Result<ProbeResults> {
+        drop(self.stop);
+        self.task.await?
+    }
+}
+
+async fn run_probes(
+    cluster: Arc<Cluster>,
+    config: ProbeConfig,
+    stock_keys: Vec<StockKey>,
+    mut stopped: oneshot::Receiver<()>,
+) -> anyhow::Result<ProbeResults> {
+    let mut write_timer = interval(Duration::from_secs(1) / config.write_rate.clamp(1, 1_000_000));
+    let mut read_timer = interval(READ_INTERVAL);
+    let (mut generator, mut streams, mut tasks) =
+        (ChaCha8Rng::seed_from_u64(0), HashMap::new(), JoinSet::new());
+    while let Some(&node) = config.nodes.choose(&mut generator) {
+        let client = cluster.get_client(node).clone();
+        tokio::select! {
+            _ = &mut stopped => break,
+            _ = write_timer.tick(), if config.write_rate > 0 => {
+                let stream = streams.entry(node).or_insert_with(|| config.workload.generate_live(node));
+                let operation = stream.next().unwrap_or_default();
+                tasks.spawn(probe_write(client, node, operation, config.saved.clone()));
+            }
+            _ = read_timer.tick() => {
+                tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned()));
+            }
+        }
+    }
+    let mut measurements = Vec::new();
+    while let Some(result) = tasks.join_next().await {
+        measurements.extend(result??);
+    }
+    Ok(ProbeResults(measurements))
+}
+
+/// Saves `operation` exactly once, also if the node is restarted meanwhile, and records it.
+pub async fn write_with_retry(
+    client: &NodeClient,
+    operation: &str,
+    saved: &SavedOperations,
+) -> anyhow::Result<Receipt> {
+    let key = hex::encode(rand::random::<[u8; 16]>());
+    let send_request = || {
+        client.fetch_json(
+            client
+                .build_write(operation, "precheck=false")
+                .header("Idempotency-Key", &key),
+        )
+    };
+    let receipt: Receipt = repeat_until(send_request, |_| true).await?;
+    saved.record(client.get_name(), &receipt.id, operation)?;
+    Ok(receipt)
+}
+
+async fn probe_write(
+    client: NodeClient,
+    node: usize,
+    operation: String,
+    saved: SavedOperations,
+) -> anyhow::Result<Vec<Measurement>> {
+    let start = Instant::now();
+    let receipt = write_with_retry(&client, &operation, &saved).await?;
+    let write = Measurement::finish(ProbeKind::Write, node, start);
+    client.wait_for_confirmation(&receipt.id).await?;
+    Ok(vec![
+        write,
+        Measurement::finish(ProbeKind::Confirmation, node, start),
+    ])
+}
+
+async fn probe_read(
+    client: NodeClient,
+    node: usize,
+    key: Option<StockKey>,
+) -> anyhow::Result<Vec<Measurement>> {
+    let filter: Vec<_> = key
+        .iter()
+        .flat_map(|key| [("site", &key.site), ("item", &key.item)])
+        .collect();
+    let start = Instant::now();
+    let send_request = || {
+        client.fetch_body(
+            client
+                .build_request(Method::GET, "/v1/stock?limit=10")
+                .query(&filter),
+        )
+    };
+    repeat_until(send_request, |_| true).await?;
+    Ok(vec![Measurement::finish(ProbeKind::Read, node, start)])
+}

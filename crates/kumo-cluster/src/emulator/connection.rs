@@ -1,0 +1,174 @@
+//! Forwards one TCP connection through the emulated links.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Network;
+use super::route::{MAX_CHUNK_SIZE, Route, SEGMENT_SIZE};
+
+/// How far ahead of a bottleneck a connection queues. It hides late timers, so the link stays full.
+const QUEUE_DURATION: Duration = Duration::from_millis(20);
+const MIN_WINDOW_SIZE: usize = 2 * MAX_CHUNK_SIZE;
+const MAX_WINDOW_SIZE: usize = 8 << 20;
+
+/// Creates a socket of the emulator. With a `buffer_size`, a sender's data waits in the sender, as
+/// it does behind a real bottleneck, and not in megabytes of loopback buffer.
+pub(super) fn create_socket(buffer_size: Option<usize>) -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    if let Some(buffer_size) = buffer_size {
+        // Loopback segments of 64 KiB would not fit into the receive window.
+        SockRef::from(&socket).set_tcp_mss(SEGMENT_SIZE as u32)?;
+        SockRef::from(&socket).set_recv_buffer_size(buffer_size)?;
+    }
+    Ok(socket)
+}
+
+/// Connects `client`, which node `source` opened, to node `target`, until either side closes.
+pub(super) async fn forward_connection(
+    network: Arc<Network>,
+    mut client: TcpStream,
+    source: usize,
+    target: usize,
+) -> io::Result<()> {
+    let (outbound, inbound) = (
+        network.build_route(source, target),
+        network.build_route(target, source),
+    );
+    if let Some(buffer_size) = outbound.compute_buffer_size() {
+        SockRef::from(&client).set_recv_buffer_size(buffer_size)?;
+    }
+    let mut early_bytes = Vec::new();
+    tokio::select! {
+        () = emulate_handshake(&network, &outbound) => {}
+        // The client gave up while its SYN would have been lost, so the target sees nothing.
+        result = read_until_closed(&mut client, &mut early_bytes) => return result,
+    }
+    let mut server = connect_target(&network, &inbound).await?;
+    let (client_reader, client_writer) = client.split();
+    let (server_reader, server_writer) = server.split();
+    let client_reader = AsyncReadExt::chain(early_bytes.as_slice(), client_reader);
+    let forward_both = async {
+        tokio::try_join!(
+            forward_direction(&network, &outbound, client_reader, server_writer),
+            forward_direction(&network, &inbound, server_reader, client_writer),
+        )
+    };
+    tokio::select! {
+        result = forward_both => result.map(drop),
+        () = network.wait_until_disconnected(&outbound) => Ok(()),
+    }
+}
+
+/// Takes the round trip of a TCP handshake, which the kernel has already completed on loopback.
+async fn emulate_handshake(network: &Network, route: &Route) {
+    if network.wait_until_open(route).await && !route.compute_delay().is_zero() {
+        sleep(2 * route.compute_delay()).await;
+        network.wait_until_open(route).await;
+    }
+}
+
+async fn read_until_closed(client: &mut TcpStream, bytes: &mut Vec<u8>) -> io::Result<()> {
+    while bytes.len() < MAX_CHUNK_SIZE {
+        if client.read_buf(bytes).await? == 0 {
+            return Ok(());
+        }
+    }
+    std::future::pending().await
+}
+
+async fn connect_target(network: &Network, inbound: &Route) -> io::Result<TcpStream> {
+    let (server, client) = (
+        &network.nodes[inbound.source],
+        &network.nodes[inbound.target],
+    );
+    let socket = if server.is_local {
+        let socket = create_socket(inbound.compute_buffer_size())?;
+        socket.bind(SocketAddr::new(client.listen_address.ip(), 0))?;
+        socket
+    } else {
+        // A real network needs its whole window, but unsent bytes must still wait in the node.
+        let socket = create_socket(None)?;
+        SockRef::from(&socket).set_tcp_notsent_lowat(16 << 10)?;
+        socket
+    };
+    socket.connect(server.listen_address).await
+}
+
+/// Copies one direction. The end of the stream is delayed and stalled like data.
+async fn forward_direction(
+    network: &Network,
+    route: &Route,
+    mut reader: impl AsyncRead + Unpin,
+    mut writer: impl AsyncWrite + Unpin,
+) -> io::Result<()> {
+    let delay = route.compute_delay();
+    let window_size = match route.compute_capacity(2 * delay + QUEUE_DURATION) {
+        None if delay.is_zero() => MIN_WINDOW_SIZE,
+        capacity => capacity
+            .unwrap_or(MAX_WINDOW_SIZE)
+            .clamp(MIN_WINDOW_SIZE, MAX_WINDOW_SIZE),
+    };
+    let window = Semaphore::new(window_size);
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let transmit = async {
+        let (mut buffer, mut is_shaped) = (Vec::new(), true);
+        loop {
+            buffer.resize(
+                if is_shaped {
+                    route.compute_chunk_size()
+                } else {
+                    MAX_CHUNK_SIZE
+                },
+                0,
+            );
+            // A reset ends the stream like a close: what was sent before it is still delivered.
+            let size = reader.read(&mut buffer).await.unwrap_or(0);
+            let permit = window
+                .acquire_many(size as u32)
+                .await
+                .map_err(io::Error::other)?;
+            is_shaped = network.wait_until_open(route).await;
+            let transmission_end = is_shaped.then(|| route.reserve(Instant::now(), size));
+            let arrival = transmission_end.map(|instant| instant + delay);
+            if sender
+                .send((arrival, buffer[..size].to_vec(), permit))
+                .is_err()
+                || size == 0
+            {
+                return Ok(());
+            }
+            // Each connection queues its next chunk only now, so busy connections take turns.
+            sleep_if_future(transmission_end.and_then(|end| end.checked_sub(QUEUE_DURATION))).await;
+        }
+    };
+    let deliver = async {
+        while let Some((arrival, chunk, _permit)) = receiver.recv().await {
+            sleep_if_future(arrival).await;
+            network.wait_until_open(route).await;
+            if chunk.is_empty() {
+                break;
+            }
+            network.count_bytes(route, chunk.len());
+            writer.write_all(&chunk).await?;
+        }
+        writer.shutdown().await
+    };
+    tokio::try_join!(transmit, deliver).map(drop)
+}
+
+/// A timer for a past instant would still wait for the next millisecond tick.
+async fn sleep_if_future(deadline: Option<Instant>) {
+    if let Some(deadline) = deadline.filter(|&deadline| deadline > Instant::now()) {
+        sleep_until(deadline).await;
+    }
+}

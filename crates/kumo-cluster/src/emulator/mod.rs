@@ -1,0 +1,308 @@
+//! The link emulator: a userspace TCP proxy that partitions, delays and rate-limits connections.
+//!
+//! Every node listens on its own loopback IP address and advertises a port of the emulator, which
+//! identifies the source of a connection by its IP address. A partition is silent: bytes, closes and
+//! new connections stall, and continue after the heal if both ends are still open. The emulator does
+//! not model packet loss, slow start, retransmission backoff or header overhead.
+
+mod connection;
+mod profile;
+mod route;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use profile::{LinkArgs, LinkOverride, LinkProfile, LinkShape, ProfileName};
+use route::{Bottleneck, Route};
+
+use crate::names::SiteKind;
+
+const MAX_THREAD_COUNT: usize = 8;
+const LISTEN_BACKLOG: u32 = 4_096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A node as the emulator sees it.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    /// The node's site. Its name selects the kind of uplink; see [`SiteKind`].
+    pub site: String,
+    /// Where the node listens. For a local node, also the source IP address of its connections.
+    pub listen_address: SocketAddr,
+    /// Where the emulator accepts connections for the node.
+    pub proxy_address: SocketAddr,
+    /// False for a node on another host, which only receives connections through this emulator.
+    pub is_local: bool,
+}
+
+/// Payload bytes that the emulator has delivered, TLS framing included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ByteCounts {
+    /// From the node or site.
+    pub sent: u64,
+    /// To the node or site.
+    pub received: u64,
+}
+
+/// A running emulator with its own threads. Nodes are identified by their index in `endpoints`.
+pub struct Emulator {
+    network: Arc<Network>,
+    runtime: Option<Runtime>,
+}
+
+impl Emulator {
+    /// Listens on every proxy address, with no partition and with shaping off.
+    pub fn start(endpoints: Vec<Endpoint>, profile: LinkProfile) -> anyhow::Result<Emulator> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(core_count.div_ceil(2).min(MAX_THREAD_COUNT))
+            .thread_name("link-emulator")
+            .enable_all()
+            .build()?;
+        let handle = runtime.handle().clone();
+        let network = Arc::new(Network::new(endpoints, profile));
+        let emulator = Emulator {
+            network: network.clone(),
+            runtime: Some(runtime),
+        };
+        let _context = handle.enter();
+        for (target, endpoint) in network.nodes.iter().enumerate() {
+            let listener = network.bind_listener(target).with_context(|| {
+                format!(
+                    "the link emulator cannot listen on {}",
+                    endpoint.proxy_address
+                )
+            })?;
+            handle.spawn(accept_connections(network.clone(), listener, target));
+        }
+        Ok(emulator)
+    }
+
+    /// Replaces the partition. Nodes in none of the `sides` form one more side.
+    pub fn set_partition(&self, sides: &[Vec<usize>]) {
+        self.network.conditions.send_modify(|conditions| {
+            conditions.side_indexes.fill(0);
+            for (side_index, side) in sides.iter().enumerate() {
+                side.iter()
+                    .for_each(|&node| conditions.side_indexes[node] = side_index + 1);
+            }
+        });
+    }
+
+    /// Closes the established connections that cross the partition, as a long outage would.
+    pub fn disconnect_partitioned(&self) {
+        let side_indexes = self.network.conditions.borrow().side_indexes.clone();
+        self.network.disconnections.send_replace(side_indexes);
+    }
+
+    /// Turns delays, rates and flapping on or off. Flapping links start their period now.
+    pub fn set_shaping(&self, is_enabled: bool) {
+        let shaping_start = is_enabled.then(Instant::now);
+        self.network
+            .conditions
+            .send_modify(|conditions| conditions.shaping_start = shaping_start);
+    }
+
+    /// Returns the traffic of the node with index `node`.
+    pub fn get_node_bytes(&self, node: usize) -> ByteCounts {
+        let counters = &self.network.counters[node];
+        let [sent, received] =
+            [&counters.sent, &counters.received].map(|count| count.load(Ordering::Relaxed));
+        ByteCounts { sent, received }
+    }
+
+    /// Returns the bytes that the node with index `node` has exchanged with other sites.
+    pub fn get_node_uplink_bytes(&self, node: usize) -> u64 {
+        self.network.counters[node]
+            .over_uplink
+            .load(Ordering::Relaxed)
+    }
+
+    /// Returns the traffic over the uplink of `site`. A hub has no uplink.
+    pub fn get_uplink_bytes(&self, site: &str) -> ByteCounts {
+        self.network
+            .uplinks
+            .get(site)
+            .map_or_else(ByteCounts::default, |uplink| ByteCounts {
+                sent: uplink.up.get_byte_count(),
+                received: uplink.down.get_byte_count(),
+            })
+    }
+}
+
+impl Drop for Emulator {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.runtime.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+struct Conditions {
+    side_indexes: Vec<usize>,
+    shaping_start: Option<Instant>,
+}
+
+struct Uplink {
+    up: Arc<Bottleneck>,
+    down: Arc<Bottleneck>,
+}
+
+#[derive(Default)]
+struct NodeCounters {
+    sent: AtomicU64,
+    received: AtomicU64,
+    over_uplink: AtomicU64,
+}
+
+struct Network {
+    nodes: Vec<Endpoint>,
+    sources: HashMap<IpAddr, usize>,
+    profile: LinkProfile,
+    uplinks: BTreeMap<String, Uplink>,
+    counters: Vec<NodeCounters>,
+    conditions: watch::Sender<Conditions>,
+    /// The side of each node at the last call of `disconnect_partitioned`.
+    disconnections: watch::Sender<Vec<usize>>,
+}
+
+impl Network {
+    fn new(nodes: Vec<Endpoint>, profile: LinkProfile) -> Network {
+        let create_uplink = |node: &Endpoint| {
+            let shape = match SiteKind::classify(&node.site) {
+                SiteKind::Hub => return None,
+                SiteKind::Camp => profile.camp_uplink,
+                SiteKind::Truck => profile.truck_uplink,
+            };
+            let [up, down] =
+                [shape.up_rate, shape.down_rate].map(|rate| Bottleneck::new(shape, rate));
+            Some((node.site.clone(), Uplink { up, down }))
+        };
+        let local_nodes = nodes.iter().enumerate().filter(|(_, node)| node.is_local);
+        let side_indexes = vec![0; nodes.len()];
+        Network {
+            sources: local_nodes
+                .map(|(index, node)| (node.listen_address.ip(), index))
+                .collect(),
+            profile,
+            uplinks: nodes.iter().filter_map(create_uplink).collect(),
+            counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
+            disconnections: watch::Sender::new(side_indexes.clone()),
+            conditions: watch::Sender::new(Conditions {
+                side_indexes,
+                shaping_start: None,
+            }),
+            nodes,
+        }
+    }
+
+    /// The receive window is announced before `accept`, so a hub's listener needs the buffer size
+    /// of the slowest uplink.
+    fn bind_listener(&self, target: usize) -> std::io::Result<TcpListener> {
+        let is_hub = !self.uplinks.contains_key(&self.nodes[target].site);
+        let sources = (0..self.nodes.len()).filter(|_| is_hub);
+        let sizes =
+            sources.filter_map(|source| self.build_route(source, target).compute_buffer_size());
+        let socket = connection::create_socket(sizes.min())?;
+        socket.bind(self.nodes[target].proxy_address)?;
+        socket.listen(LISTEN_BACKLOG)
+    }
+
+    fn build_route(&self, source: usize, target: usize) -> Route {
+        let (source_site, target_site) = (&self.nodes[source].site, &self.nodes[target].site);
+        let create_private = |shape: LinkShape| vec![Bottleneck::new(shape, shape.up_rate)];
+        let bottlenecks = match (self.uplinks.get(source_site), self.uplinks.get(target_site)) {
+            (None, None) => create_private(self.profile.hub_link),
+            _ if source_site == target_site => create_private(self.profile.site_link),
+            (from, to) => {
+                let up = from.map(|uplink| uplink.up.clone());
+                up.into_iter()
+                    .chain(to.map(|uplink| uplink.down.clone()))
+                    .collect()
+            }
+        };
+        Route {
+            source,
+            target,
+            bottlenecks,
+        }
+    }
+
+    /// Waits until `route` is neither partitioned nor in an outage. Returns whether shaping is on.
+    async fn wait_until_open(&self, route: &Route) -> bool {
+        let mut receiver = self.conditions.subscribe();
+        loop {
+            let blocked_duration = {
+                let Conditions {
+                    side_indexes,
+                    shaping_start,
+                } = &*receiver.borrow_and_update();
+                let outage =
+                    shaping_start.and_then(|start| route.compute_remaining_outage(start.elapsed()));
+                match outage {
+                    _ if side_indexes[route.source] != side_indexes[route.target] => Duration::MAX,
+                    Some(duration) => duration,
+                    None => return shaping_start.is_some(),
+                }
+            };
+            // A change and the end of an outage both lead to a new check.
+            let _ = timeout(blocked_duration, receiver.changed()).await;
+        }
+    }
+
+    async fn wait_until_disconnected(&self, route: &Route) {
+        let mut receiver = self.disconnections.subscribe();
+        while receiver.changed().await.is_ok() {
+            let side_indexes = receiver.borrow_and_update();
+            if side_indexes[route.source] != side_indexes[route.target] {
+                return;
+            }
+        }
+    }
+
+    fn count_bytes(&self, route: &Route, size: usize) {
+        route.count_bytes(size);
+        let (source, target) = (&self.counters[route.source], &self.counters[route.target]);
+        source.sent.fetch_add(size as u64, Ordering::Relaxed);
+        target.received.fetch_add(size as u64, Ordering::Relaxed);
+        if self.nodes[route.source].site != self.nodes[route.target].site {
+            source.over_uplink.fetch_add(size as u64, Ordering::Relaxed);
+            target.over_uplink.fetch_add(size as u64, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Connections from an address that belongs to no node are closed.
+async fn accept_connections(network: Arc<Network>, listener: TcpListener, target: usize) {
+    loop {
+        match listener.accept().await {
+            Ok((client, address)) => {
+                if let Some(&source) = network.sources.get(&address.ip()) {
+                    tokio::spawn(connection::forward_connection(
+                        network.clone(),
+                        client,
+                        source,
+                        target,
+                    ));
+                }
+            }
+            Err(error) => {
+                eprintln!(
+                    "link emulator: accept on {} failed: {error}",
+                    network.nodes[target].proxy_address
+                );
+                sleep(ACCEPT_RETRY_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Link parameters: the `lan` and `field` profiles and their overrides.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+
+/// The largest value of a key in a [`LinkOverride`].
+const MAX_OVERRIDE_VALUE: f64 = 1e9;
+
+/// The parameters of one link. The default is unshaped.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkShape {
+    /// Propagation delay, there and back.
+    pub round_trip: Duration,
+    /// Bytes per second away from a site. Links inside a site and between hubs use it both ways.
+    pub up_rate: Option<f64>,
+    /// Bytes per second towards a site.
+    pub down_rate: Option<f64>,
+    /// How long a flapping link works in each period.
+    pub online_duration: Duration,
+    /// How long a flapping link silently passes nothing in each period. Zero disables flapping.
+    pub offline_duration: Duration,
+}
+
+impl LinkShape {
+    fn new(round_trip_ms: u64, down_kbit: f64, up_kbit: f64) -> LinkShape {
+        LinkShape {
+            round_trip: Duration::from_millis(round_trip_ms),
+            up_rate: Some(convert_kbit_to_bytes(up_kbit)),
+            down_rate: Some(convert_kbit_to_bytes(down_kbit)),
+            ..LinkShape::default()
+        }
+    }
+
+    /// Returns the rest of the current outage at `elapsed` after the start of shaping, if any.
+    pub(super) fn compute_remaining_outage(&self, elapsed: Duration) -> Option<Duration> {
+        if self.offline_duration.is_zero() {
+            return None;
+        }
+        let period = self.online_duration + self.offline_duration;
+        let phase = Duration::from_nanos((elapsed.as_nanos() % period.as_nanos()) as u64);
+        (phase >= self.online_duration).then(|| period - phase)
+    }
+}
+
+fn convert_kbit_to_bytes(kbit: f64) -> f64 {
+    kbit * 1_000.0 / 8.0
+}
+
+/// The shapes of all links of a cluster. The default is the `lan` profile.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkProfile {
+    /// The uplink that all devices of a camp share.
+    pub camp_uplink: LinkShape,
+    /// The uplink that all devices of a truck share.
+    pub truck_uplink: LinkShape,
+    /// Each connection between two hubs.
+    pub hub_link: LinkShape,
+    /// Each connection inside a camp or truck.
+    pub site_link: LinkShape,
+}
+
+/// The name of a [`LinkProfile`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ProfileName {
+    /// Unshaped.
+    #[default]
+    Lan,
+    /// Uplinks of 600 ms, 2 Mbit/s down and 512 kbit/s up; hub links of 100 ms and 100 Mbit/s;
+    /// site links of 2 ms and 100 Mbit/s.
+    Field,
+}
+
+/// Command-line options that select a [`LinkProfile`].
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct LinkArgs {
+    /// Link profile.
+    #[arg(long, value_enum, default_value_t)]
+    pub links: ProfileName,
+    /// Overrides for every uplink, as KEY=NUMBER,... with the keys rtt_ms, kbit, up_kbit,
+    /// down_kbit, and online_s with offline_s for a link that flaps.
+    #[arg(long, value_name = "OVERRIDES")]
+    pub uplink: Option<LinkOverride>,
+    /// Overrides for the uplinks of trucks, applied after --uplink.
+    #[arg(long, value_name = "OVERRIDES")]
+    pub truck_link: Option<LinkOverride>,
+    /// Overrides for the links between hubs.
+    #[arg(long, value_name = "OVERRIDES")]
+    pub hub_link: Option<LinkOverride>,
+    /// Overrides for the links inside a camp or truck.
+    #[arg(long, value_name = "OVERRIDES")]
+    pub site_link: Option<LinkOverride>,
+}
+
+impl LinkArgs {
+    /// Returns the named profile with the overrides applied.
+    pub fn build_profile(&self) -> LinkProfile {
+        let [uplink, hub_link, site_link] = match self.links {
+            ProfileName::Lan => [LinkShape::default(); 3],
+            ProfileName::Field => [
+                LinkShape::new(600, 2_000.0, 512.0),
+                LinkShape::new(100, 100_000.0, 100_000.0),
+                LinkShape::new(2, 100_000.0, 100_000.0),
+            ],
+        };
+        let apply =
+            |overrides: Option<LinkOverride>, shape| overrides.unwrap_or_default().apply(shape);
+        let camp_uplink = apply(self.uplink, uplink);
+        LinkProfile {
+            camp_uplink,
+            truck_uplink: apply(self.truck_link, camp_uplink),
+            hub_link: apply(self.hub_link, hub_link),
+            site_link: apply(self.site_link, site_link),
+        }
+    }
+}
+
+/// Changes to a [`LinkShape`], parsed from text such as `rtt_ms=2000,kbit=20`.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct LinkOverride {
+    round_trip: Option<Duration>,
+    up_rate: Option<f64>,
+    down_rate: Option<f64>,
+    online_duration: Option<Duration>,
+    offline_duration: Option<Duration>,
+}
+
+impl LinkOverride {
+    fn apply(self, shape: LinkShape) -> LinkShape {
+        LinkShape {
+            round_trip: self.round_trip.unwrap_or(shape.round_trip),
+            up_rate: self.up_rate.or(shape.up_rate),
+            down_rate: self.down_rate.or(shape.down_rate),
+            online_duration: self.online_duration.unwrap_or(shape.online_duration),
+            offline_duration: self.offline_duration.unwrap_or(shape.offline_duration),
+        }
+    }
+}
+
+impl FromStr for LinkOverride {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<LinkOverride> {
+        let mut result = LinkOverride::default();
+        for pair in text.split(',') {
+            let (key, value) = pair
+                .split_once('=')
+                .and_then(|(key, value)| Some((key, value.parse::<f64>().ok()?)))
+                .with_context(|| format!("{pair:?} is not of the form KEY=NUMBER"))?;
+            let minimum = if key.ends_with("kbit") { 1.0 } else { 0.0 };
+            ensure!(
+                (minimum..=MAX_OVERRIDE_VALUE).contains(&value),
+                "{key} is {value}; expected {minimum} to {MAX_OVERRIDE_VALUE}"
+            );
+            let (rate, duration) = (
+                Some(convert_kbit_to_bytes(value)),
+                Duration::from_secs_f64(value),
+            );
+            match key {
+                "rtt_ms" => result.round_trip = Some(duration / 1_000),
+                "kbit" => (result.up_rate, result.down_rate) = (rate, rate),
+                "up_kbit" => result.up_rate = rate,
+                "down_kbit" => result.down_rate = rate,
+                "online_s" => result.online_duration = Some(duration),
+                "offline_s" => result.offline_duration = Some(duration),
+                _ => bail!(
+                    "unknown key {key:?}; expected rtt_ms, kbit, up_kbit, down_kbit, online_s or offline_s"
+                ),
+            }
+        }
+        ensure!(
+            result.online_duration.is_some() == result.offline_duration.is_some(),
+            "{text:?} has only one of online_s and offline_s; expected both"
+        );
+        Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn truck_override_changes_only_the_named_values_of_the_truck() {
+        let truck_link = Some("rtt_ms=2000,up_kbit=20".parse().unwrap());
+        let args = LinkArgs {
+            links: ProfileName::Field,
+            truck_link,
+            ..LinkArgs::default()
+        };
+        let profile = args.build_profile();
+        assert_eq!(profile.truck_uplink, LinkShape::new(2_000, 2_000.0, 20.0));
+        assert_eq!(profile.camp_uplink, LinkShape::new(600, 2_000.0, 512.0));
+    }
+
+    #[test]
+    fn invalid_overrides_name_the_key() {
+        for (text, key) in [
+            ("kbit=0", "kbit"),
+            ("rtt_ms=-1", "rtt_ms"),
+            ("loss=1", "loss"),
+            ("rtt_ms", "rtt_ms"),
+            ("offline_s=1", "online_s"),
+        ] {
+            assert!(
+                text.parse::<LinkOverride>()
+                    .unwrap_err()
+                    .to_string()
+                    .contains(key),
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn flapping_link_alternates() {
+        let shape = "online_s=3,offline_s=2"
+            .parse::<LinkOverride>()
+            .unwrap()
+            .apply(LinkShape::default());
+        let outages = [0, 2, 3, 4, 5, 8].map(|second| {
+            shape
+                .compute_remaining_outage(Duration::from_secs(second))
+                .map(|rest| rest.as_secs())
+        });
+        assert_eq!(outages, [None, None, Some(2), Some(1), None, Some(2)]);
+    }
+}

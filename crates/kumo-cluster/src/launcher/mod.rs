@@ -1,0 +1,351 @@
+//! Starts, connects and stops the `kumo serve` processes of a cluster.
+//!
+//! ```no_run
+//! # use kumo_cluster::launcher::{Cluster, ClusterConfig, ClusterPlan};
+//! # async fn run() -> anyhow::Result<()> {
+//! let cluster = Cluster::launch(ClusterConfig::new(ClusterPlan::new(3, 2, 8)?)?).await?;
+//! let device = cluster.find_node("device-0000")?;
+//! cluster.get_emulator().set_partition(&[vec![device]]);
+//! cluster.get_client(device).write_operation(r#"{"type":"kv.put","key":"a","value":1}"#).await?;
+//! # Ok(()) }
+//! ```
+
+mod files;
+mod node;
+mod placement;
+mod plan;
+mod process;
+mod startup;
+
+use std::ffi::OsString;
+use std::fs;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use kumo_chain::Genesis;
+use reqwest::Method;
+use rustix::process::Signal;
+use serde_json::json;
+
+use files::ClusterDirectory;
+pub use files::{read_json, write_json};
+pub use node::Node;
+pub use placement::{HostArgs, Placement};
+pub use plan::ClusterPlan;
+use process::Processes;
+pub use process::execute_as_child;
+
+use crate::client::{NodeClient, create_connection_pool};
+use crate::emulator::{Emulator, Endpoint, LinkProfile};
+use crate::subnet::Subnet;
+
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What to launch, and where.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// The nodes. With [`Placement::Local`], the secret of an existing directory replaces its secret.
+    pub plan: ClusterPlan,
+    /// The cluster's directory. `None` selects a temporary one, which is deleted afterwards.
+    pub directory: Option<PathBuf>,
+    /// The links. Shaping is off until [`Emulator::set_shaping`].
+    pub links: LinkProfile,
+    /// Which of the nodes run here.
+    pub placement: Placement,
+    /// The `kumo` program.
+    pub executable: PathBuf,
+}
+
+impl ClusterConfig {
+    /// Configures a temporary local cluster of this program with unshaped links.
+    pub fn new(plan: ClusterPlan) -> anyhow::Result<ClusterConfig> {
+        Ok(ClusterConfig {
+            plan,
+            directory: None,
+            links: LinkProfile::default(),
+            placement: Placement::Local,
+            executable: std::env::current_exe().context("cannot find the path of this program")?,
+        })
+    }
+}
+
+/// A cluster whose nodes are identified by index, hubs first. Dropping it kills the local nodes and
+/// removes their boot markers.
+pub struct Cluster {
+    plan: ClusterPlan,
+    genesis: Genesis,
+    nodes: Vec<Node>,
+    executable: PathBuf,
+    enrolled_device_count: AtomicUsize,
+    processes: Processes,
+    emulator: Emulator,
+    subnet: Subnet,
+    directory: ClusterDirectory,
+}
+
+impl Cluster {
+    /// Creates the directories and the link emulator, but starts no node. See [`Cluster::launch`].
+    pub fn create(config: ClusterConfig) -> anyhow::Result<Arc<Cluster>> {
+        let ClusterConfig {
+            mut plan,
+            directory,
+            links,
+            placement,
+            executable,
+        } = config;
+        process::raise_file_limit().context("cannot raise the limit on open files")?;
+        let directory = ClusterDirectory::open(directory.as_deref())?;
+        let stored = directory.read_plan(&plan)?;
+        if let Some(stored) = &stored {
+            ensure!(
+                matches!(placement, Placement::Local) || stored.plan.secret == plan.secret,
+                "--secret differs from that of the cluster in {}",
+                directory.path.display()
+            );
+            plan.secret.clone_from(&stored.plan.secret);
+        }
+        let subnet = Subnet::claim(stored.as_ref().map(|stored| stored.subnet_number))?;
+        let http = create_connection_pool()?;
+        let create_node = |(index, addresses)| {
+            Node::new(
+                &plan,
+                index,
+                addresses,
+                directory.get_node_path(&plan.format_name(index)),
+                &http,
+            )
+        };
+        let addresses = placement.assign_addresses(&plan, &subnet)?;
+        let nodes: Vec<Node> = addresses.into_iter().enumerate().map(create_node).collect();
+        let endpoints = nodes
+            .iter()
+            .enumerate()
+            .filter(|_| placement.uses_emulator())
+            .map(|(index, node)| Endpoint {
+                site: node.site.clone(),
+                listen_address: node.addresses.listen,
+                proxy_address: subnet.get_proxy_address(index),
+                is_local: node.is_local(),
+            });
+        let cluster = Cluster {
+            emulator: Emulator::start(endpoints.collect(), links)?,
+            processes: Processes::new(nodes.len())?,
+            genesis: plan.derive_genesis(),
+            enrolled_device_count: stored
+                .as_ref()
+                .map_or(0, |stored| stored.enrolled_device_count)
+                .into(),
+            plan,
+            nodes,
+            executable,
+            subnet,
+            directory,
+        };
+        cluster.write_files(stored.is_none())?;
+        Ok(Arc::new(cluster))
+    }
+
+    /// Like [`Cluster::create`], but refuses a directory that already has a cluster.
+    pub fn create_new(config: ClusterConfig) -> anyhow::Result<Arc<Cluster>> {
+        if let Some(path) = &config.directory {
+            ensure!(
+                !files::has_plan(path),
+                "--directory {} already has a cluster; expected a new directory",
+                path.display()
+            );
+        }
+        Cluster::create(config)
+    }
+
+    fn write_files(&self, is_new: bool) -> anyhow::Result<()> {
+        self.write_plan()?;
+        let format_hint = |node: &Node| Some(format!("{}={}\n", node.site, node.addresses.dial?));
+        let peers_path = self.directory.get_peers_path();
+        fs::write(
+            &peers_path,
+            self.nodes
+                .iter()
+                .filter_map(format_hint)
+                .collect::<String>(),
+        )
+        .with_context(|| format!("cannot write {}", peers_path.display()))?;
+        let mut local_nodes = self.nodes.iter().filter(|node| node.is_local());
+        local_nodes.try_for_each(|node| node.prepare_directory(&self.genesis, &peers_path, is_new))
+    }
+
+    fn write_plan(&self) -> anyhow::Result<()> {
+        let enrolled_device_count = self.enrolled_device_count.load(Ordering::Relaxed);
+        self.directory
+            .write_plan(&self.plan, self.subnet.get_number(), enrolled_device_count)
+    }
+
+    /// Returns the cluster's directory.
+    pub fn get_directory(&self) -> &Path {
+        &self.directory.path
+    }
+
+    /// Returns the link emulator, which applies partitions and shaping and counts bytes.
+    pub fn get_emulator(&self) -> &Emulator {
+        &self.emulator
+    }
+
+    /// Returns the cluster's loopback subnet.
+    pub fn get_subnet(&self) -> &Subnet {
+        &self.subnet
+    }
+
+    /// Returns all nodes, hubs first.
+    pub fn get_nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    /// Returns the client of the node with index `node`.
+    pub fn get_client(&self, node: usize) -> &NodeClient {
+        &self.nodes[node].client
+    }
+
+    /// Returns the indexes of all nodes.
+    pub fn list_nodes(&self) -> Range<usize> {
+        0..self.nodes.len()
+    }
+
+    /// Returns the indexes of the hubs.
+    pub fn list_hubs(&self) -> Range<usize> {
+        0..self.plan.confirmer_count
+    }
+
+    /// Returns the indexes of the devices.
+    pub fn list_devices(&self) -> Range<usize> {
+        self.plan.confirmer_count..self.nodes.len()
+    }
+
+    /// Returns the index of the node `name`.
+    pub fn find_node(&self, name: &str) -> anyhow::Result<usize> {
+        let index = self.nodes.iter().position(|node| node.name == name);
+        index.with_context(|| format!("the cluster has no node named {name:?}"))
+    }
+
+    /// Returns the process id of `node`, unless it is stopped or on another host.
+    pub fn get_pid(&self, node: usize) -> Option<u32> {
+        self.processes.get_pid(node)
+    }
+
+    /// Kills `nodes` with SIGKILL, and waits until their processes have exited.
+    pub fn stop_nodes(&self, nodes: impl IntoIterator<Item = usize>) {
+        self.processes.kill(nodes);
+    }
+
+    /// Sends SIGSTOP to `node` if `is_paused`, and otherwise SIGCONT.
+    pub fn set_paused(&self, node: usize, is_paused: bool) -> anyhow::Result<()> {
+        let signal = if is_paused {
+            Signal::STOP
+        } else {
+            Signal::CONT
+        };
+        ensure!(
+            self.processes.send_signal(node, signal),
+            "{} is not running",
+            self.nodes[node].name
+        );
+        Ok(())
+    }
+
+    /// Removes the boot marker of the stopped `node`, as a reboot of its machine would.
+    pub fn remove_boot_marker(&self, node: usize) {
+        self.nodes[node].remove_boot_marker(&self.genesis);
+    }
+
+    /// Shifts the wall clock of `node` now, if it runs, and in its later processes.
+    pub async fn set_clock_offset(&self, node: usize, offset_seconds: i64) -> anyhow::Result<()> {
+        let client = self.get_client(node);
+        if self.get_pid(node).is_some() {
+            let request = client
+                .build_request(Method::PUT, "/v1/clock")
+                .timeout(CLOCK_REQUEST_TIMEOUT);
+            client
+                .fetch_body(request.json(&json!({"offset_seconds": offset_seconds})))
+                .await?;
+        }
+        self.nodes[node]
+            .clock_offset_seconds
+            .store(offset_seconds, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Waits until a node exits that was not stopped through this value, and describes the exit.
+    pub async fn wait_for_crash(&self) -> anyhow::Error {
+        loop {
+            if let Some(error) = self.list_nodes().find_map(|node| self.reap_crashed(node)) {
+                return error;
+            }
+            tokio::time::sleep(EXIT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Runs `task`, but fails as soon as a node crashes.
+    pub async fn supervise<T>(
+        &self,
+        task: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        tokio::select! {
+            error = self.wait_for_crash() => Err(error),
+            result = task => result.map_err(|error| {
+                self.list_nodes().find_map(|node| self.reap_crashed(node)).unwrap_or(error)
+            }),
+        }
+    }
+
+    /// Stops every local node with SIGTERM, or with SIGKILL if it does not exit in time.
+    pub fn terminate(&self) {
+        self.processes.terminate_all(TERMINATION_TIMEOUT);
+    }
+
+    fn reap_crashed(&self, node: usize) -> Option<anyhow::Error> {
+        let (status, name) = (self.processes.reap_exited(node)?, &self.nodes[node].name);
+        Some(anyhow!(
+            "{name} exited ({status}); its log ends with:\n{}",
+            self.directory.read_log_tail(name)
+        ))
+    }
+
+    /// Returns whether it started a process, which it does unless the node has one.
+    fn spawn_node(&self, index: usize) -> anyhow::Result<bool> {
+        let node = &self.nodes[index];
+        if self.get_pid(index).is_some() {
+            return Ok(false);
+        }
+        node.prepare_directory(&self.genesis, &self.directory.get_peers_path(), false)?;
+        let offset_seconds = node.clock_offset_seconds.load(Ordering::Relaxed);
+        let arguments: [OsString; 4] = [
+            "serve".into(),
+            "--data-dir".into(),
+            node.data_directory.clone().into(),
+            format!("--clock-offset-seconds={offset_seconds}").into(),
+        ];
+        let log_path = self.directory.get_log_path(&node.name);
+        let result = self
+            .processes
+            .spawn(index, &self.executable, &arguments, &log_path);
+        result.with_context(|| {
+            format!(
+                "cannot start {} from {}",
+                node.name,
+                self.executable.display()
+            )
+        })
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.stop_nodes(self.list_nodes());
+        let local_nodes = self.nodes.iter().filter(|node| node.is_local());
+        local_nodes.for_each(|node| node.remove_boot_marker(&self.genesis));
+    }
+}

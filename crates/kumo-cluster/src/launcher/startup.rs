@@ -1,0 +1,212 @@
+//! Starts nodes, enrols the devices, and waits until the cluster is connected.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use reqwest::Method;
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use super::{Cluster, ClusterConfig};
+use crate::client::{NodeClient, Status, repeat_until};
+use crate::tasks::{map_concurrently, run_with_timeout};
+
+/// Hosts are started by hand, so a cluster may take long to come together.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// In a reused directory a node may have been removed, and then it never reconnects.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_CONCURRENT_STARTS: usize = 64;
+const MAX_MEMBERS_PER_REQUEST: usize = 5_000;
+
+impl Cluster {
+    /// Creates a cluster, starts every local node, and waits until all are enrolled and connected.
+    pub async fn launch(config: ClusterConfig) -> anyhow::Result<Arc<Cluster>> {
+        let cluster = Cluster::create(config)?;
+        cluster.connect_all().await?;
+        Ok(cluster)
+    }
+
+    /// Starts every local node, and waits until all are enrolled and connected.
+    pub async fn connect_all(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.supervise(self.start_and_wait()).await
+    }
+
+    async fn start_and_wait(self: &Arc<Self>) -> anyhow::Result<()> {
+        let is_reused = self.enrolled_device_count.load(Ordering::Relaxed) > 0;
+        self.start_hubs().await?;
+        self.start_nodes(self.list_devices()).await?;
+        let hub = self.get_client(0);
+        let wait_for_all = async {
+            // On another host, the enrolment is done once the last device is a member.
+            let last_name = self.plan.format_name(self.nodes.len() - 1);
+            let has_last =
+                |members: &Vec<Value>| members.iter().any(|member| member["name"] == last_name);
+            if !self.nodes[0].is_local() {
+                repeat_until(|| hub.list_items("/v1/members"), has_last).await?;
+            }
+            let length = hub.wait_for_confirmed_length(0).await?.confirmed_length;
+            let local_nodes = || {
+                self.list_nodes()
+                    .filter(|&node| self.nodes[node].is_local())
+            };
+            self.wait_for_confirmed_length(local_nodes(), length)
+                .await?;
+            let is_connected = |status: &Status| {
+                status.quorum && status.confirmer_state.as_deref() != Some("recovering")
+            };
+            self.map_clients(local_nodes(), move |client| async move {
+                Ok(client.wait_for_status(is_connected).await?)
+            })
+            .await
+        };
+        if !is_reused {
+            return run_with_timeout(STARTUP_TIMEOUT, "every node to connect", wait_for_all)
+                .await
+                .map(drop);
+        }
+        let Ok(result) = timeout(RECONNECT_TIMEOUT, wait_for_all).await else {
+            eprintln!("warning: not every node has reconnected after {RECONNECT_TIMEOUT:?}");
+            return Ok(());
+        };
+        result.map(drop)
+    }
+
+    /// Starts the local hubs. If `hub-00` is one of them, enrols the devices through it.
+    pub async fn start_hubs(self: &Arc<Self>) -> anyhow::Result<()> {
+        self.start_nodes(self.list_hubs()).await?;
+        if self.nodes[0].is_local() {
+            run_with_timeout(
+                STARTUP_TIMEOUT,
+                "the hubs to enrol the devices",
+                self.enrol_devices(),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Starts the local ones of `nodes` that are stopped, and waits until their APIs answer.
+    pub async fn start_nodes(
+        self: &Arc<Self>,
+        nodes: impl IntoIterator<Item = usize>,
+    ) -> anyhow::Result<()> {
+        let local_nodes = nodes
+            .into_iter()
+            .filter(|&node| self.nodes[node].is_local());
+        let start = |node: usize| {
+            let cluster = self.clone();
+            async move {
+                let description = format!("the API of {}", cluster.nodes[node].name);
+                run_with_timeout(STARTUP_TIMEOUT, &description, cluster.start_node(node)).await
+            }
+        };
+        map_concurrently(local_nodes, MAX_CONCURRENT_STARTS, start)
+            .await
+            .map(drop)
+    }
+
+    async fn start_node(self: &Arc<Self>, node: usize) -> anyhow::Result<()> {
+        // A paused process would never answer.
+        let _ = self.set_paused(node, false);
+        let mut has_spawned = false;
+        loop {
+            // The exit of an earlier process, which somebody has just killed, is no failure.
+            let crash = self.reap_crashed(node);
+            if has_spawned && self.get_pid(node).is_none() {
+                return Err(
+                    crash.unwrap_or_else(|| anyhow::anyhow!("{} exited", self.nodes[node].name))
+                );
+            }
+            let cluster = self.clone();
+            has_spawned |= tokio::task::spawn_blocking(move || cluster.spawn_node(node)).await??;
+            match self.get_client(node).get_status().await {
+                Ok(_) => return Ok(()),
+                Err(error) if error.is_transient() => sleep(START_POLL_INTERVAL).await,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn enrol_devices(&self) -> anyhow::Result<()> {
+        let admin = self.get_client(0);
+        let devices = &self.nodes[self.list_devices()];
+        let enrolled_count = self
+            .enrolled_device_count
+            .load(Ordering::Relaxed)
+            .min(devices.len());
+        for chunk in devices[enrolled_count..].chunks(MAX_MEMBERS_PER_REQUEST) {
+            admin.wait_for_status(|status| status.quorum).await?;
+            let members = chunk.iter().map(|device| {
+                json!({"name": device.name, "public_key": device.keypair.public_key(), "roles": ["writer"]})
+            });
+            let members: Vec<Value> = members.collect();
+            let send_request = || async {
+                let request = admin
+                    .build_request(Method::POST, "/v1/members")
+                    .json(&members);
+                match admin.fetch_json::<Value>(request).await {
+                    Err(error) if error.get_status() == Some(409) => Ok(false),
+                    result => result.map(|body| body["status"] != "pending"),
+                }
+            };
+            repeat_until(send_request, |&is_confirmed| is_confirmed)
+                .await
+                .context("cannot enrol the devices")?;
+            self.enrolled_device_count
+                .fetch_add(chunk.len(), Ordering::Relaxed);
+            self.write_plan()?;
+        }
+        Ok(())
+    }
+
+    /// Runs `task` with the client of each of `nodes`, all at once. Returns the results in order.
+    pub async fn map_clients<
+        T: Send + 'static,
+        F: Future<Output = anyhow::Result<T>> + Send + 'static,
+    >(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        task: impl Fn(NodeClient) -> F,
+    ) -> anyhow::Result<Vec<T>> {
+        map_concurrently(nodes, usize::MAX, |node| {
+            task(self.get_client(node).clone())
+        })
+        .await
+    }
+
+    /// Waits until the confirmed view of each of `nodes` has `min_length` entries.
+    pub async fn wait_for_confirmed_length(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+        min_length: u64,
+    ) -> anyhow::Result<()> {
+        let wait = |client: NodeClient| async move {
+            Ok(client.wait_for_confirmed_length(min_length).await?)
+        };
+        self.map_clients(nodes, wait).await.map(drop)
+    }
+
+    /// Reads `/v1/status` of each of `nodes`.
+    pub async fn fetch_statuses(
+        &self,
+        nodes: impl IntoIterator<Item = usize>,
+    ) -> anyhow::Result<Vec<Status>> {
+        self.map_clients(
+            nodes,
+            |client| async move { Ok(client.get_status().await?) },
+        )
+        .await
+    }
+
+    /// Returns the index of the leader that the hub with index `hub` knows, once it knows one.
+    pub async fn wait_for_leader(&self, hub: usize) -> anyhow::Result<usize> {
+        let status = self
+            .get_client(hub)
+            .wait_for_status(|status| status.leader.is_some())
+            .await?;
+        self.find_node(&status.leader.unwrap_or_default())
+    }
+}

@@ -1,0 +1,154 @@
+//! Verifies a cluster after its writers have stopped.
+//!
+//! Every saved operation must be in the order exactly once and unchanged, after its heads; all peers
+//! must have equal digests; and every outcome and the view must equal those of a plain replay.
+
+mod history;
+mod operation;
+mod saved;
+
+use std::collections::{HashMap, VecDeque};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use kumo_log::LogId;
+use reqwest::Method;
+use tokio::sync::mpsc;
+use tokio::time::sleep;
+
+pub use history::LogSummary;
+use history::{HistoryChecker, HistoryItem};
+pub use saved::{SavedOperations, read_batch};
+
+use crate::client::{Digest, MAX_PAGE_SIZE, NodeClient, repeat_until};
+use crate::launcher::Cluster;
+
+const MAX_PAGES_IN_FLIGHT: usize = 8;
+const DIGEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What a successful verification saw.
+#[derive(Debug)]
+pub struct Verification {
+    /// The digest of every peer.
+    pub digest: Digest,
+    /// The number of rows of the view, conflicts included.
+    pub row_count: usize,
+    /// Counts per log.
+    pub logs: HashMap<LogId, LogSummary>,
+}
+
+/// Verifies `cluster`, whose nodes must all be running and connected, against `saved`, which must
+/// have every operation that was ever written to it. Waits without limit for everything to be
+/// confirmed, so the caller needs a timeout.
+pub async fn verify_cluster(
+    cluster: &Cluster,
+    saved: &SavedOperations,
+) -> anyhow::Result<Verification> {
+    let digest = compare_digests(cluster).await?;
+    let (sender, mut receiver) = mpsc::channel::<Vec<HistoryItem>>(MAX_PAGES_IN_FLIGHT);
+    let mut checker = HistoryChecker::new(saved.copy_fingerprints());
+    let (length, view_hash) = (digest.length, digest.view_hash.clone());
+    let check = tokio::task::spawn_blocking(move || {
+        while let Some(items) = receiver.blocking_recv() {
+            items
+                .into_iter()
+                .try_for_each(|item| checker.check_item(item))?;
+        }
+        checker.finish(length, &view_hash)
+    });
+    stream_history(cluster, length, sender).await?;
+    let (logs, row_count) = check.await??;
+    Ok(Verification {
+        digest,
+        row_count,
+        logs,
+    })
+}
+
+/// Waits until every node has confirmed all that it holds, at one length, and then requires both
+/// views of all nodes to have one digest, which it returns.
+pub async fn compare_digests(cluster: &Cluster) -> anyhow::Result<Digest> {
+    let mut length = 0;
+    loop {
+        let read_both_views = move |client: NodeClient| async move {
+            let confirmed = client.wait_for_confirmed_length(length).await?;
+            Ok([
+                confirmed,
+                repeat_until(|| client.get_digest(), |_| true).await?,
+            ])
+        };
+        let digests = cluster
+            .map_clients(cluster.list_nodes(), read_both_views)
+            .await?;
+        length = digests
+            .iter()
+            .flatten()
+            .map(|digest| digest.length)
+            .max()
+            .unwrap_or(0);
+        if digests
+            .iter()
+            .flatten()
+            .all(|digest| digest.confirmed_length == length)
+        {
+            let expected = &digests[0][0];
+            for (node, views) in cluster.get_nodes().iter().zip(&digests) {
+                let is_equal = views.iter().all(|digest| digest == expected);
+                ensure!(
+                    is_equal,
+                    "{} has the digests {views:?}; hub-00 has {expected:?}",
+                    node.name
+                );
+            }
+            return Ok(expected.clone());
+        }
+        sleep(DIGEST_POLL_INTERVAL).await;
+    }
+}
+
+/// Reads the pages from the hubs in turn, several at a time, and sends them in order.
+async fn stream_history(
+    cluster: &Cluster,
+    length: u64,
+    sender: mpsc::Sender<Vec<HistoryItem>>,
+) -> anyhow::Result<()> {
+    let starts = (0..length).step_by(MAX_PAGE_SIZE);
+    let mut tasks = starts.zip(cluster.list_hubs().cycle()).map(|(start, hub)| {
+        let end = length.min(start + MAX_PAGE_SIZE as u64);
+        tokio::spawn(fetch_history(cluster.get_client(hub).clone(), start, end))
+    });
+    let mut in_flight = VecDeque::new();
+    loop {
+        in_flight.extend(tasks.by_ref().take(MAX_PAGES_IN_FLIGHT - in_flight.len()));
+        let Some(task) = in_flight.pop_front() else {
+            return Ok(());
+        };
+        // The checker stops receiving at its first error, which the caller then reports.
+        if sender.send(task.await??).await.is_err() {
+            return Ok(());
+        }
+    }
+}
+
+async fn fetch_history(
+    client: NodeClient,
+    start: u64,
+    end: u64,
+) -> anyhow::Result<Vec<HistoryItem>> {
+    let (mut items, mut position) = (Vec::new(), start);
+    while position < end {
+        let path = format!(
+            "/v1/history?view=confirmed&from={position}&limit={}",
+            end - position
+        );
+        let body = client
+            .fetch_body(client.build_request(Method::GET, &path))
+            .await?;
+        let page = tokio::task::spawn_blocking(move || history::parse_page(&body)).await?;
+        let page = page.with_context(|| format!("{path} of {}", client.get_name()))?;
+        ensure!(!page.is_empty(), "{path} of {} is empty", client.get_name());
+        position += page.len() as u64;
+        items.extend(page);
+    }
+    Ok(items)
+}

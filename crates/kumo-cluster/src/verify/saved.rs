@@ -1,0 +1,108 @@
+//! The record of every operation that a node acknowledged.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use kumo_log::{EntryId, LogId};
+use parking_lot::Mutex;
+use serde::Deserialize;
+
+use super::operation::{Fingerprint, fingerprint_written};
+use crate::client::{MAX_PAGE_SIZE, NodeClient};
+use crate::workload::OperationLines;
+
+/// A batch ends at this size, so that large values stay below the API's limit on a body.
+const MAX_BATCH_BYTES: usize = 4 << 20;
+
+pub(super) type FingerprintsByLog = HashMap<LogId, Vec<Option<Fingerprint>>>;
+
+/// The saved operations, as 8 bytes each. Clones share the record.
+#[derive(Clone, Default)]
+pub struct SavedOperations {
+    logs: Arc<Mutex<FingerprintsByLog>>,
+}
+
+#[derive(Deserialize)]
+struct ShortReceipt {
+    id: String,
+}
+
+impl SavedOperations {
+    /// Records that the node `writer` saved the JSON `operation` under `id`.
+    pub fn record(&self, writer: &str, id: &str, operation: &str) -> anyhow::Result<EntryId> {
+        let id: EntryId = id.parse()?;
+        let fingerprint = fingerprint_written(writer, operation)?;
+        let (mut logs, index) = (self.logs.lock(), usize::try_from(id.index)?);
+        let fingerprints = logs.entry(id.log).or_default();
+        fingerprints.resize(fingerprints.len().max(index + 1), None);
+        ensure!(
+            fingerprints[index].replace(fingerprint).is_none(),
+            "{writer} gave the id {id} to two operations"
+        );
+        Ok(id)
+    }
+
+    /// Saves `operations` at `client` in one request, records them, and returns their ids.
+    pub async fn write_batch(
+        &self,
+        client: &NodeClient,
+        operations: Vec<String>,
+    ) -> anyhow::Result<Vec<EntryId>> {
+        let receipts: Vec<ShortReceipt> = client.write_batch(&operations).await?;
+        let (writer, saved) = (client.get_name().to_owned(), self.clone());
+        let (receipt_count, line_count) = (receipts.len(), operations.len());
+        ensure!(
+            receipt_count == line_count,
+            "{writer} sent {receipt_count} receipts for {line_count} operations"
+        );
+        let record_all = move || {
+            let pairs = receipts.iter().zip(&operations);
+            pairs
+                .map(|(receipt, operation)| saved.record(&writer, &receipt.id, operation))
+                .collect()
+        };
+        if line_count == 1 {
+            record_all()
+        } else {
+            tokio::task::spawn_blocking(record_all).await?
+        }
+    }
+
+    /// Saves all of `lines` at `client` in large batches, and waits until they are confirmed there.
+    /// Returns their number.
+    pub async fn write_confirmed(
+        &self,
+        client: &NodeClient,
+        mut lines: OperationLines,
+    ) -> anyhow::Result<u64> {
+        let (mut operation_count, mut last_id) = (0, None);
+        while let Some(batch) = read_batch(&mut lines, MAX_PAGE_SIZE)? {
+            operation_count += batch.len() as u64;
+            last_id = self.write_batch(client, batch).await?.pop();
+        }
+        if let Some(id) = last_id {
+            client.wait_for_confirmation(&id.to_string()).await?;
+        }
+        Ok(operation_count)
+    }
+
+    pub(super) fn copy_fingerprints(&self) -> FingerprintsByLog {
+        self.logs.lock().clone()
+    }
+}
+
+/// Takes up to `max_line_count` lines that fit into one request. Returns `None` at the end.
+pub fn read_batch(
+    lines: &mut OperationLines,
+    max_line_count: usize,
+) -> anyhow::Result<Option<Vec<String>>> {
+    let (mut batch, mut byte_count) = (Vec::new(), 0);
+    while batch.len() < max_line_count && byte_count < MAX_BATCH_BYTES {
+        let Some(line) = lines.next() else { break };
+        let line = line.context("cannot read the workload")?;
+        byte_count += line.len();
+        batch.push(line);
+    }
+    Ok((!batch.is_empty()).then_some(batch))
+}
