@@ -52,5 +52,6 @@ pub enum Event {
 /// A share of a link's receive budget. The link stops reading while its budget is used up.
 #[derive(Debug)]
 pub struct Permit {
-    pub(crate) _share: OwnedSemaphorePermit,
+    pub(crate) _link_share: OwnedSemaphorePermit,
+    pub(crate) _unknown_key_share: Option<OwnedSemaphorePermit>,
 }

@@ -1,13 +1,29 @@
 //! The public handle of a running transport.
-#![allow(unused)]
 
-use std::{io, net::SocketAddr, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
 use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
 
-use crate::{Event, TransportConfig};
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+
+use crate::{
+    Event, TransportConfig,
+    config::MAX_SITE_BYTES,
+    engine::{Engine, Input},
+    socket::{self, ByteCounters},
+};
 
 /// A transport could not start.
 #[derive(Debug, thiserror::Error)]
@@ -20,6 +36,9 @@ pub enum StartError {
         /// The operating system's error.
         source: io::Error,
     },
+    /// The site's name is too long.
+    #[error("site {0:?} is longer than {MAX_SITE_BYTES} bytes")]
+    Site(String),
 }
 
 /// The state of one link that is up.
@@ -40,7 +59,29 @@ pub struct LinkInfo {
 /// A running transport. No method blocks, and all may be called from any thread. The transport
 /// stops when the last clone is dropped.
 #[derive(Clone)]
-pub struct Transport {}
+pub struct Transport(Arc<Handle>);
+
+struct Handle {
+    inputs: mpsc::UnboundedSender<Input>,
+    local_address: SocketAddr,
+    statistics: Arc<Statistics>,
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.inputs.send(Input::Shutdown).ok();
+    }
+}
+
+/// What the engine publishes for the handle.
+#[derive(Default)]
+pub(crate) struct Statistics {
+    pub bytes: Arc<ByteCounters>,
+    /// Each link that is up, with its current round trip in microseconds.
+    pub links: Mutex<BTreeMap<LinkId, (LinkInfo, Arc<AtomicU64>)>>,
+    pub timeout_count: AtomicU64,
+    pub connection_count: AtomicU64,
+}
 
 impl Transport {
     /// Listens and starts dialing, on the current tokio runtime. `on_event` is called from that
@@ -51,38 +92,96 @@ impl Transport {
         members: MemberSet,
         on_event: impl FnMut(Event) + Send + 'static,
     ) -> Result<Self, StartError> {
-        todo!()
+        if config.site.len() > MAX_SITE_BYTES {
+            return Err(StartError::Site(config.site));
+        }
+        let address = config.listen;
+        let (local_address, listener) = socket::listen(address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)))
+            .map_err(|source| StartError::Listen { address, source })?;
+        let config = TransportConfig {
+            listen: local_address,
+            ..config
+        };
+        let statistics = Arc::<Statistics>::default();
+        let (inputs, receiver) = mpsc::unbounded_channel();
+        let on_event = Box::new(on_event);
+        let engine = Engine::new(
+            config,
+            members,
+            inputs.clone(),
+            statistics.clone(),
+            on_event,
+        );
+        tokio::spawn(engine.run(listener, receiver));
+        Ok(Self(Arc::new(Handle {
+            inputs,
+            local_address,
+            statistics,
+        })))
+    }
+
+    fn submit(&self, input: Input) {
+        // After a shutdown, requests have no effect.
+        self.0.inputs.send(input).ok();
     }
 
     /// Queues a message. It is dropped if `link` is down.
-    pub fn send(&self, link: LinkId, lane: Lane, message: Bytes) {}
+    pub fn send(&self, link: LinkId, lane: Lane, message: Bytes) {
+        self.submit(Input::Send {
+            link,
+            lane,
+            message,
+        });
+    }
 
     /// Closes `link` after its queued control messages. [`Event::LinkDown`] follows.
-    pub fn close_link(&self, link: LinkId) {}
+    pub fn close_link(&self, link: LinkId) {
+        self.submit(Input::CloseLink(link));
+    }
 
     /// Replaces the members and confirmers.
-    pub fn set_members(&self, members: MemberSet) {}
+    pub fn set_members(&self, members: MemberSet) {
+        self.submit(Input::SetMembers(members));
+    }
 
     /// Closes the listener and every link.
-    pub fn shutdown(&self) {}
+    pub fn shutdown(&self) {
+        self.submit(Input::Shutdown);
+    }
 
     /// The address of the listening socket.
     pub fn local_address(&self) -> SocketAddr {
-        todo!()
+        self.0.local_address
     }
 
     /// The bytes written to all sockets since the start, TLS included.
     pub fn bytes_sent(&self) -> u64 {
-        0
+        self.0.statistics.bytes.sent.load(Ordering::Relaxed)
     }
 
     /// The bytes read from all sockets since the start, TLS included.
     pub fn bytes_received(&self) -> u64 {
-        0
+        self.0.statistics.bytes.received.load(Ordering::Relaxed)
+    }
+
+    /// The handshakes completed since the start, probes included.
+    pub fn connection_count(&self) -> u64 {
+        self.0.statistics.connection_count.load(Ordering::Relaxed)
+    }
+
+    /// The connections that ended since the start because the peer was silent.
+    pub fn timeout_count(&self) -> u64 {
+        self.0.statistics.timeout_count.load(Ordering::Relaxed)
     }
 
     /// The links that are up.
     pub fn list_links(&self) -> Vec<LinkInfo> {
-        Vec::new()
+        let links = self.0.statistics.links.lock();
+        let links = links.values().map(|(info, round_trip_micros)| LinkInfo {
+            round_trip: Duration::from_micros(round_trip_micros.load(Ordering::Relaxed)),
+            ..info.clone()
+        });
+        links.collect()
     }
 }

@@ -3,9 +3,17 @@
 //! [`Transport::start`] listens, dials the peers that [`kumo_sync::topology`] selects, and reports
 //! each link and its messages as [`Event`] values.
 
+mod address_book;
 mod config;
+mod connection;
+mod connector;
+mod engine;
 mod event;
+mod gossip;
 mod handle;
+mod resume;
+mod socket;
+mod tls;
 
 pub use config::{ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file};
 pub use event::{Event, Permit};

@@ -93,7 +93,12 @@ impl DialPlan<'_> {
 
     /// Orders the targets of one purpose. The devices of a site agree on the order of its
     /// addresses, so that they meet at the first one that answers.
-    fn rank_target(&self, purpose: Purpose, address: &Address, target: &Target) -> impl Ord + use<> {
+    fn rank_target(
+        &self,
+        purpose: Purpose,
+        address: &Address,
+        target: &Target,
+    ) -> impl Ord + use<> {
         let shuffle_key = (purpose == Purpose::Probe).then_some(target.shuffle_key);
         let hub_index = self.find_hub_index(address, target);
         let key = (target.key.is_none(), target.key);
@@ -197,7 +202,10 @@ impl Dialer {
                 Ok(address) => address,
                 Err(retry_time) => return retry_time,
             };
-            let dials = self.dials.iter().filter(|(_, dial)| dial.purpose == purpose);
+            let dials = self
+                .dials
+                .iter()
+                .filter(|(_, dial)| dial.purpose == purpose);
             if dials.clone().count() >= limits.max_dial_count {
                 // The longer a search lasts, the slower it rotates: an outage of days costs few
                 // bytes, and a very slow link gets enough time in the end.
@@ -213,12 +221,22 @@ impl Dialer {
                 actions.push_back(Action::CancelDial(oldest));
             }
             let is_urgent = match purpose {
-                Purpose::Hub => plan.hubs.iter().take(URGENT_HUB_COUNT).any(|hub| *hub == address),
+                Purpose::Hub => plan
+                    .hubs
+                    .iter()
+                    .take(URGENT_HUB_COUNT)
+                    .any(|hub| *hub == address),
                 Purpose::Mesh | Purpose::Site => true,
                 Purpose::Shortcut | Purpose::Probe => false,
             };
             let started_at = now;
-            self.dials.insert(address.clone(), Dial { purpose, started_at });
+            self.dials.insert(
+                address.clone(),
+                Dial {
+                    purpose,
+                    started_at,
+                },
+            );
             self.delay_purpose(purpose, now + limits.dial_interval);
             actions.push_back(Action::Dial { address, is_urgent });
         }

@@ -214,7 +214,10 @@ impl Topology {
             Some(_) => Need::None,
         };
         let peer_need = state.received.as_ref().map(|status| status.need);
-        let kind = match (need, peer_need.filter(|need| is_member && need.keeps_link())) {
+        let kind = match (
+            need,
+            peer_need.filter(|need| is_member && need.keeps_link()),
+        ) {
             (Need::Upstream, _) => Some(LinkKind::Upstream),
             (Need::Other, _) if is_mesh => Some(LinkKind::Mesh),
             (_, Some(Need::Upstream)) => Some(LinkKind::Downstream),

@@ -274,14 +274,17 @@ impl Topology {
                 self.targets.add(address, source, &self.members);
             }
             if let Some(address) = state.dialed.as_ref().filter(|_| key == state.peer) {
-                self.targets.identify(address, key, Some(site), &self.members);
+                self.targets
+                    .identify(address, key, Some(site), &self.members);
             }
             self.hubs = None;
         }
     }
 
     fn get_preferred_hub(&mut self) -> Option<Address> {
-        let hubs = self.hubs.get_or_insert_with(|| self.targets.list_hubs(self.node.site));
+        let hubs = self
+            .hubs
+            .get_or_insert_with(|| self.targets.list_hubs(self.node.site));
         hubs.first().cloned()
     }
 
@@ -304,7 +307,11 @@ impl Topology {
     fn build_confirmer_route(&self) -> Route {
         let confirmers = &self.members.confirmers;
         let mesh = confirmers.iter().filter(|key| {
-            let link = self.links.by_peer.get(key).and_then(|link| self.links.get(*link));
+            let link = self
+                .links
+                .by_peer
+                .get(key)
+                .and_then(|link| self.links.get(*link));
             **key == self.node.key || link.is_some_and(|link| link.received.is_some())
         });
         let group = match mesh.clone().next() {

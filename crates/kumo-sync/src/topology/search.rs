@@ -117,7 +117,11 @@ impl Topology {
         }
         if self.is_relay() {
             let has_links = self.links.iter().any(|(link, _)| self.is_mutual(link));
-            let delay = if has_links { SITE_DELAY } else { Duration::ZERO };
+            let delay = if has_links {
+                SITE_DELAY
+            } else {
+                Duration::ZERO
+            };
             purposes.insert(Purpose::Site, delay);
         }
         if is_searching || (self.is_relay() && !self.route.has_hub_uplink()) {

@@ -1,0 +1,239 @@
+//! The signed address of each member, and the file in which they are remembered.
+
+use std::{collections::BTreeMap, fs, io, path::Path};
+
+use kumo_log::{DatabaseId, DecodeError, Domain, Keypair, PublicKey, Signature, codec};
+use kumo_sync::topology::{Address, LinkId, MemberSet, SiteId};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::parse_address;
+
+const FILE_VERSION: u8 = 1;
+/// The most records that are kept for keys that are not known members yet.
+const MAX_UNKNOWN_RECORDS: usize = 2048;
+/// How often a process supersedes another record of its own key. A cloned device would otherwise
+/// compete with its original without end.
+const MAX_CORRECTIONS: u32 = 3;
+
+/// Where a member accepts connections, signed by that member.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    pub key: PublicKey,
+    /// The record with the highest version wins. It is a counter, since clocks may be wrong.
+    pub version: u32,
+    pub site: SiteId,
+    pub address: Address,
+    signature: Signature,
+}
+
+impl Record {
+    pub fn encode_content(&self) -> Vec<u8> {
+        codec::encode(&(self.key, self.version, self.site, &self.address))
+    }
+
+    fn supersedes(&self, other: &Self) -> bool {
+        (self.version, self.site, &self.address) > (other.version, other.site, &other.address)
+    }
+
+    fn is_authentic(&self, database: &DatabaseId) -> bool {
+        let content = self.encode_content();
+        parse_address(self.address.as_str()).is_ok()
+            && self
+                .key
+                .verify(Domain::Address, database, &content, &self.signature)
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct StoredRecord {
+    pub record: Record,
+    /// The book's sequence number when the record last became worth sending.
+    pub sequence: u64,
+    /// The link that supplied the record.
+    pub source: Option<LinkId>,
+    pub is_member: bool,
+}
+
+/// The newest known record of each key.
+#[derive(Debug)]
+pub(crate) struct AddressBook {
+    database: DatabaseId,
+    keypair: Keypair,
+    records: BTreeMap<PublicKey, StoredRecord>,
+    /// Counts the changes to `records`.
+    sequence: u64,
+    own_location: Option<(SiteId, Address)>,
+    correction_count: u32,
+}
+
+impl AddressBook {
+    pub fn new(database: DatabaseId, keypair: Keypair) -> Self {
+        Self {
+            database,
+            keypair,
+            records: BTreeMap::new(),
+            sequence: 0,
+            own_location: None,
+            correction_count: 0,
+        }
+    }
+
+    pub fn sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = &StoredRecord> {
+        self.records.values()
+    }
+
+    fn store(&mut self, record: Record, source: Option<LinkId>, is_member: bool) {
+        self.sequence += 1;
+        let sequence = self.sequence;
+        let stored = StoredRecord {
+            record,
+            sequence,
+            source,
+            is_member,
+        };
+        self.records.insert(stored.record.key, stored);
+    }
+
+    /// Signs a new record for this node, unless the current one has `site` and `address`.
+    pub fn set_own_location(&mut self, site: SiteId, address: Address) {
+        self.own_location = Some((site, address.clone()));
+        let key = self.keypair.public_key();
+        let current = self.records.get(&key).map(|stored| &stored.record);
+        if current.is_some_and(|record| record.site == site && record.address == address) {
+            return;
+        }
+        let version = current.map_or(0, |record| record.version.saturating_add(1));
+        let signature = Signature::default();
+        let mut record = Record {
+            key,
+            version,
+            site,
+            address,
+            signature,
+        };
+        record.signature =
+            self.keypair
+                .sign(Domain::Address, &self.database, &record.encode_content());
+        self.store(record, None, true);
+    }
+
+    /// Stores `record` if it is authentic and newer than the stored one.
+    pub fn merge(&mut self, record: Record, source: LinkId, members: &MemberSet) {
+        let is_own = record.key == self.keypair.public_key();
+        let is_member = is_own || members.members.contains(&record.key);
+        let is_acceptable = match self.records.get(&record.key) {
+            Some(stored) => record.supersedes(&stored.record),
+            None => is_member || self.records.len() < members.members.len() + MAX_UNKNOWN_RECORDS,
+        };
+        if !is_acceptable || !record.is_authentic(&self.database) {
+            return;
+        }
+        self.store(record, Some(source), is_member);
+        if is_own
+            && self.correction_count < MAX_CORRECTIONS
+            && let Some((site, address)) = self.own_location.clone()
+        {
+            self.correction_count += 1;
+            self.set_own_location(site, address);
+        }
+    }
+
+    /// Marks the records of new members as changed, so that they are used and sent.
+    pub fn update_members(&mut self, members: &MemberSet) {
+        let own_key = self.keypair.public_key();
+        for (key, stored) in &mut self.records {
+            let is_member = *key == own_key || members.members.contains(key);
+            if is_member && !stored.is_member {
+                self.sequence += 1;
+                stored.sequence = self.sequence;
+            }
+            stored.is_member = is_member;
+        }
+    }
+
+    /// Encodes the members' records as a version byte, the records and a checksum.
+    pub fn encode_file(&self) -> Vec<u8> {
+        let members = self.records().filter(|stored| stored.is_member);
+        let records: Vec<_> = members.map(|stored| &stored.record).collect();
+        let mut bytes = codec::encode(&(FILE_VERSION, self.database, records));
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
+    }
+
+    /// Adds the records of a file. They count as members' until [`Self::update_members`], so that
+    /// a node that lost its membership can still dial them.
+    pub fn load_file(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        let (content, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Truncated)?;
+        if xxh3_64(content).to_le_bytes() != *checksum {
+            return Err(DecodeError::Invalid("address file checksum"));
+        }
+        let (header, rest) = codec::decode_prefix::<(u8, DatabaseId)>("address file", content)?;
+        if header != (FILE_VERSION, self.database) {
+            return Err(DecodeError::Invalid("address file version or database"));
+        }
+        for record in codec::decode::<Vec<Record>>("address file", rest)? {
+            self.store(record, None, true);
+        }
+        Ok(())
+    }
+}
+
+/// Replaces the file at `path`. It is not synced: a damaged file only loses addresses.
+pub(crate) fn write_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_extension("tmp");
+    fs::write(&temporary_path, bytes)?;
+    fs::rename(temporary_path, path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_book(seed: u8, address: &str) -> AddressBook {
+        let mut book = AddressBook::new(DatabaseId::default(), Keypair::from_seed([seed; 32]));
+        book.set_own_location(SiteId::from_name("camp"), Address::new(address));
+        book
+    }
+
+    fn get_own_record(book: &AddressBook) -> Record {
+        book.records[&book.keypair.public_key()].record.clone()
+    }
+
+    #[test]
+    fn record_with_a_changed_address_is_ignored() {
+        let mut book = create_book(1, "a:1");
+        let mut record = get_own_record(&create_book(2, "b:1"));
+        record.address = Address::new("c:1");
+        book.merge(record, LinkId(0), &MemberSet::default());
+        assert_eq!(book.records().count(), 1);
+    }
+
+    #[test]
+    fn wiped_node_supersedes_its_old_record() {
+        let mut old_book = create_book(1, "x:1");
+        old_book.set_own_location(SiteId::from_name("camp"), Address::new("y:1"));
+        let mut book = create_book(1, "a:1");
+        book.merge(get_own_record(&old_book), LinkId(0), &MemberSet::default());
+        let record = get_own_record(&book);
+        assert_eq!((record.version, record.address.as_str()), (2, "a:1"));
+    }
+
+    #[test]
+    fn file_round_trips_and_damage_is_detected() {
+        let bytes = create_book(2, "b:1").encode_file();
+        let mut book = create_book(1, "a:1");
+        for index in 0..bytes.len() {
+            let mut damaged = bytes.clone();
+            damaged[index] ^= 1;
+            assert!(book.load_file(&damaged).is_err());
+            assert!(book.load_file(&bytes[..index]).is_err());
+        }
+        book.load_file(&bytes).unwrap();
+        assert_eq!(book.records().count(), 2);
+    }
+}

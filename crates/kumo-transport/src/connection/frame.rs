@@ -1,0 +1,73 @@
+//! The frames of a connection. `docs/formats/transport.md` describes them.
+
+use kumo_log::codec;
+use serde::{Deserialize, Serialize};
+
+use crate::MAX_MESSAGE_BYTES;
+
+/// An ordered sequence of messages within a connection. A smaller value has a higher priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Channel {
+    /// The topology's statuses.
+    Status,
+    /// The replica's control lane.
+    Control,
+    /// Address records.
+    Gossip,
+    /// The replica's bulk lane.
+    Bulk,
+}
+
+impl Channel {
+    pub const ALL: [Self; 4] = [Self::Status, Self::Control, Self::Gossip, Self::Bulk];
+
+    pub fn max_message_bytes(self) -> usize {
+        match self {
+            Self::Status | Self::Gossip => 16 << 10,
+            Self::Control | Self::Bulk => MAX_MESSAGE_BYTES,
+        }
+    }
+}
+
+/// A number of bytes at the start of the message that has a given digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Prefix {
+    pub digest: [u8; 16],
+    pub length: u32,
+}
+
+/// Identifies a message for resumption. The replica authenticates the content, so the digest only
+/// has to detect accidents.
+pub(crate) fn compute_digest(message: &[u8]) -> [u8; 16] {
+    xxhash_rust::xxh3::xxh3_128(message).to_le_bytes()
+}
+
+/// A frame's header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Frame {
+    /// Starts a message. The first `chunk_length` bytes after the `skipped` ones follow.
+    Start {
+        channel: Channel,
+        message_length: u32,
+        chunk_length: u32,
+        /// Set if the message is resumable. The length is 0, or that of an offered prefix.
+        skipped: Option<Prefix>,
+    },
+    /// The next `chunk_length` bytes of the channel's message follow.
+    Continue { channel: Channel, chunk_length: u32 },
+    /// Requests a pong, and promises that the sender is never silent for more than `interval_ms`.
+    Ping { interval_ms: u16 },
+    /// Answers the oldest `ping_count` unanswered pings.
+    Pong { ping_count: u32 },
+    /// The sender has this prefix of a bulk message from an earlier connection.
+    Offer(Prefix),
+}
+
+impl Frame {
+    /// Appends the header's length as one byte, and the header.
+    pub fn encode(&self, output: &mut Vec<u8>) {
+        let header = codec::encode(self);
+        output.push(header.len() as u8);
+        output.extend_from_slice(&header);
+    }
+}

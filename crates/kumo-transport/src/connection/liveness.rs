@@ -1,0 +1,136 @@
+//! Decides when to ping, and when a silent peer has failed.
+//!
+//! Any byte from the peer proves that it is alive, so a pong that is late behind data is no failure.
+
+use std::time::Duration;
+
+/// The longest heartbeat interval that a peer may announce, and the one assumed until it does.
+pub(crate) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
+/// The time allowed for an answer, besides multiples of the measured delay.
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest measured delay that counts.
+const MAX_DELAY: Duration = Duration::from_secs(20);
+/// How long the peer may be silent after messages were exchanged before it is pinged.
+const ACTIVE_PING_DELAY: Duration = Duration::from_millis(750);
+/// A timer that fires later than this shows that the machine is overloaded or was paused.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
+
+/// The failure detector of one connection.
+#[derive(Debug)]
+pub(super) struct Liveness {
+    pub interval: Duration,
+    pub peer_interval: Duration,
+    last_sent_at: Duration,
+    last_heard_at: Duration,
+    /// When the first ping since the peer's last byte was sent.
+    pinged_at: Option<Duration>,
+    /// Whether messages were exchanged since the last ping.
+    is_active: bool,
+    /// A decaying maximum of round trips and of this process's own scheduling delays.
+    peak_delay: Duration,
+}
+
+impl Liveness {
+    /// `handshake_time` bounds the round trip until that is measured.
+    pub fn new(interval: Duration, handshake_time: Duration) -> Self {
+        Self {
+            interval,
+            peer_interval: MAX_HEARTBEAT_INTERVAL,
+            last_sent_at: Duration::ZERO,
+            last_heard_at: Duration::ZERO,
+            pinged_at: None,
+            is_active: false,
+            peak_delay: handshake_time.min(MAX_DELAY),
+        }
+    }
+
+    pub fn record_sent(&mut self, now: Duration) {
+        self.last_sent_at = now;
+    }
+
+    pub fn record_message(&mut self) {
+        self.is_active = true;
+    }
+
+    pub fn record_heard(&mut self, time: Duration) {
+        if time > self.last_heard_at {
+            self.last_heard_at = time;
+            self.pinged_at = self.pinged_at.filter(|pinged_at| *pinged_at > time);
+        }
+    }
+
+    pub fn record_ping(&mut self, now: Duration) {
+        self.pinged_at.get_or_insert(now);
+        self.is_active = false;
+    }
+
+    /// `is_first` discards the handshake time, which includes any partition that the dial waited out.
+    pub fn record_round_trip(&mut self, round_trip: Duration, is_first: bool) {
+        let previous = if is_first {
+            Duration::ZERO
+        } else {
+            self.peak_delay * 7 / 8
+        };
+        self.peak_delay = round_trip.clamp(previous, MAX_DELAY);
+    }
+
+    /// Records that a timer fired `delay` late. Peers on an overloaded machine are late too.
+    pub fn record_timer_delay(&mut self, delay: Duration) {
+        if delay > MAX_TIMER_DELAY {
+            self.peak_delay = self.peak_delay.max((2 * delay).min(MIN_TIMEOUT));
+        }
+    }
+
+    /// An end that is not reading cannot answer pings, so it sends its own more often than the
+    /// peer's shortest timeout.
+    pub fn get_ping_time(&self, is_reading: bool) -> Duration {
+        if !is_reading {
+            return self.last_sent_at + ACTIVE_PING_DELAY;
+        }
+        let heartbeat_time = self.last_sent_at + self.interval;
+        match self.is_active && self.pinged_at.is_none() {
+            true => heartbeat_time.min(self.last_heard_at + ACTIVE_PING_DELAY),
+            false => heartbeat_time,
+        }
+    }
+
+    /// When the peer has failed if no byte arrives until then.
+    pub fn get_failure_time(&self) -> Duration {
+        let heartbeat_time = self.last_heard_at + self.peer_interval;
+        let expected_at = heartbeat_time.min(self.pinged_at.unwrap_or(Duration::MAX));
+        expected_at + MIN_TIMEOUT + 3 * self.peak_delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn timeout_grows_with_the_round_trip() {
+        let mut liveness = Liveness::new(SECOND, 40 * SECOND);
+        liveness.record_round_trip(Duration::ZERO, true);
+        liveness.record_ping(SECOND);
+        assert_eq!(liveness.get_failure_time(), 3 * SECOND);
+        liveness.record_round_trip(10 * SECOND, false);
+        assert_eq!(liveness.get_failure_time(), 33 * SECOND);
+    }
+
+    #[test]
+    fn any_byte_answers_a_ping() {
+        let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.record_ping(SECOND);
+        liveness.record_heard(2 * SECOND);
+        assert_eq!(liveness.get_failure_time(), 8 * SECOND);
+    }
+
+    #[test]
+    fn late_timer_extends_the_timeout() {
+        let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.record_ping(SECOND);
+        liveness.record_timer_delay(SECOND / 2);
+        assert_eq!(liveness.get_failure_time(), 6 * SECOND);
+    }
+}

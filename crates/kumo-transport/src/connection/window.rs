@@ -1,0 +1,206 @@
+//! Limits the bytes in flight to about twice the path's bandwidth-delay product.
+//!
+//! A control message waits behind every bulk byte that was sent before it, in any buffer on the
+//! path. Socket options reach only the local buffer, so the limit is enforced end to end: a pong
+//! acknowledges everything that was sent before its ping.
+
+use std::{collections::VecDeque, time::Duration};
+
+const MIN_WINDOW_BYTES: u64 = 8 << 10;
+const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
+/// The smallest window on a LAN or between hubs, where a delay is a busy peer and not a queue.
+const FAST_LINK_WINDOW_BYTES: u64 = 512 << 10;
+/// A link with a shorter round trip is a LAN.
+const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
+/// Queueing that is allowed besides one round trip, for scheduling delays at both ends.
+const EXTRA_DELAY: Duration = Duration::from_millis(50);
+/// The number of pings per window of data.
+const PINGS_PER_WINDOW: u64 = 8;
+/// The most bytes that are written at once.
+const MAX_BATCH_BYTES: u64 = 60 << 10;
+
+#[derive(Debug)]
+struct Ping {
+    sent_at: Duration,
+    /// The bytes sent before this ping.
+    offset: u64,
+    in_flight_count: u64,
+    is_window_limited: bool,
+}
+
+/// The send window of one connection.
+#[derive(Debug, Default)]
+pub(super) struct Window {
+    pub is_mesh: bool,
+    sent_count: u64,
+    pinged_count: u64,
+    acknowledged_count: u64,
+    pings: VecDeque<Ping>,
+    base_round_trip: Option<Duration>,
+    /// The highest delivery rates of the current and the previous period, in bytes per second.
+    max_rates: [f64; 2],
+    period_end: Duration,
+    /// Whether the rate has been measured with a full window.
+    is_rate_known: bool,
+}
+
+impl Window {
+    /// The round trip of the path with empty queues.
+    pub fn base_round_trip(&self) -> Option<Duration> {
+        self.base_round_trip
+    }
+
+    fn compute_size(&self) -> u64 {
+        let base = self.base_round_trip.unwrap_or(MAX_LAN_ROUND_TRIP);
+        let min_size = if self.is_mesh || base < MAX_LAN_ROUND_TRIP {
+            FAST_LINK_WINDOW_BYTES
+        } else if self.is_rate_known {
+            MIN_WINDOW_BYTES
+        } else {
+            INITIAL_WINDOW_BYTES
+        };
+        let rate = self.max_rates[0].max(self.max_rates[1]);
+        let size = rate * (2 * base + EXTRA_DELAY).as_secs_f64();
+        (size as u64).clamp(min_size, MAX_WINDOW_BYTES)
+    }
+
+    /// Whether more bulk bytes may be sent.
+    pub fn is_open(&self) -> bool {
+        self.sent_count - self.acknowledged_count < self.compute_size()
+    }
+
+    /// How many bytes to write at once. A TLS record is usable only once all of it has arrived,
+    /// so slow links get small ones.
+    pub fn compute_batch_length(&self) -> usize {
+        (self.compute_size() / PINGS_PER_WINDOW).min(MAX_BATCH_BYTES) as usize
+    }
+
+    /// Counts sent bytes, and returns whether a ping must follow them.
+    pub fn record_sent(&mut self, byte_count: usize) -> bool {
+        self.sent_count += byte_count as u64;
+        self.sent_count - self.pinged_count >= self.compute_size() / PINGS_PER_WINDOW
+    }
+
+    pub fn record_ping(&mut self, now: Duration) {
+        self.pinged_count = self.sent_count;
+        self.pings.push_back(Ping {
+            sent_at: now,
+            offset: self.sent_count,
+            in_flight_count: self.sent_count - self.acknowledged_count,
+            is_window_limited: !self.is_open(),
+        });
+    }
+
+    pub fn unanswered_ping_count(&self) -> usize {
+        self.pings.len()
+    }
+
+    /// Acknowledges the oldest `ping_count` pings. Returns the newest one's round trip, or `None`
+    /// if there are not that many.
+    pub fn record_pong(&mut self, now: Duration, ping_count: usize) -> Option<Duration> {
+        if ping_count > self.pings.len() {
+            return None;
+        }
+        let ping = self.pings.drain(..ping_count).next_back()?;
+        self.acknowledged_count = ping.offset;
+        let round_trip = now
+            .saturating_sub(ping.sent_at)
+            .max(Duration::from_micros(10));
+        let base = match self.base_round_trip {
+            Some(base) if base < round_trip => {
+                // With almost nothing in flight, a longer round trip means a longer path.
+                let is_unloaded = ping.in_flight_count <= MIN_WINDOW_BYTES * 5 / 4;
+                if is_unloaded {
+                    base + (round_trip - base) / 8
+                } else {
+                    base
+                }
+            }
+            _ => round_trip,
+        };
+        self.base_round_trip = Some(base);
+        // Only a full window shows that the rate has fallen.
+        if ping.is_window_limited && now >= self.period_end {
+            self.max_rates = [0.0, self.max_rates[0]];
+            self.period_end = now + (4 * base).max(Duration::from_secs(2));
+            self.is_rate_known = true;
+        }
+        let rate = ping.in_flight_count as f64 / round_trip.as_secs_f64();
+        self.max_rates[0] = self.max_rates[0].max(rate);
+        Some(round_trip)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends for 120 s through a bottleneck. Returns its utilization and the final queueing delay.
+    fn run_transfer(
+        window: &mut Window,
+        start: Duration,
+        rate: f64,
+        round_trip: Duration,
+    ) -> (f64, Duration) {
+        let end = start + Duration::from_secs(120);
+        let (mut now, mut idle_at, mut byte_count) = (start, start, 0);
+        let mut pongs = VecDeque::new();
+        while now < end {
+            while window.is_open() {
+                let length = window.compute_batch_length();
+                idle_at = idle_at.max(now) + Duration::from_secs_f64(length as f64 / rate);
+                byte_count += length;
+                if window.record_sent(length) {
+                    window.record_ping(now);
+                    pongs.push_back(idle_at + round_trip);
+                }
+            }
+            now = pongs
+                .pop_front()
+                .expect("a closed window has a ping in flight");
+            window.record_pong(now, 1);
+        }
+        for time in pongs {
+            window.record_pong(time, 1);
+        }
+        let utilization = byte_count as f64 / rate / (idle_at - start).as_secs_f64();
+        (utilization, idle_at.saturating_sub(now))
+    }
+
+    fn create_window(round_trip: Duration) -> Window {
+        let mut window = Window::default();
+        window.record_ping(Duration::ZERO);
+        window.record_pong(round_trip, 1);
+        window
+    }
+
+    #[test]
+    fn window_fills_the_link_and_keeps_the_queue_short() {
+        for (rate, round_trip_ms) in [(2.5e3, 2000), (64e3, 600), (250e3, 600), (12.5e6, 100)] {
+            let round_trip = Duration::from_millis(round_trip_ms);
+            let mut window = create_window(round_trip);
+            let (utilization, delay) = run_transfer(&mut window, round_trip, rate, round_trip);
+            assert!(
+                utilization > 0.97,
+                "utilization {utilization} at rate {rate}"
+            );
+            assert!(delay < 3 * round_trip, "delay {delay:?} at rate {rate}");
+        }
+    }
+
+    #[test]
+    fn window_recovers_when_the_path_becomes_longer() {
+        let mut window = create_window(Duration::from_millis(20));
+        let (start, round_trip) = (Duration::from_secs(1), Duration::from_millis(600));
+        let (utilization, _) = run_transfer(&mut window, start, 250e3, round_trip);
+        assert!(utilization > 0.85, "utilization {utilization}");
+    }
+
+    #[test]
+    fn pong_without_a_ping_is_refused() {
+        let mut window = create_window(Duration::from_millis(1));
+        assert_eq!(window.record_pong(Duration::from_secs(1), 1), None);
+        assert_eq!(window.record_pong(Duration::from_secs(1), 0), None);
+    }
+}

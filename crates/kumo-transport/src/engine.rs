@@ -1,0 +1,494 @@
+//! The task that joins the topology, the connections and the transport's user.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    net::{IpAddr, SocketAddr, UdpSocket},
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kumo_log::{DecodeError, PublicKey, codec};
+use kumo_sync::topology::{
+    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, SiteId, Topology,
+};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    Event, LinkInfo, MAX_MESSAGE_BYTES, Permit, TransportConfig,
+    connection::{Channel, Command, Connection, LinkError, Resources, Settings},
+    connector::{Connector, Dials, TaskGuard},
+    gossip::Gossip,
+    handle::Statistics,
+    resume::PartialMessage,
+    tls::{Session, Tls, build_protocol_name},
+};
+
+/// The heartbeat interval within a site and between hubs.
+const LOCAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1_250);
+/// The heartbeat interval on an uplink. A ping, its pong and their IP headers are about 210 bytes.
+const UPLINK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+/// How much longer the accepting end waits, so that on an idle link it only answers.
+const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
+/// The bytes of large messages from all inbound unknown keys that are in memory at once.
+const UNKNOWN_KEY_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
+
+/// A request from the handle, or a report from another task.
+pub(crate) enum Input {
+    Send {
+        link: LinkId,
+        lane: Lane,
+        message: Bytes,
+    },
+    CloseLink(LinkId),
+    SetMembers(MemberSet),
+    Shutdown,
+    Accepted(Session),
+    Message {
+        link: LinkId,
+        channel: Channel,
+        bytes: Bytes,
+        permit: Permit,
+    },
+    BulkDrained {
+        link: LinkId,
+        byte_count: usize,
+    },
+    Closed {
+        link: LinkId,
+        peer: PublicKey,
+        error: Option<LinkError>,
+        partial_message: Option<PartialMessage>,
+    },
+}
+
+/// The engine's end of one connection.
+struct Link {
+    commands: mpsc::UnboundedSender<Command>,
+    peer: PublicKey,
+    is_outbound: bool,
+    remote_address: SocketAddr,
+    round_trip_micros: Arc<AtomicU64>,
+    settings: Settings,
+    /// Set while the link is up.
+    kind: Option<LinkKind>,
+}
+
+pub(crate) struct Engine {
+    config: TransportConfig,
+    site: SiteId,
+    started_at: Instant,
+    topology: Topology,
+    gossip: Gossip,
+    connector: Connector,
+    dials: Dials,
+    resources: Resources,
+    links: BTreeMap<LinkId, Link>,
+    next_link: LinkId,
+    /// The IP in this node's address, if it is taken from its connections.
+    detected_ip: Option<IpAddr>,
+    statistics: Arc<Statistics>,
+    on_event: Box<dyn FnMut(Event) + Send>,
+}
+
+impl Engine {
+    pub fn new(
+        mut config: TransportConfig,
+        members: MemberSet,
+        inputs: mpsc::UnboundedSender<Input>,
+        statistics: Arc<Statistics>,
+        on_event: Box<dyn FnMut(Event) + Send>,
+    ) -> Self {
+        let site = SiteId::from_name(&config.site);
+        let mut topology = Topology::new(config.keypair.public_key(), site, members);
+        for hint in std::mem::take(&mut config.peers) {
+            let source = AddressSource::Configured {
+                site: hint.site.as_deref().map(SiteId::from_name),
+                is_hub: hint.site.is_none_or(|site| site.starts_with("hub")),
+            };
+            topology.add_address(&hint.address, source);
+        }
+        let mut engine = Self {
+            site,
+            started_at: Instant::now(),
+            gossip: Gossip::open(&config, &mut topology),
+            topology,
+            connector: Connector {
+                tls: Tls::new(&config.keypair, vec![build_protocol_name(&config.database)]),
+                source_ip: config.listen.ip(),
+                counters: statistics.bytes.clone(),
+                inputs: inputs.clone(),
+            },
+            dials: Dials::default(),
+            resources: Resources {
+                inputs,
+                partial_messages: Arc::default(),
+                unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
+            },
+            links: BTreeMap::new(),
+            next_link: LinkId(0),
+            detected_ip: None,
+            statistics,
+            on_event,
+            config,
+        };
+        let listen = Some(engine.config.listen).filter(|listen| !listen.ip().is_unspecified());
+        if let Some(address) = engine
+            .config
+            .advertise
+            .clone()
+            .or(listen.map(Address::from))
+        {
+            engine.set_own_address(address);
+        }
+        engine
+    }
+
+    pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let acceptor = tokio::spawn(self.connector.clone().accept_connections(listener));
+        let _acceptor = TaskGuard(acceptor.abort_handle());
+        let mut timer = pin!(sleep_until(self.started_at));
+        loop {
+            self.perform_due_actions();
+            let deadlines = [self.topology.next_deadline(), self.gossip.next_deadline()];
+            let deadline = deadlines.into_iter().flatten().min();
+            let deadline = deadline.map(|time| self.started_at + time);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                Some((address, result)) = self.dials.wait_for_result() => {
+                    self.handle_dial_result(address, result);
+                }
+                input = inputs.recv() => match input {
+                    None | Some(Input::Shutdown) => break,
+                    Some(input) => self.handle_input(input),
+                },
+                () = &mut timer, if deadline.is_some() => {}
+            }
+        }
+        self.statistics.links.lock().clear();
+    }
+
+    fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn send_command(&self, link: LinkId, command: Command) {
+        if let Some(link) = self.links.get(&link) {
+            // A connection that has ended reports that itself.
+            link.commands.send(command).ok();
+        }
+    }
+
+    fn is_up(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|link| link.kind.is_some())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Send {
+                link,
+                lane,
+                message,
+            } => {
+                let channel = match lane {
+                    Lane::Control => Channel::Control,
+                    Lane::Bulk => Channel::Bulk,
+                };
+                self.send_command(link, Command::Send(channel, message));
+            }
+            Input::CloseLink(link) => {
+                self.send_command(link, Command::Close);
+                self.remove_link(link);
+            }
+            Input::SetMembers(members) if members != *self.topology.members() => {
+                self.topology.set_members(members);
+                self.gossip
+                    .update_members(self.get_time(), &mut self.topology);
+                for link in self.links.keys().copied().collect::<Vec<_>>() {
+                    self.refresh_link(link);
+                }
+            }
+            Input::Accepted(session) => self.add_link(session, None),
+            Input::Message {
+                link,
+                channel,
+                bytes,
+                permit,
+            } => {
+                if let Err(error) = self.handle_message(link, channel, bytes, permit) {
+                    tracing::debug!(link = link.0, %error, "closing a link");
+                    self.remove_link(link);
+                }
+            }
+            Input::BulkDrained { link, byte_count } if self.is_up(link) => {
+                (self.on_event)(Event::BulkDrained { link, byte_count });
+            }
+            Input::Closed {
+                link,
+                peer,
+                error,
+                partial_message,
+            } => {
+                if let Some(error) = error {
+                    self.log_link_error(link, peer, &error);
+                }
+                self.remove_link(link);
+                if let Some(message) = partial_message {
+                    self.keep_partial_message(peer, message);
+                }
+            }
+            Input::SetMembers(_) | Input::BulkDrained { .. } | Input::Shutdown => {}
+        }
+    }
+
+    fn log_link_error(&self, link: LinkId, peer: PublicKey, error: &LinkError) {
+        if matches!(error, LinkError::Timeout) {
+            self.statistics
+                .timeout_count
+                .fetch_add(1, Ordering::Relaxed);
+        }
+        if self.is_up(link) && self.topology.is_mutual(link) && !matches!(error, LinkError::Closed)
+        {
+            tracing::info!(link = link.0, ?peer, %error, "link failed");
+        } else {
+            tracing::debug!(link = link.0, ?peer, %error, "connection ended");
+        }
+    }
+
+    fn handle_dial_result(&mut self, address: Address, result: io::Result<Session>) {
+        match result {
+            Ok(session) => self.add_link(session, Some(address)),
+            Err(error) => {
+                tracing::debug!(%address, %error, "dial failed");
+                self.topology.handle_dial_failed(self.get_time(), &address);
+            }
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        link: LinkId,
+        channel: Channel,
+        bytes: Bytes,
+        permit: Permit,
+    ) -> Result<(), DecodeError> {
+        let lane = match channel {
+            Channel::Status => {
+                let status = codec::decode("link status", &bytes)?;
+                self.topology.handle_status(self.get_time(), link, status);
+                self.refresh_link(link);
+                return Ok(());
+            }
+            Channel::Gossip => {
+                let now = self.get_time();
+                return self
+                    .gossip
+                    .handle_message(now, link, &bytes, &mut self.topology);
+            }
+            _ if !self.is_up(link) => return Err(DecodeError::Invalid("message before link up")),
+            Channel::Control => Lane::Control,
+            Channel::Bulk => Lane::Bulk,
+        };
+        (self.on_event)(Event::Message {
+            link,
+            lane,
+            bytes,
+            permit,
+        });
+        Ok(())
+    }
+
+    fn add_link(&mut self, session: Session, dialed: Option<Address>) {
+        let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
+        self.next_link.0 += 1;
+        self.statistics
+            .connection_count
+            .fetch_add(1, Ordering::Relaxed);
+        self.detect_own_address(session.socket().local_address.ip().to_canonical());
+        self.topology
+            .handle_connected(self.get_time(), link, peer, dialed);
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let state = Link {
+            commands,
+            peer,
+            is_outbound,
+            remote_address: session.socket().remote_address,
+            round_trip_micros: Arc::default(),
+            settings: self.compute_settings(link, peer, is_outbound),
+            kind: None,
+        };
+        let (resources, round_trip) = (self.resources.clone(), state.round_trip_micros.clone());
+        let connection = Connection::new(link, session, state.settings, resources, round_trip);
+        tokio::spawn(connection.run(receiver));
+        self.links.insert(link, state);
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.topology.handle_closed(self.get_time(), link);
+    }
+
+    fn compute_settings(&self, link: LinkId, peer: PublicKey, is_outbound: bool) -> Settings {
+        let members = self.topology.members();
+        let own_key = self.config.keypair.public_key();
+        let is_mesh = members.confirmers.contains(&peer) && members.confirmers.contains(&own_key);
+        let interval = match is_mesh || self.topology.get_peer_site(link) == Some(self.site) {
+            true => LOCAL_HEARTBEAT_INTERVAL,
+            false => UPLINK_HEARTBEAT_INTERVAL,
+        };
+        Settings {
+            heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
+            is_mesh,
+            is_unknown_key: !is_outbound && !members.members.contains(&peer),
+        }
+    }
+
+    /// Updates everything that depends on what is known about the peer of `link`.
+    fn refresh_link(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(&link) else {
+            return;
+        };
+        let settings = self.compute_settings(link, state.peer, state.is_outbound);
+        let site = state.kind.and(self.topology.get_peer_site(link));
+        self.gossip
+            .update_link(self.get_time(), link, site, settings.is_mesh);
+        if let Some(state) = self
+            .links
+            .get_mut(&link)
+            .filter(|state| state.settings != settings)
+        {
+            state.settings = settings;
+            self.send_command(link, Command::Configure(settings));
+        }
+    }
+
+    fn set_own_address(&mut self, address: Address) {
+        self.topology.set_own_address(address.clone());
+        self.gossip
+            .set_own_address(self.get_time(), address, &mut self.topology);
+    }
+
+    /// On a wildcard listener, takes this node's IP from a connection. It changes only when the old
+    /// one is a loopback IP or is no longer assigned, so two interfaces do not alternate.
+    fn detect_own_address(&mut self, ip: IpAddr) {
+        if self.config.advertise.is_some() || !self.config.listen.ip().is_unspecified() {
+            return;
+        }
+        let is_better = self.detected_ip.is_none_or(|old| {
+            old != ip
+                && !ip.is_loopback()
+                && (old.is_loopback() || UdpSocket::bind((old, 0)).is_err())
+        });
+        if is_better && (ip.is_ipv4() || self.config.listen.is_ipv6()) {
+            self.detected_ip = Some(ip);
+            self.set_own_address(SocketAddr::new(ip, self.config.listen.port()).into());
+        }
+    }
+
+    fn keep_partial_message(&mut self, peer: PublicKey, message: PartialMessage) {
+        if !self.topology.members().members.contains(&peer) {
+            return;
+        }
+        self.resources
+            .partial_messages
+            .lock()
+            .insert(self.get_time(), message);
+        // The link that replaces the ended one may be up already.
+        for (link, state) in &self.links {
+            if state
+                .kind
+                .is_some_and(|kind| state.peer == peer || kind == LinkKind::Upstream)
+            {
+                self.offer_partial_messages(*link);
+            }
+        }
+    }
+
+    fn offer_partial_messages(&self, link: LinkId) {
+        if self.topology.is_mutual(link) {
+            let prefixes = self
+                .resources
+                .partial_messages
+                .lock()
+                .list_prefixes(self.get_time());
+            for prefix in prefixes {
+                self.send_command(link, Command::Offer(prefix));
+            }
+        }
+    }
+
+    fn perform_due_actions(&mut self) {
+        let now = self.get_time();
+        while let Some(action) = self.topology.poll_action(now) {
+            self.perform_action(action);
+        }
+        for (link, message) in self.gossip.handle_timeout(now, self.topology.members()) {
+            self.send_command(link, Command::Send(Channel::Gossip, message));
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Dial { address, is_urgent } => {
+                self.dials.start(&self.connector, address, is_urgent)
+            }
+            Action::CancelDial(address) => self.dials.cancel(&address),
+            Action::SendStatus(link, status) => {
+                let message = codec::encode(&status).into();
+                self.send_command(link, Command::Send(Channel::Status, message));
+            }
+            Action::Close(link) => drop(self.links.remove(&link)),
+            Action::LinkUp { link, peer, kind } => {
+                tracing::debug!(link = link.0, ?peer, ?kind, "link up");
+                self.set_kind(link, kind);
+                self.offer_partial_messages(link);
+                (self.on_event)(Event::LinkUp { link, peer, kind });
+            }
+            Action::LinkKindChanged(link, kind) => {
+                tracing::debug!(link = link.0, ?kind, "link kind changed");
+                self.set_kind(link, kind);
+                (self.on_event)(Event::LinkKindChanged { link, kind });
+            }
+            Action::LinkDown(link) => {
+                tracing::debug!(link = link.0, "link down");
+                self.statistics.links.lock().remove(&link);
+                self.gossip.update_link(self.get_time(), link, None, false);
+                (self.on_event)(Event::LinkDown { link });
+            }
+        }
+    }
+
+    fn set_kind(&mut self, link: LinkId, kind: LinkKind) {
+        let Some(state) = self.links.get_mut(&link) else {
+            return;
+        };
+        state.kind = Some(kind);
+        let info = LinkInfo {
+            link,
+            peer: state.peer,
+            kind,
+            remote_address: state.remote_address,
+            round_trip: Duration::ZERO,
+        };
+        let round_trip_micros = state.round_trip_micros.clone();
+        self.statistics
+            .links
+            .lock()
+            .insert(link, (info, round_trip_micros));
+        self.refresh_link(link);
+    }
+}

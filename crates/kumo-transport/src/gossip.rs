@@ -1,0 +1,264 @@
+//! Spreads address records over links between members, and remembers them on disk.
+//!
+//! A link carries only the records in its scope: the confirmers, the sites of its two ends and a
+//! fixed sample of members. Both ends compute the same scope, so equal digests end the exchange.
+
+use std::{collections::BTreeMap, fs, io, path::PathBuf, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::{DecodeError, PublicKey, codec};
+use kumo_sync::topology::{Address, AddressSource, LinkId, MemberSet, SiteId, Topology};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    TransportConfig,
+    address_book::{self, AddressBook, Record, StoredRecord},
+};
+
+/// The number of members, by ascending key, whose records every node gets. Sites with no hub find
+/// each other through them.
+const SAMPLE_SIZE: usize = 48;
+const MAX_RECORDS_PER_MESSAGE: usize = 32;
+/// How long changes are collected before they are sent.
+const SEND_DELAY: Duration = Duration::from_millis(250);
+/// How long changes are collected before the file is written.
+const SAVE_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Message {
+    /// The sum of the hashes of the sender's records in the link's scope.
+    Digest([u8; 8]),
+    Records(Vec<Record>),
+}
+
+#[derive(Debug)]
+struct Peer {
+    /// The site of the peer, or `None` if the link's scope is every record.
+    site: Option<SiteId>,
+    /// The digest that was sent, and the book's sequence number at that time.
+    sent_digest: Option<([u8; 8], u64)>,
+    received_digest: Option<[u8; 8]>,
+    /// The peer has every record up to this sequence number. `None` until digests are compared.
+    synced_sequence: Option<u64>,
+}
+
+/// The gossip state of one node.
+#[derive(Debug)]
+pub(crate) struct Gossip {
+    book: AddressBook,
+    site: SiteId,
+    path: Option<PathBuf>,
+    peers: BTreeMap<LinkId, Peer>,
+    /// The topology has every record up to this sequence number.
+    applied_sequence: u64,
+    send_at: Option<Duration>,
+    save_at: Option<Duration>,
+}
+
+impl Gossip {
+    /// Loads the remembered records, and gives their addresses to `topology`.
+    pub fn open(config: &TransportConfig, topology: &mut Topology) -> Self {
+        let mut book = AddressBook::new(config.database, config.keypair.clone());
+        if let Some(path) = &config.address_file {
+            let result =
+                fs::read(path).and_then(|bytes| book.load_file(&bytes).map_err(io::Error::other));
+            if let Some(error) = result
+                .err()
+                .filter(|error| error.kind() != io::ErrorKind::NotFound)
+            {
+                tracing::warn!(%error, path = %path.display(), "ignoring the address file");
+            }
+        }
+        let mut gossip = Self {
+            book,
+            site: SiteId::from_name(&config.site),
+            path: config.address_file.clone(),
+            peers: BTreeMap::new(),
+            applied_sequence: 0,
+            send_at: None,
+            save_at: None,
+        };
+        gossip.apply_changes(Duration::ZERO, topology);
+        gossip.save_at = None;
+        gossip.update_members(Duration::ZERO, topology);
+        gossip
+    }
+
+    pub fn set_own_address(&mut self, now: Duration, address: Address, topology: &mut Topology) {
+        self.book.set_own_location(self.site, address);
+        self.apply_changes(now, topology);
+    }
+
+    pub fn update_members(&mut self, now: Duration, topology: &mut Topology) {
+        self.book.update_members(topology.members());
+        self.apply_changes(now, topology);
+    }
+
+    /// Starts or stops the exchange on `link`. `site` is set while the link is up and each end
+    /// knows the other as a member.
+    pub fn update_link(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        site: Option<SiteId>,
+        is_mesh: bool,
+    ) {
+        let Some(site) = site else {
+            self.peers.remove(&link);
+            return;
+        };
+        let site = (!is_mesh).then_some(site);
+        let peer = self.peers.entry(link).or_insert_with(|| Peer::new(site));
+        if peer.site != site {
+            peer.site = site;
+            peer.synced_sequence = peer.synced_sequence.map(|_| 0);
+        }
+        if peer.synced_sequence != Some(self.book.sequence()) {
+            self.send_at.get_or_insert(now + SEND_DELAY);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        bytes: &[u8],
+        topology: &mut Topology,
+    ) -> Result<(), DecodeError> {
+        let message = codec::decode("gossip message", bytes)?;
+        let Some(peer) = self.peers.get_mut(&link) else {
+            return Ok(());
+        };
+        match message {
+            Message::Digest(digest) => {
+                peer.received_digest = Some(digest);
+                self.send_at.get_or_insert(now);
+            }
+            Message::Records(records) => {
+                for record in records {
+                    self.book.merge(record, link, topology.members());
+                }
+                self.apply_changes(now, topology);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn next_deadline(&self) -> Option<Duration> {
+        self.send_at.into_iter().chain(self.save_at).min()
+    }
+
+    /// Writes the file if that is due, and returns the messages that are due.
+    pub fn handle_timeout(&mut self, now: Duration, members: &MemberSet) -> Vec<(LinkId, Bytes)> {
+        if self.save_at.take_if(|time| *time <= now).is_some()
+            && let Some(path) = self.path.clone()
+        {
+            let bytes = self.book.encode_file();
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = address_book::write_file(&path, &bytes) {
+                    tracing::warn!(%error, path = %path.display(), "cannot save the address file");
+                }
+            });
+        }
+        let mut output = Vec::new();
+        if self.send_at.take_if(|time| *time <= now).is_some() {
+            let scope = Scope {
+                members,
+                own_site: self.site,
+                sample_end: members.members.iter().nth(SAMPLE_SIZE),
+            };
+            for (&link, peer) in &mut self.peers {
+                let messages = peer.build_messages(link, &self.book, &scope);
+                output.extend(
+                    messages
+                        .iter()
+                        .map(|message| (link, codec::encode(message).into())),
+                );
+            }
+        }
+        output
+    }
+
+    fn apply_changes(&mut self, now: Duration, topology: &mut Topology) {
+        if self.applied_sequence == self.book.sequence() {
+            return;
+        }
+        for stored in self.book.records() {
+            if stored.is_member && stored.sequence > self.applied_sequence {
+                let Record { key, site, .. } = stored.record;
+                topology.add_address(&stored.record.address, AddressSource::Member { key, site });
+            }
+        }
+        self.applied_sequence = self.book.sequence();
+        self.send_at.get_or_insert(now + SEND_DELAY);
+        self.save_at.get_or_insert(now + SAVE_DELAY);
+    }
+}
+
+struct Scope<'a> {
+    members: &'a MemberSet,
+    own_site: SiteId,
+    /// The smallest member key outside the sample.
+    sample_end: Option<&'a PublicKey>,
+}
+
+impl Scope<'_> {
+    fn includes(&self, stored: &StoredRecord, peer_site: Option<SiteId>) -> bool {
+        let Record { key, site, .. } = &stored.record;
+        stored.is_member
+            && (peer_site.is_none_or(|peer_site| peer_site == *site)
+                || self.own_site == *site
+                || self.sample_end.is_none_or(|end| key < end)
+                || self.members.confirmers.contains(key))
+    }
+}
+
+impl Peer {
+    fn new(site: Option<SiteId>) -> Self {
+        Self {
+            site,
+            sent_digest: None,
+            received_digest: None,
+            synced_sequence: None,
+        }
+    }
+
+    fn build_messages(
+        &mut self,
+        link: LinkId,
+        book: &AddressBook,
+        scope: &Scope<'_>,
+    ) -> Vec<Message> {
+        let site = self.site;
+        let list_records = |sequence| {
+            book.records()
+                .filter(move |stored| stored.sequence > sequence && scope.includes(stored, site))
+        };
+        let mut messages = Vec::new();
+        let (digest, digest_sequence) = *self.sent_digest.get_or_insert_with(|| {
+            let hashes = list_records(0).map(|stored| xxh3_64(&stored.record.encode_content()));
+            let digest = hashes.fold(0, u64::wrapping_add).to_le_bytes();
+            messages.push(Message::Digest(digest));
+            (digest, book.sequence())
+        });
+        if let Some(received) = self.received_digest.take() {
+            let sequence = if received == digest {
+                digest_sequence
+            } else {
+                0
+            };
+            self.synced_sequence.get_or_insert(sequence);
+        }
+        if let Some(sequence) = &mut self.synced_sequence
+            && *sequence < book.sequence()
+        {
+            let missing = list_records(*sequence).filter(|stored| stored.source != Some(link));
+            let records: Vec<_> = missing.map(|stored| stored.record.clone()).collect();
+            let chunks = records.chunks(MAX_RECORDS_PER_MESSAGE);
+            messages.extend(chunks.map(|chunk| Message::Records(chunk.to_vec())));
+            *sequence = book.sequence();
+        }
+        messages
+    }
+}

@@ -1,0 +1,69 @@
+//! Keeps the start of bulk messages whose connection ended, so that a later one can resume them.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{MAX_MESSAGE_BYTES, connection::Prefix};
+
+/// The most partial messages that are kept.
+pub(crate) const MAX_PARTIAL_MESSAGES: usize = 4;
+/// How long a partial message is kept.
+const PARTIAL_MESSAGE_LIFETIME: Duration = Duration::from_secs(900);
+
+pub(crate) type SharedPartialMessages = Arc<Mutex<PartialMessages>>;
+
+/// The received start of the message that has `digest`.
+#[derive(Debug)]
+pub(crate) struct PartialMessage {
+    pub digest: [u8; 16],
+    pub bytes: Bytes,
+}
+
+/// Partial messages, newest first. They are keyed by content alone, so that a relay that fails
+/// over to another hub keeps its progress.
+#[derive(Debug, Default)]
+pub(crate) struct PartialMessages(VecDeque<(PartialMessage, Duration)>);
+
+impl PartialMessages {
+    pub fn insert(&mut self, now: Duration, message: PartialMessage) {
+        let is_longer = |kept: &PartialMessage| {
+            kept.digest == message.digest && kept.bytes.len() > message.bytes.len()
+        };
+        if self.0.iter().any(|(kept, _)| is_longer(kept)) {
+            return;
+        }
+        self.remove(&message.digest);
+        self.0.push_front((message, now + PARTIAL_MESSAGE_LIFETIME));
+        self.0.truncate(MAX_PARTIAL_MESSAGES);
+        let mut byte_count = 0;
+        self.0.retain(|(message, _)| {
+            byte_count += message.bytes.len();
+            byte_count <= MAX_MESSAGE_BYTES
+        });
+    }
+
+    pub fn remove(&mut self, digest: &[u8; 16]) {
+        self.0.retain(|(message, _)| message.digest != *digest);
+    }
+
+    pub fn get_bytes(&self, prefix: &Prefix) -> Option<Bytes> {
+        let length = prefix.length as usize;
+        let (message, _) = self
+            .0
+            .iter()
+            .find(|(message, _)| message.digest == prefix.digest)?;
+        (length <= message.bytes.len()).then(|| message.bytes.slice(..length))
+    }
+
+    /// Drops the expired messages, and lists the others.
+    pub fn list_prefixes(&mut self, now: Duration) -> Vec<Prefix> {
+        self.0.retain(|(_, expires_at)| *expires_at > now);
+        let prefixes = self.0.iter().map(|(message, _)| Prefix {
+            digest: message.digest,
+            length: message.bytes.len() as u32,
+        });
+        prefixes.collect()
+    }
+}

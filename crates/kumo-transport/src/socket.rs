@@ -1,0 +1,192 @@
+//! TCP sockets: options, connecting, and byte counters.
+
+use std::{
+    io::{self, IoSlice},
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use kumo_sync::topology::Address;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    task::JoinSet,
+    time::{Instant, sleep, timeout},
+};
+
+const LISTEN_BACKLOG: u32 = 1024;
+/// How often an urgent dial sends its SYN from a new socket, since the kernel's retries back off.
+const SYN_RESTART_INTERVAL: Duration = Duration::from_secs(4);
+/// The most addresses of one host name that are tried, all at once.
+const MAX_RESOLVED_ADDRESSES: usize = 4;
+
+/// The bytes that passed through all sockets of a transport.
+#[derive(Debug, Default)]
+pub(crate) struct ByteCounters {
+    pub sent: AtomicU64,
+    pub received: AtomicU64,
+}
+
+/// A TCP connection that counts its bytes and records when the last one arrived.
+#[derive(Debug)]
+pub(crate) struct Socket {
+    stream: TcpStream,
+    counters: Arc<ByteCounters>,
+    pub local_address: SocketAddr,
+    pub remote_address: SocketAddr,
+    pub opened_at: Instant,
+    pub last_read_at: Instant,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, counters: Arc<ByteCounters>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        request_low_latency(&stream);
+        let now = Instant::now();
+        Ok(Self {
+            local_address: stream.local_addr()?,
+            remote_address: stream.peer_addr()?,
+            stream,
+            counters,
+            opened_at: now,
+            last_read_at: now,
+        })
+    }
+}
+
+/// Requests BBR and a short send queue. Both are optional, so errors are ignored.
+#[cfg(target_os = "linux")]
+fn request_low_latency(stream: &TcpStream) {
+    const MAX_UNSENT_BYTES: u32 = 64 << 10;
+    let socket = socket2::SockRef::from(stream);
+    socket.set_tcp_congestion(b"bbr").ok();
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+fn request_low_latency(_: &TcpStream) {}
+
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = match address {
+        SocketAddr::V4(_) => TcpSocket::new_v4()?,
+        SocketAddr::V6(_) => TcpSocket::new_v6()?,
+    };
+    Ok(socket)
+}
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = create_socket(address)?;
+    #[cfg(unix)]
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Connects to `address`, from `source` if that is a specific IP that can reach it. The caller
+/// sets the timeout.
+pub(crate) async fn connect(
+    address: &Address,
+    source: IpAddr,
+    is_urgent: bool,
+) -> io::Result<TcpStream> {
+    let mut attempts = JoinSet::new();
+    for remote in lookup_host(address.as_str())
+        .await?
+        .take(MAX_RESOLVED_ADDRESSES)
+    {
+        attempts.spawn(async move {
+            // The first attempt keeps running, for round trips above the restart interval.
+            tokio::select! {
+                result = connect_once(remote, source) => result,
+                result = reconnect_periodically(remote, source), if is_urgent => result,
+            }
+        });
+    }
+    let mut result = Err(io::ErrorKind::NotFound.into());
+    while result.is_err()
+        && let Some(attempt) = attempts.join_next().await
+    {
+        result = attempt?;
+    }
+    result
+}
+
+async fn reconnect_periodically(remote: SocketAddr, source: IpAddr) -> io::Result<TcpStream> {
+    sleep(SYN_RESTART_INTERVAL).await;
+    loop {
+        if let Ok(result) = timeout(SYN_RESTART_INTERVAL, connect_once(remote, source)).await {
+            return result;
+        }
+    }
+}
+
+async fn connect_once(remote: SocketAddr, source: IpAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(remote)?;
+    let is_usable = !source.is_unspecified()
+        && source.is_ipv4() == remote.is_ipv4()
+        && source.is_loopback() == remote.ip().is_loopback();
+    if is_usable {
+        // With this option, the port does not stop a restarted node from listening on it.
+        #[cfg(unix)]
+        socket.set_reuseaddr(true)?;
+        socket.bind((source, 0).into())?;
+    }
+    socket.connect(remote).await
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let previous_length = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        let byte_count = (buffer.filled().len() - previous_length) as u64;
+        self.counters
+            .received
+            .fetch_add(byte_count, Ordering::Relaxed);
+        self.last_read_at = Instant::now();
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.counters
+            .sent
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

@@ -1,0 +1,213 @@
+//! Mutual TLS 1.3 with raw Ed25519 public keys (RFC 7250).
+//!
+//! There are no certificates, so no clock is involved. The handshake proves which key the peer
+//! holds; the topology and the replica decide what that key may do.
+
+use std::{io, net::Ipv4Addr, sync::Arc, time::Duration};
+
+use kumo_log::{DatabaseId, Hash, Keypair, PublicKey};
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, ServerConfig,
+    SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    },
+    crypto::{
+        CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key,
+    },
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
+    server::{
+        AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
+    time_provider::TimeProvider,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::socket::Socket;
+
+/// The DER bytes before the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// The DER bytes before the seed in an Ed25519 PKCS #8 key (RFC 8410).
+const SECRET_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// An authenticated connection.
+pub(crate) struct Session {
+    pub stream: Box<TlsStream<Socket>>,
+    pub peer: PublicKey,
+}
+
+/// Performs the handshakes of one node.
+#[derive(Clone)]
+pub(crate) struct Tls {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+/// The ALPN name of the link protocol. It holds the protocol's version and a hash of `database`,
+/// so a peer that differs in either is refused before it learns this node's key.
+pub(crate) fn build_protocol_name(database: &DatabaseId) -> Vec<u8> {
+    let hash = Hash::compute("kumo protocol 1", &[&database.0]);
+    format!("kumo/1/{hash:.32}").into_bytes()
+}
+
+impl Tls {
+    /// Creates handshakes that authenticate as `keypair` and agree on one of `protocols`. Outgoing
+    /// connections offer only the first.
+    pub fn new(keypair: &Keypair, protocols: Vec<Vec<u8>>) -> Self {
+        const VERSION_ERROR: &str = "the ring provider supports TLS 1.3";
+        // A post-quantum key exchange would add 2.2 KB to each handshake on a satellite link.
+        #[allow(deprecated)]
+        let provider = Arc::new(CryptoProvider {
+            cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
+            ..ring::default_provider()
+        });
+        let secret_key = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &keypair.seed()].concat());
+        let signing_key = ring::sign::any_eddsa_type(&secret_key);
+        let key = Arc::new(CertifiedKey::new(
+            vec![[PUBLIC_KEY_PREFIX, &keypair.public_key().0].concat().into()],
+            signing_key.expect("any 32 bytes are an Ed25519 seed"),
+        ));
+        let verifier = Arc::new(KeyVerifier(provider.signature_verification_algorithms));
+
+        let mut client = ClientConfig::builder_with_details(provider.clone(), Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect(VERSION_ERROR)
+            .dangerous()
+            .with_custom_certificate_verifier(verifier.clone())
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                key.clone(),
+            )));
+        client.alpn_protocols = protocols.iter().take(1).cloned().collect();
+        client.resumption = Resumption::disabled();
+
+        let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect(VERSION_ERROR)
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
+        server.alpn_protocols = protocols;
+        server.session_storage = Arc::new(NoServerSessionStorage {});
+        server.send_tls13_tickets = 0;
+        Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        }
+    }
+
+    pub async fn connect(&self, socket: Socket) -> io::Result<Session> {
+        // An IP address as the name makes rustls omit the server name extension.
+        let name = ServerName::from(Ipv4Addr::UNSPECIFIED);
+        Session::new(self.connector.connect(name, socket).await?.into())
+    }
+
+    pub async fn accept(&self, socket: Socket) -> io::Result<Session> {
+        Session::new(self.acceptor.accept(socket).await?.into())
+    }
+}
+
+impl Session {
+    fn new(stream: TlsStream<Socket>) -> io::Result<Self> {
+        let (_, state) = stream.get_ref();
+        if state.alpn_protocol().is_none() {
+            return Err(io::Error::other("the peer named no protocol"));
+        }
+        let key = state.peer_certificates().and_then(|keys| keys.first());
+        let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
+        let peer = parse_public_key(key).map_err(io::Error::other)?;
+        let stream = Box::new(stream);
+        Ok(Self { stream, peer })
+    }
+
+    pub fn socket(&self) -> &Socket {
+        self.stream.get_ref().0
+    }
+}
+
+fn parse_public_key(der: &[u8]) -> Result<PublicKey, rustls::Error> {
+    let bytes = der.strip_prefix(PUBLIC_KEY_PREFIX);
+    let key = bytes.and_then(|bytes| bytes.try_into().ok()).map(PublicKey);
+    key.filter(PublicKey::is_valid)
+        .ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Keeps handshakes working when the wall clock is before 1970.
+#[derive(Debug)]
+struct FixedTime;
+
+impl TimeProvider for FixedTime {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(UnixTime::since_unix_epoch(Duration::ZERO))
+    }
+}
+
+/// Accepts any peer that proves possession of an Ed25519 key.
+#[derive(Debug)]
+struct KeyVerifier(WebPkiSupportedAlgorithms);
+
+/// Implements the methods that the client's and the server's verifier traits have in common.
+macro_rules! implement_signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, rustls::Error> {
+            verify_tls13_signature_with_raw_key(message, &key.as_ref().into(), signature, &self.0)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for KeyVerifier {
+    implement_signature_checks!();
+
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        parse_public_key(key).map(|_| ServerCertVerified::assertion())
+    }
+}
+
+impl ClientCertVerifier for KeyVerifier {
+    implement_signature_checks!();
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        parse_public_key(key).map(|_| ClientCertVerified::assertion())
+    }
+}
