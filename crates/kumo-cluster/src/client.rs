@@ -135,6 +135,8 @@ pub struct Status {
     pub leader: Option<String>,
     /// `current` or `recovering` on a confirmer.
     pub confirmer_state: Option<String>,
+    /// The number of checkpoints held.
+    pub checkpoint_count: u64,
     /// The number of heads of the latest view.
     pub head_count: u64,
     /// Bytes sent to peers.
