@@ -114,6 +114,11 @@ impl Membership {
         self.get_member(self.current_names.get(name)?)
     }
 
+    /// The number of current members.
+    pub fn member_count(&self) -> usize {
+        self.current_names.len()
+    }
+
     /// The current members, by name.
     pub fn members(&self) -> impl Iterator<Item = &Member> {
         self.current_names

@@ -178,6 +178,11 @@ impl LogWriter {
         }
     }
 
+    /// Identifies the log and its writer.
+    pub fn header(&self) -> LogHeader {
+        self.header
+    }
+
     /// The log's id and length.
     pub fn head(&self) -> Head {
         self.head

@@ -1,1 +1,37 @@
 //! The deterministic core of a node.
+//!
+//! [`Replica`] joins storage, ordering, confirmation, replication and the view. It has no sockets,
+//! threads or clock, so the same code runs in a node and in the simulator. Its driver repeats:
+//!
+//! 1. Pass each [`Input`] to [`Replica::handle`].
+//! 2. Call [`Replica::advance`] after a burst of inputs, and at [`Replica::next_deadline`].
+//! 3. Carry out everything that [`Replica::poll_output`] returns.
+
+mod anchors;
+mod bundle;
+mod checkpoint_intake;
+mod checkpoint_supply;
+mod confirmation;
+mod durability;
+mod entry_intake;
+mod forks;
+mod host;
+mod interface;
+mod links;
+mod local_logs;
+mod marker;
+mod membership;
+mod readiness;
+mod records;
+mod replica;
+mod status;
+mod writes;
+
+pub use bundle::ExportCursor;
+pub use interface::{
+    Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
+    RequestError, RequestId, Time,
+};
+pub use replica::Replica;
+pub use status::{ConfirmerState, PeerStatus, Status};
+pub use writes::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use kumo_log::{Head, LogId};
 
-use super::{LogRange, Message, Peer, Peers};
+use super::{Access, LogRange, Message, Peer, Peers};
 use crate::topology::{LinkId, LinkKind};
 
 /// The most entries of one log that are pushed without an announcement, except between confirmers.
@@ -466,6 +466,12 @@ impl EntryExchange {
             .sessions
             .get(&link)
             .map_or(Duration::MAX, |s| s.request_at);
+        if peers
+            .get(link)
+            .is_none_or(|peer| peer.access == Access::Unknown)
+        {
+            return Duration::MAX;
+        }
         if now < request_at {
             return request_at;
         }

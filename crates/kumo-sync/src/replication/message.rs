@@ -50,8 +50,6 @@ pub enum Message {
     },
     /// An encoded batch of signed runs.
     Batch(Bytes),
-    /// An encoded batch of signed runs that contradict another branch of their log.
-    ForkEvidence(Bytes),
     /// A message of the confirmation protocol.
     Confirmer(Envelope),
     /// Asks a confirmer for the pack, with this hash, of a checkpoint that it accepted.
@@ -68,11 +66,9 @@ impl Message {
     /// The lane that the message travels on. Order holds within a lane only.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Checkpoints(_)
-            | Self::WantCompleted { .. }
-            | Self::Batch(_)
-            | Self::ForkEvidence(_)
-            | Self::Pack(_) => Lane::Bulk,
+            Self::Checkpoints(_) | Self::WantCompleted { .. } | Self::Batch(_) | Self::Pack(_) => {
+                Lane::Bulk
+            }
             _ => Lane::Control,
         }
     }
@@ -99,6 +95,8 @@ impl Message {
 pub struct Status {
     /// Whether the node lacks the genesis record.
     pub needs_genesis: bool,
+    /// Whether the node has yet to catch up for the first time, or after losing data.
+    pub is_catching_up: bool,
     /// The number of checkpoints that the node holds.
     pub checkpoint_count: u64,
     /// The index from which it can supply checkpoints.
@@ -191,8 +189,8 @@ impl Envelope {
 pub struct Probe {
     /// Random, and new for each probe.
     pub nonce: [u8; 16],
-    /// The member that must show that it may become a confirmer, or `None` to ask every confirmer
-    /// whether it has a majority.
+    /// The member that must show that it may become a confirmer, or `None` to ask the nearest
+    /// confirmer for a round trip through a majority.
     pub candidate: Option<PublicKey>,
 }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_chain::Membership;
+use kumo_chain::{Genesis, Membership};
 use kumo_log::PublicKey;
 
 use super::{Message, Status};
@@ -191,6 +191,22 @@ impl Peers {
             if access != peer.access {
                 (peer.access, peer.sent_status) = (access, None);
             }
+        }
+    }
+
+    /// Sends `genesis` to the members that have reported that they lack it.
+    pub fn supply_genesis(&mut self, genesis: &Genesis) {
+        let mut links = Vec::new();
+        for (link, peer) in &mut self.peers {
+            if let Some(status) = peer.status.as_mut().filter(|status| status.needs_genesis)
+                && peer.access == Access::Member
+            {
+                status.needs_genesis = false;
+                links.push(*link);
+            }
+        }
+        for link in links {
+            self.send(link, &Message::Genesis(genesis.clone()));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::{Access, Message, Peers, Probe, ProbeReply};
-use crate::topology::{LinkId, LinkKind};
+use crate::topology::LinkId;
 
 /// The number of probes whose reverse path is remembered.
 const MAX_REMEMBERED_PROBES: usize = 1024;
@@ -28,10 +28,9 @@ impl ProbeRouter {
         }
         self.origins.push_back((probe, origin));
         let targets = peers.iter().filter(|(link, peer)| {
-            let is_on_path = peer.kind == LinkKind::Mesh || peers.is_upward(*link);
             Some(*link) != origin
                 && peer.access == Access::Member
-                && (is_on_path || probe.candidate.is_some())
+                && (peers.is_upward(*link) || probe.candidate.is_some())
         });
         for link in targets.map(|(link, _)| link).collect::<Vec<_>>() {
             peers.send(link, &Message::Probe(probe));

@@ -1,0 +1,290 @@
+//! Verifying and committing the certified checkpoints that peers send.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use kumo_chain::{Certificate, CertificateError, Checkpoint};
+use kumo_log::{DecodeError, SignedHead, pack};
+use kumo_store::{HistoryRecord, StoreError};
+use kumo_sync::{replication::CheckpointItem, topology::LinkId};
+
+use crate::Replica;
+
+/// The pack and header bytes from one source that may wait for their certificate.
+const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
+/// The delay before checkpoints that storage refused are requested again.
+const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What has arrived from each source: a link, or `None` for a bundle.
+#[derive(Debug, Default)]
+pub(crate) struct CheckpointIntake {
+    streams: BTreeMap<Option<LinkId>, Stream>,
+}
+
+impl CheckpointIntake {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.streams.remove(&Some(link));
+    }
+}
+
+#[derive(Debug, Default)]
+struct Stream {
+    /// Consecutive checkpoints that wait for a certificate.
+    uncertified: Vec<HistoryRecord>,
+    /// Set from a failure until the source repeats what was lost.
+    is_interrupted: bool,
+    restart_at: Option<Duration>,
+}
+
+/// Why a checkpoint was not committed.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum IntakeError {
+    #[error("checkpoint {index} does not follow the {checkpoint_count} checkpoints of this node")]
+    Gap { index: u64, checkpoint_count: u64 },
+    #[error("the stored entries do not complete the partial pack of checkpoint {0}")]
+    Incomplete(u64),
+    #[error("checkpoint {0} does not match its pack, its parent or its certificate")]
+    Mismatch(u64),
+    #[error("more than {MAX_UNCERTIFIED_BYTES} bytes of checkpoints have no certificate")]
+    Uncertified,
+    #[error("certified checkpoint {0} contradicts the confirmed chain")]
+    Conflict(u64),
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl Replica {
+    pub(crate) fn handle_checkpoints(&mut self, link: LinkId, items: Vec<CheckpointItem>) {
+        if !self.subscriptions.is_source(link) {
+            return;
+        }
+        let end = items
+            .last()
+            .map_or(0, |item| item.checkpoint.index.saturating_add(1));
+        self.subscriptions
+            .record_received(&mut self.peers, link, end);
+        let delay = match self.receive_checkpoints(Some(link), items) {
+            Ok(()) => return,
+            Err(IntakeError::Gap { .. } | IntakeError::Incomplete(_)) => Duration::ZERO,
+            Err(IntakeError::Store(error)) => {
+                tracing::warn!("cannot store checkpoints: {error}");
+                STORAGE_RETRY_DELAY
+            }
+            Err(error) => return self.close_link(link, &error),
+        };
+        let stream = self
+            .checkpoint_intake
+            .streams
+            .entry(Some(link))
+            .or_default();
+        if !std::mem::replace(&mut stream.is_interrupted, true) {
+            stream.restart_at = Some(self.time.monotonic + delay);
+        }
+    }
+
+    /// Verifies `items`, and commits them up to the last one with a certificate.
+    pub(crate) fn receive_checkpoints(
+        &mut self,
+        source: Option<LinkId>,
+        items: Vec<CheckpointItem>,
+    ) -> Result<(), IntakeError> {
+        let mut stream = self
+            .checkpoint_intake
+            .streams
+            .remove(&source)
+            .unwrap_or_default();
+        let result = items
+            .into_iter()
+            .try_for_each(|item| self.receive_item(&mut stream, item));
+        let byte_count = |record: &HistoryRecord| {
+            record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len() + 1024
+        };
+        let is_too_large =
+            stream.uncertified.iter().map(byte_count).sum::<usize>() > MAX_UNCERTIFIED_BYTES;
+        let result = if is_too_large {
+            Err(IntakeError::Uncertified)
+        } else {
+            result
+        };
+        if result.is_err() {
+            stream.uncertified.clear();
+        }
+        self.checkpoint_intake.streams.insert(source, stream);
+        result
+    }
+
+    /// Chooses the sources of checkpoints, and restarts those whose stream was interrupted.
+    pub(crate) fn advance_checkpoint_intake(&mut self) {
+        let mut deadline = self.subscriptions.advance(self.now(), &mut self.peers);
+        let (now, checkpoint_count) = (self.now(), self.get_checkpoint_count());
+        self.checkpoint_intake.streams.retain(|source, stream| {
+            let Some(link) = *source else { return true };
+            let is_source = self.subscriptions.is_source(link);
+            if stream
+                .restart_at
+                .take_if(|restart_at| *restart_at <= now)
+                .is_some()
+                && is_source
+            {
+                self.subscriptions
+                    .restart_source(&mut self.peers, link, checkpoint_count);
+            }
+            deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
+            is_source
+        });
+        self.wake_at(deadline);
+    }
+
+    /// Appends verified checkpoints to the chain. The last one carries their certificate.
+    pub(crate) fn commit_records(
+        &mut self,
+        mut records: Vec<HistoryRecord>,
+    ) -> Result<(), StoreError> {
+        if self.confirmation.is_confirmer() {
+            for record in &mut records {
+                record.audit_signatures = self.collect_audit_signatures(&record.checkpoint);
+            }
+        }
+        for branch in self.storage.commit_checkpoints(&records)? {
+            self.exchange.reset_log(branch.log);
+            self.record_fork(branch.runs);
+        }
+        self.handle_chain_change();
+        Ok(())
+    }
+
+    /// For each log of `checkpoint`, the writer's first signature that covers its new entries.
+    fn collect_audit_signatures(&self, checkpoint: &Checkpoint) -> Vec<SignedHead> {
+        let Some(graph) = self.storage.graph() else {
+            return Vec::new();
+        };
+        let updates = checkpoint.logs.iter();
+        updates
+            .filter_map(|update| {
+                let indexes = update.length.saturating_sub(1)..update.length;
+                graph.get_signed_heads(&update.log, indexes).ok()?.pop()
+            })
+            .collect()
+    }
+
+    fn receive_item(
+        &mut self,
+        stream: &mut Stream,
+        item: CheckpointItem,
+    ) -> Result<(), IntakeError> {
+        let CheckpointItem {
+            checkpoint,
+            pack,
+            is_partial,
+            certificate,
+        } = item;
+        let (index, checkpoint_count) = (checkpoint.index, self.get_checkpoint_count());
+        stream
+            .uncertified
+            .retain(|record| (checkpoint_count..index).contains(&record.checkpoint.index));
+        if index > checkpoint_count + stream.uncertified.len() as u64 {
+            return Err(IntakeError::Gap {
+                index,
+                checkpoint_count,
+            });
+        }
+        stream.is_interrupted = false;
+        if index < checkpoint_count {
+            return Ok(());
+        }
+        let pack = if is_partial {
+            self.complete_pack(&stream.uncertified, &checkpoint, &pack)?
+        } else if pack::compute_hash(&pack)? == checkpoint.pack_hash {
+            pack
+        } else {
+            return Err(IntakeError::Mismatch(index));
+        };
+        let previous = stream.uncertified.last();
+        if previous.is_some_and(|record| record.checkpoint.compute_hash() != checkpoint.parent) {
+            return Err(IntakeError::Mismatch(index));
+        }
+        if let Some(certificate) = &certificate {
+            let first = stream
+                .uncertified
+                .first()
+                .map_or(&checkpoint, |record| &record.checkpoint);
+            self.verify_certificate(first, &checkpoint, certificate)?;
+        }
+        let is_certified = certificate.is_some();
+        stream.uncertified.push(HistoryRecord {
+            checkpoint,
+            pack,
+            certificate,
+            audit_signatures: Vec::new(),
+        });
+        if is_certified {
+            self.commit_records(std::mem::take(&mut stream.uncertified))?;
+        }
+        Ok(())
+    }
+
+    /// Checks that `certificate` confirms the linked checkpoints from `first` to `last`, and that they
+    /// extend the chain.
+    fn verify_certificate(
+        &mut self,
+        first: &Checkpoint,
+        last: &Checkpoint,
+        certificate: &Certificate,
+    ) -> Result<(), IntakeError> {
+        let chain = self.storage.chain().ok_or(StoreError::NoGenesis)?;
+        if (certificate.vote.index, certificate.vote.hash) != (last.index, last.compute_hash()) {
+            return Err(IntakeError::Mismatch(last.index));
+        }
+        certificate.verify(chain.database(), chain.confirmers())?;
+        if first.parent != chain.last_hash() {
+            self.record_conflict(certificate);
+            return Err(IntakeError::Conflict(last.index));
+        }
+        Ok(())
+    }
+
+    /// Adds the stored entries of the logs that `partial_pack` omits.
+    fn complete_pack(
+        &self,
+        earlier: &[HistoryRecord],
+        checkpoint: &Checkpoint,
+        partial_pack: &[u8],
+    ) -> Result<Bytes, IntakeError> {
+        let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
+        let mut received = pack::decode(partial_pack)?.into_iter().peekable();
+        let (mut slices, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
+        for update in &checkpoint.logs {
+            let slice = received
+                .next_if(|slice| slice.log == update.log)
+                .or_else(|| {
+                    let previous = earlier
+                        .iter()
+                        .rev()
+                        .find_map(|r| r.checkpoint.find_log(&update.log));
+                    let start =
+                        previous.map_or(graph.chain().get_log_length(&update.log), |p| p.length);
+                    let is_bounded =
+                        update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64;
+                    is_bounded
+                        .then(|| graph.load_slice(&update.log, start..update.length).ok()?)?
+                });
+            let slice = slice.filter(|slice| !slice.entries.is_empty());
+            let slice = slice.ok_or(IntakeError::Incomplete(checkpoint.index))?;
+            entry_count += slice.entries.len();
+            byte_count += slice.entries.byte_count();
+            if entry_count > pack::MAX_PACK_ENTRIES || byte_count > pack::MAX_PACK_BYTES {
+                return Err(IntakeError::Incomplete(checkpoint.index));
+            }
+            slices.push(slice);
+        }
+        let pack = pack::encode(&slices);
+        let is_equal = pack.hash == checkpoint.pack_hash;
+        is_equal
+            .then_some(pack.bytes)
+            .ok_or(IntakeError::Incomplete(checkpoint.index))
+    }
+}

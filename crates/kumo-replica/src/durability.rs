@@ -1,0 +1,117 @@
+//! Group commit: one sync at a time, and the actions that wait for it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use kumo_log::Head;
+use kumo_store::SyncResult;
+
+use crate::{Output, Replica, Reply, RequestId};
+
+/// How long data that peers can supply again may stay unsynced.
+const BACKGROUND_SYNC_DELAY: Duration = Duration::from_secs(5);
+/// The delay before storage maintenance that failed is tried again.
+const MAINTENANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// What happens once the changes before it are durable.
+#[derive(Debug)]
+pub(crate) enum Waiter {
+    /// A client is answered.
+    Reply(RequestId, Reply),
+    /// This process's own entries up to this head may be sent.
+    OwnEntries(Head),
+    /// The confirmer's vote record is persisted.
+    Vote,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Durability {
+    /// Each waiter and the storage sequence number that it needs, in ascending order.
+    waiters: VecDeque<(u64, Waiter)>,
+    is_syncing: bool,
+    background_sync_at: Option<Duration>,
+    maintain_at: Duration,
+}
+
+impl Replica {
+    pub(crate) fn reply_when_durable(&mut self, id: RequestId, reply: Reply) {
+        self.wait_for_sync(Waiter::Reply(id, reply));
+    }
+
+    pub(crate) fn wait_for_sync(&mut self, waiter: Waiter) {
+        self.durability
+            .waiters
+            .push_back((self.storage.sequence(), waiter));
+        self.wake_at(self.now());
+    }
+
+    pub(crate) fn finish_sync(&mut self, result: SyncResult) {
+        self.durability.is_syncing = false;
+        if let Err(error) = self.storage.finish_sync(result) {
+            tracing::error!("{error}");
+        }
+        self.release_waiters();
+    }
+
+    pub(crate) fn advance_durability(&mut self) {
+        self.release_waiters();
+        if !self.durability.is_syncing && self.storage.needs_sync() {
+            let delayed = self.now() + BACKGROUND_SYNC_DELAY;
+            let sync_at = *self.durability.background_sync_at.get_or_insert(delayed);
+            if !self.durability.waiters.is_empty() || self.is_due(sync_at) {
+                (
+                    self.durability.is_syncing,
+                    self.durability.background_sync_at,
+                ) = (true, None);
+                self.counters.sync_count += 1;
+                self.outputs
+                    .push_back(Output::Sync(self.storage.begin_sync()));
+            }
+        }
+        if self.storage.stop_cause().is_none() && self.is_due(self.durability.maintain_at) {
+            self.maintain_storage();
+        }
+    }
+
+    fn maintain_storage(&mut self) {
+        let sequence = self.storage.sequence();
+        match self.storage.maintain() {
+            Ok(has_more) if has_more || self.storage.sequence() != sequence => {
+                // The view's snapshot of the graph would keep spilled entries in memory.
+                self.is_target_stale = true;
+                self.wake_at(self.now());
+            }
+            Ok(_) => {}
+            Err(error) => {
+                tracing::warn!("storage maintenance failed: {error}");
+                self.durability.maintain_at = self.now() + MAINTENANCE_RETRY_DELAY;
+                self.wake_at(self.durability.maintain_at);
+            }
+        }
+    }
+
+    fn release_waiters(&mut self) {
+        let durable_sequence = self.storage.durable_sequence();
+        let is_durable = |(sequence, _): &mut (u64, Waiter)| *sequence <= durable_sequence;
+        while let Some((_, waiter)) = self.durability.waiters.pop_front_if(is_durable) {
+            match waiter {
+                Waiter::Reply(id, reply) => self.reply(id, Ok(reply)),
+                Waiter::OwnEntries(head) => {
+                    self.own_logs.durable_lengths.insert(head.log, head.length);
+                    self.exchange
+                        .record_stored(self.now(), &self.peers, head.log, None);
+                }
+                Waiter::Vote => self.with_confirmer(|confirmer, _| confirmer.on_persisted()),
+            }
+            self.wake_at(self.now());
+        }
+        let Some(cause) = self.storage.stop_cause().map(str::to_owned) else {
+            return;
+        };
+        for (_, waiter) in std::mem::take(&mut self.durability.waiters) {
+            if let Waiter::Reply(id, _) = waiter {
+                let cause = cause.clone();
+                self.reply(id, Err(kumo_store::StoreError::Stopped { cause }.into()));
+            }
+        }
+    }
+}

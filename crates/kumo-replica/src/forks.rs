@@ -1,0 +1,153 @@
+//! Evidence of forked logs, and its way to a confirmed fork proof.
+//!
+//! A node that meets two branches of a log keeps the one that it does not store as evidence, and sends
+//! that towards the confirmers. A confirmer that meets two branches appends a fork proof.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::{
+    ForkProof, LogId, Payload, Run,
+    batch::{self, Batch},
+    codec,
+};
+use kumo_store::Storage;
+use kumo_sync::{replication::Message, topology::LinkId};
+
+use crate::{Replica, records::RecordKind};
+
+/// The most forked logs of one writer whose evidence is kept. One is enough to remove the writer, and
+/// the others release the entries that depend on them.
+const MAX_OPEN_FORKS_PER_WRITER: usize = 8;
+/// The time between two reports of a fork whose log is still open.
+const REPORT_INTERVAL: Duration = Duration::from_secs(5);
+
+/// The forks whose logs are not closed yet.
+#[derive(Debug, Default)]
+pub(crate) struct Forks {
+    open: BTreeMap<LogId, Fork>,
+}
+
+#[derive(Debug)]
+struct Fork {
+    proof: ForkProof,
+    /// An encoded batch with the branch that this node does not store.
+    evidence: Bytes,
+    report_at: Duration,
+    /// Whether this process has appended the proof.
+    is_proven: bool,
+}
+
+impl Forks {
+    pub fn read(storage: &Storage) -> Self {
+        let mut forks = Self::default();
+        for (_, (proof, evidence)) in RecordKind::ForkEvidence.read_all(storage) {
+            forks.insert(proof, evidence);
+        }
+        forks
+    }
+
+    pub fn is_forked(&self, log: &LogId) -> bool {
+        self.open.contains_key(log)
+    }
+
+    pub fn iter_proofs(&self) -> impl Iterator<Item = &ForkProof> {
+        self.open.values().map(|fork| &fork.proof)
+    }
+
+    fn insert(&mut self, proof: ForkProof, evidence: Bytes) {
+        let log = proof.losing_branch.head.log;
+        self.open.insert(
+            log,
+            Fork {
+                proof,
+                evidence,
+                report_at: Duration::ZERO,
+                is_proven: false,
+            },
+        );
+    }
+}
+
+impl Replica {
+    /// Keeps `runs`, which are verified and contradict the stored or the confirmed branch of their log.
+    pub(crate) fn record_fork(&mut self, runs: Vec<Run>) {
+        let Some(runs) = batch::split_runs(&runs).next() else {
+            return;
+        };
+        let Some(last) = runs.last() else { return };
+        let (log, proof) = (
+            last.slice.log,
+            ForkProof {
+                header: last.header,
+                losing_branch: last.signed_head(),
+            },
+        );
+        let of_writer = self
+            .forks
+            .iter_proofs()
+            .filter(|open| open.header.writer == proof.header.writer);
+        let is_over_quota = of_writer.count() >= MAX_OPEN_FORKS_PER_WRITER;
+        let evidence = Batch::encode(runs).bytes().clone();
+        let known = self.forks.open.get(&log);
+        if known.map_or(is_over_quota, |fork| {
+            fork.is_proven || fork.evidence == evidence
+        }) {
+            return;
+        }
+        tracing::warn!(%log, writer = %proof.header.writer, "a writer signed two branches of its log");
+        let key = RecordKind::ForkEvidence.build_key(&log.0);
+        if let Err(error) = self
+            .storage
+            .put_record(&key, codec::encode(&(&proof, &evidence)))
+        {
+            tracing::warn!("cannot store fork evidence: {error}");
+        }
+        self.forks.insert(proof, evidence);
+    }
+
+    pub(crate) fn advance_forks(&mut self) {
+        let Some(chain) = self.storage.chain().filter(|_| !self.forks.open.is_empty()) else {
+            return;
+        };
+        self.forks
+            .open
+            .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
+        for (log, mut fork) in std::mem::take(&mut self.forks.open) {
+            if !fork.is_proven && self.is_due(fork.report_at) {
+                fork.report_at = self.now() + REPORT_INTERVAL;
+                self.wake_at(fork.report_at);
+                self.report_fork(&mut fork);
+            }
+            fork.is_proven &= self.confirmation.is_confirmer();
+            self.forks.open.insert(log, fork);
+        }
+    }
+
+    fn report_fork(&mut self, fork: &mut Fork) {
+        if self.confirmation.is_confirmer() {
+            let body = codec::encode(&fork.proof);
+            fork.is_proven = self
+                .write_control_entry(&[], Payload::ForkProof(&body))
+                .is_ok();
+            return;
+        }
+        // No confirmer can compare a branch that ends below the confirmed length.
+        let head = fork.proof.losing_branch.head;
+        if self
+            .storage
+            .chain()
+            .is_some_and(|chain| head.length < chain.get_log_length(&head.log))
+        {
+            return;
+        }
+        let upward = self
+            .peers
+            .iter()
+            .filter(|(link, peer)| self.peers.is_upward(*link) && peer.has_bulk_capacity());
+        for link in upward.map(|(link, _)| link).collect::<Vec<LinkId>>() {
+            self.peers
+                .send(link, &Message::Batch(fork.evidence.clone()));
+        }
+    }
+}

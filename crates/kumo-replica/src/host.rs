@@ -1,0 +1,220 @@
+//! The confirmation state machine's access to the replica's chain and entries.
+
+use bytes::Bytes;
+use kumo_chain::{Certificate, ChainState, Checkpoint, Vote};
+use kumo_confirm::{BodyStatus, HashedCheckpoint, Host, Marker, Proposal};
+use kumo_log::{Hash, Signature, codec, pack};
+use kumo_order::{Collection, Graph, ProposalLimits};
+use kumo_store::{HistoryRecord, StoreError};
+
+use crate::{Replica, records::RecordKind};
+
+/// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
+const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
+    max_entries: 65_536,
+    max_bytes: 4 << 20,
+    max_cuts: kumo_chain::MAX_CUTS,
+};
+
+/// A replica that has a chain.
+pub(crate) struct ConfirmerHost<'a>(pub &'a mut Replica);
+
+impl ConfirmerHost<'_> {
+    fn graph(&self) -> &Graph {
+        self.0
+            .storage
+            .graph()
+            .expect("the state machine starts after the genesis is installed")
+    }
+
+    /// The chain state after `uncertified`.
+    fn compute_base(&mut self, uncertified: &[HashedCheckpoint]) -> Option<ChainState> {
+        let cached = self
+            .0
+            .confirmation
+            .uncertified_state
+            .take()
+            .and_then(|state| {
+                let index = uncertified
+                    .iter()
+                    .position(|c| c.hash() == state.last_hash())?;
+                Some((state, index + 1))
+            });
+        let (state, applied_count) = cached.unwrap_or_else(|| (self.chain().clone(), 0));
+        let mut remaining = uncertified[applied_count..].iter();
+        let state = remaining
+            .try_fold(state, |state, checkpoint| state.apply(checkpoint))
+            .ok();
+        self.0.confirmation.uncertified_state.clone_from(&state);
+        state
+    }
+
+    fn store_body(&mut self, checkpoint: &HashedCheckpoint, pack: Bytes) -> Result<(), StoreError> {
+        let key = RecordKind::Body.build_key(&checkpoint.hash().0);
+        self.0
+            .storage
+            .put_record(&key, codec::encode(&(checkpoint, &pack)))?;
+        self.0
+            .confirmation
+            .bodies
+            .insert(checkpoint.hash(), (checkpoint.clone(), pack));
+        Ok(())
+    }
+
+    /// Builds the checkpoint's pack from the held entries, or checks one that a confirmer supplied.
+    fn obtain_pack(
+        &mut self,
+        base: &ChainState,
+        checkpoint: &Checkpoint,
+    ) -> Result<Bytes, BodyStatus> {
+        match self.graph().collect(base, checkpoint) {
+            Ok(Collection::Ready(slices)) => {
+                let pack = pack::encode(&slices);
+                let is_equal = pack.hash == checkpoint.pack_hash;
+                return is_equal.then_some(pack.bytes).ok_or(BodyStatus::Invalid);
+            }
+            Ok(Collection::Invalid(_)) => return Err(BodyStatus::Invalid),
+            Ok(Collection::Missing | Collection::Conflict(_)) => {}
+            Err(error) => tracing::error!("cannot read entries for a checkpoint: {error}"),
+        }
+        let fetched = self
+            .0
+            .confirmation
+            .fetched_packs
+            .get(&(checkpoint.index, checkpoint.pack_hash));
+        let pack = fetched.cloned().flatten().ok_or(BodyStatus::Missing)?;
+        let slices = pack::decode(&pack).map_err(|_| BodyStatus::Invalid)?;
+        let is_valid = kumo_order::verify_slices(base, checkpoint, &slices).is_ok();
+        is_valid.then_some(pack).ok_or(BodyStatus::Invalid)
+    }
+}
+
+impl Host for ConfirmerHost<'_> {
+    fn chain(&self) -> &ChainState {
+        self.graph().chain()
+    }
+
+    fn get_last_certificate(&self) -> Option<Certificate> {
+        let index = self.chain().checkpoint_count().checked_sub(1)?;
+        self.0.storage.history().read_header(index).ok()?.1
+    }
+
+    fn get_checkpoint_hash(&self, index: u64) -> Option<Hash> {
+        if index.checked_add(1) == Some(self.chain().checkpoint_count()) {
+            return Some(self.chain().last_hash());
+        }
+        Some(
+            self.0
+                .storage
+                .history()
+                .read_header(index)
+                .ok()?
+                .0
+                .compute_hash(),
+        )
+    }
+
+    fn is_fresh_entry_confirmed(&self) -> bool {
+        let mut own_logs = self.0.own_logs.durable_lengths.keys();
+        own_logs.any(|log| self.chain().get_log_length(log) > 0)
+    }
+
+    fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {
+        let Some(base) = self.compute_base(uncertified) else {
+            return Proposal::Failed;
+        };
+        let Some(graph) = self.0.storage.graph_mut() else {
+            return Proposal::Failed;
+        };
+        let held_end = graph.chain().confirmed_length() + graph.counts().held;
+        let proposal = match graph.propose(&base, &PROPOSAL_LIMITS) {
+            Ok(Some(proposal)) => proposal,
+            Ok(None) => return Proposal::Idle,
+            Err(error) => {
+                tracing::error!("cannot read entries for a checkpoint: {error}");
+                return Proposal::Failed;
+            }
+        };
+        let checkpoint = HashedCheckpoint::from(proposal.checkpoint);
+        match self.store_body(&checkpoint, proposal.pack.bytes) {
+            Ok(()) => Proposal::Ready {
+                is_full: checkpoint.confirmed_length < held_end,
+                checkpoint,
+            },
+            Err(error) => {
+                tracing::error!("cannot store a proposed checkpoint: {error}");
+                Proposal::Failed
+            }
+        }
+    }
+
+    fn check_body(
+        &mut self,
+        uncertified: &[HashedCheckpoint],
+        checkpoint: &HashedCheckpoint,
+    ) -> BodyStatus {
+        if self.0.confirmation.bodies.contains_key(&checkpoint.hash()) {
+            return BodyStatus::Ready;
+        }
+        let Some(base) = self.compute_base(uncertified) else {
+            return BodyStatus::Invalid;
+        };
+        match self
+            .obtain_pack(&base, checkpoint)
+            .map(|pack| self.store_body(checkpoint, pack))
+        {
+            Ok(Ok(())) => BodyStatus::Ready,
+            Ok(Err(_)) => BodyStatus::Missing,
+            Err(status) => status,
+        }
+    }
+
+    fn release_body(&mut self, hash: &Hash) {
+        self.0.confirmation.bodies.remove(hash);
+        // After a failure, the next process finds the record and releases it again.
+        if let Err(error) = self
+            .0
+            .storage
+            .delete_record(&RecordKind::Body.build_key(&hash.0))
+        {
+            tracing::debug!("cannot delete a checkpoint's body: {error}");
+        }
+    }
+
+    fn commit(&mut self, checkpoints: &[HashedCheckpoint], certificate: &Certificate) -> bool {
+        let build_record = |checkpoint: &HashedCheckpoint| {
+            Some(HistoryRecord {
+                checkpoint: Checkpoint::clone(checkpoint),
+                pack: self
+                    .0
+                    .confirmation
+                    .bodies
+                    .get(&checkpoint.hash())?
+                    .1
+                    .clone(),
+                certificate: (checkpoint.index == certificate.vote.index)
+                    .then(|| certificate.clone()),
+                audit_signatures: Vec::new(),
+            })
+        };
+        let Some(records) = checkpoints.iter().map(build_record).collect() else {
+            return false;
+        };
+        let result = self.0.commit_records(records);
+        self.0.subscriptions.end_auxiliary(&mut self.0.peers);
+        result
+            .inspect_err(|error| tracing::warn!("cannot commit checkpoints: {error}"))
+            .is_ok()
+    }
+
+    fn write_marker(&mut self, marker: Option<Marker>) -> bool {
+        let result = self.0.marker.write_votes(marker);
+        result
+            .inspect_err(|error| tracing::error!("cannot write the boot marker: {error}"))
+            .is_ok()
+    }
+
+    fn sign_vote(&self, vote: &Vote) -> Signature {
+        vote.sign(&self.0.config.keypair, &self.0.config.database)
+    }
+}

@@ -1,0 +1,295 @@
+//! What a driver gives to a [`Replica`] and gets from it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_chain::{ChainState, Change, ChangeError, Genesis};
+use kumo_log::{DatabaseId, EntryId, Hash, Keypair, PublicKey};
+use kumo_store::{StoreError, SyncJob, SyncResult};
+use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use kumo_view::{Reason, ViewError};
+
+use crate::{ExportCursor, Replica, Status};
+
+/// The identity of a replica.
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    /// The member's key.
+    pub keypair: Keypair,
+    /// The database that the replica belongs to.
+    pub database: DatabaseId,
+    /// The database's first record, if the node was created with it. Otherwise a peer supplies it.
+    pub genesis: Option<Genesis>,
+    /// Randomness that is new for each process. Log and ballot nonces derive from it.
+    pub seed: [u8; 32],
+}
+
+/// A reading of the node's clocks.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Time {
+    /// The time since an arbitrary origin. It never decreases.
+    pub monotonic: Duration,
+    /// Milliseconds since 1970, which entries are stamped with. It may be wrong by any amount.
+    pub wall_clock_ms: i64,
+}
+
+/// An event for the replica.
+#[derive(Debug)]
+pub enum Input {
+    /// A link opened, or changed its kind.
+    LinkUp {
+        /// The link.
+        link: LinkId,
+        /// The key that its peer authenticated with.
+        peer: PublicKey,
+        /// Its place in the topology.
+        kind: LinkKind,
+    },
+    /// A link closed.
+    LinkDown {
+        /// The link.
+        link: LinkId,
+    },
+    /// A message arrived.
+    Message {
+        /// The link.
+        link: LinkId,
+        /// The encoded message.
+        bytes: Bytes,
+    },
+    /// Bulk messages left a link's queue.
+    BulkDrained {
+        /// The link.
+        link: LinkId,
+        /// The sum of their lengths.
+        byte_count: usize,
+    },
+    /// The outstanding [`Output::Sync`] finished.
+    Synced(SyncResult),
+    /// The view engine published a view.
+    ViewPublished,
+    /// An [`Output::Job`] finished.
+    JobFinished(JobResult),
+    /// A client's request. Exactly one [`Output::Reply`] answers it.
+    Request {
+        /// Identifies the reply.
+        id: RequestId,
+        /// The request.
+        request: Request,
+    },
+}
+
+/// An action for the driver.
+#[derive(Debug)]
+pub enum Output {
+    /// Sends a message.
+    Send {
+        /// The link.
+        link: LinkId,
+        /// The lane on that link.
+        lane: Lane,
+        /// The encoded message.
+        bytes: Bytes,
+    },
+    /// Closes a link.
+    Close {
+        /// The link.
+        link: LinkId,
+    },
+    /// Runs the job off the replica's thread. At most one is outstanding.
+    Sync(SyncJob),
+    /// Runs the job on a background thread of low priority.
+    Job(Job),
+    /// Answers a request.
+    Reply {
+        /// The request's id.
+        id: RequestId,
+        /// The answer.
+        reply: Result<Reply, RequestError>,
+    },
+    /// Gives the membership, first when it is known and then after each change.
+    MembershipChanged(ChainState),
+    /// Says whether reads may be served, first at open and then after each change.
+    Readable(bool),
+}
+
+/// Long work that needs no access to the replica until it is done.
+pub struct Job(pub(crate) Box<dyn FnOnce() -> JobResult + Send>);
+
+impl Job {
+    /// Does the work.
+    pub fn run(self) -> JobResult {
+        (self.0)()
+    }
+}
+
+/// The result of a [`Job`], for [`Input::JobFinished`].
+pub struct JobResult(pub(crate) Box<dyn FnOnce(&mut Replica) + Send>);
+
+impl std::fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("Job")
+    }
+}
+
+impl std::fmt::Debug for JobResult {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("JobResult")
+    }
+}
+
+/// Chosen by the driver to match a reply with its request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub u64);
+
+/// What a client asks for.
+#[derive(Clone, Debug)]
+pub enum Request {
+    /// Saves one entry per operation, all or none. Answered with [`Reply::Written`] once durable.
+    Write {
+        /// The application's encodings of the operations.
+        operations: Vec<Vec<u8>>,
+        /// Whether to save nothing if the latest view rejects an operation.
+        precheck: bool,
+        /// Makes a retry save nothing.
+        idempotency: Option<Idempotency>,
+    },
+    /// Saves one membership entry after a round trip through a confirmer majority. Answered with
+    /// [`Reply::Written`] once durable; the changes take effect when the entry is confirmed.
+    ChangeMembership(Vec<Change>),
+    /// Answered with [`Reply::Status`].
+    GetStatus,
+    /// Makes a `recovering` confirmer `current` on the operator's word.
+    TrustDisk,
+    /// Reads the next records of a bundle. Answered with [`Reply::Records`].
+    ExportRecords {
+        /// The `next` of the previous reply, or `None` to begin.
+        cursor: Option<ExportCursor>,
+        /// The index of the first checkpoint to export. The default is the first one stored.
+        first_checkpoint: Option<u64>,
+    },
+    /// Verifies and stores one record of a bundle. Answered once durable.
+    ImportRecord(Bytes),
+}
+
+/// Identifies a write across retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Idempotency {
+    /// The hash of the client's key.
+    pub key: Hash,
+    /// The hash of the request's body, which a retry must repeat.
+    pub body: Hash,
+}
+
+/// The answer to a [`Request`].
+#[derive(Clone, Debug)]
+pub enum Reply {
+    /// Consecutive entries of one log are saved.
+    Written {
+        /// The first entry.
+        first: EntryId,
+        /// The number of entries.
+        entry_count: u64,
+        /// Whether an earlier request with the same idempotency key saved them.
+        is_retry: bool,
+    },
+    /// The node's status.
+    Status(Box<Status>),
+    /// Part of a bundle.
+    Records {
+        /// The records, in the order in which to import them.
+        records: Vec<Bytes>,
+        /// Continues the export, unless it is complete.
+        next: Option<ExportCursor>,
+    },
+    /// The request was carried out.
+    Done,
+}
+
+/// Why a request was refused. Nothing was saved, except as stated.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// The node has no usable view.
+    #[error("this node is catching up and has no usable view yet")]
+    CatchingUp,
+    /// The node lacks the writer role.
+    #[error("this node does not have the writer role")]
+    NotWriter,
+    /// The node lacks the admin role.
+    #[error("this node does not have the admin role")]
+    NotAdmin,
+    /// The precheck failed.
+    #[error("the latest view rejects the operation at index {index}: {reason}")]
+    Rejected {
+        /// The operation's index in the request.
+        index: usize,
+        /// Why the view rejects it.
+        reason: Reason,
+    },
+    /// The idempotency key was used with another body.
+    #[error("the idempotency key was already used with another body")]
+    IdempotencyMismatch,
+    /// An operation, or the request up to it, is above a size limit.
+    #[error("the request reaches {byte_count} bytes at index {index}, above the size limit")]
+    EntryTooLarge {
+        /// The operation's index in the request.
+        index: usize,
+        /// The size that is above the limit.
+        byte_count: usize,
+    },
+    /// The request has no operation or change, or too many.
+    #[error("item count {0} is outside the limits of one request")]
+    ItemCount(usize),
+    /// No confirmer majority answered.
+    #[error("no confirmer majority is reachable, so membership cannot change")]
+    NoQuorum,
+    /// A new confirmer must replicate first. If it was no member, it was added without that role.
+    #[error("member {name:?} has not caught up yet; start that node and retry")]
+    NotCaughtUp {
+        /// The new confirmer.
+        name: String,
+    },
+    /// The membership changes are invalid.
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+    /// The disk is full or failed. After a failed sync, the write may or may not have been saved.
+    #[error("{0}")]
+    Storage(String),
+    /// A bundle's record cannot be imported.
+    #[error("{0}")]
+    InvalidRecord(String),
+    /// Too many requests are in progress.
+    #[error("too many requests are in progress; retry")]
+    Overloaded,
+}
+
+impl From<StoreError> for RequestError {
+    fn from(error: StoreError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+impl From<ViewError> for RequestError {
+    fn from(error: ViewError) -> Self {
+        Self::Storage(error.to_string())
+    }
+}
+
+/// Why a replica cannot start.
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    /// The stored data, or the given genesis record, is of another database.
+    #[error("the data belongs to database {actual}, but the identity is for {expected}")]
+    WrongDatabase {
+        /// The data's database.
+        actual: DatabaseId,
+        /// The identity's database.
+        expected: DatabaseId,
+    },
+    /// Storage failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The boot marker cannot be written.
+    #[error("cannot write the boot marker: {0}")]
+    Marker(#[from] std::io::Error),
+}

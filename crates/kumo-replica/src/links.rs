@@ -1,0 +1,165 @@
+//! Links, and the dispatch of their messages by what each peer may do.
+
+use std::time::Duration;
+
+use kumo_chain::{ChainState, Genesis};
+use kumo_log::PublicKey;
+use kumo_sync::{
+    replication::{Access, Message, Status},
+    topology::{LinkId, LinkKind},
+};
+
+use crate::{Output, Replica, local_logs::StoredLogs};
+
+/// How long a peer that is not known as a member may stay without supplying a checkpoint.
+const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+
+impl Replica {
+    pub(crate) fn add_link(&mut self, link: LinkId, key: PublicKey, kind: LinkKind) {
+        let access = Access::of(self.storage.chain().map(ChainState::membership), &key);
+        self.peers.insert(self.now(), link, key, kind, access);
+    }
+
+    pub(crate) fn remove_link(&mut self, link: LinkId) {
+        self.peers.remove(link);
+        self.subscriptions.remove_link(link);
+        self.exchange.remove_link(link);
+        self.checkpoint_intake.remove_link(link);
+    }
+
+    /// Closes a link whose peer broke the protocol or exhausted its quota.
+    pub(crate) fn close_link(&mut self, link: LinkId, cause: &dyn std::fmt::Display) {
+        if let Some(peer) = self.peers.get(link) {
+            tracing::warn!(peer = %peer.key, "closing the link: {cause}");
+            self.counters.closed_link_count += 1;
+            self.remove_link(link);
+            self.outputs.push_back(Output::Close { link });
+        }
+    }
+
+    pub(crate) fn handle_message(&mut self, link: LinkId, bytes: &[u8]) {
+        let Some((key, access)) = self.peers.get(link).map(|peer| (peer.key, peer.access)) else {
+            return;
+        };
+        let message = match Message::decode(bytes) {
+            Ok(message) => message,
+            Err(error) => return self.close_link(link, &error),
+        };
+        let now = self.now();
+        let own_logs = &self.own_logs.durable_lengths;
+        let logs = self.storage.graph_mut().map(|graph| StoredLogs {
+            graph,
+            durable_lengths: own_logs,
+        });
+        match (message, access, logs) {
+            // Any peer may supply what verifies itself. A subscription is served to members only.
+            (Message::Status(status), ..) => self.peers.handle_status(link, status),
+            (Message::Genesis(genesis), ..) => self.handle_genesis(link, genesis),
+            (
+                Message::Subscribe {
+                    first_index,
+                    allows_partial_packs,
+                },
+                ..,
+            ) => self.subscriptions.handle_subscribe(
+                &mut self.peers,
+                link,
+                first_index,
+                allows_partial_packs,
+            ),
+            (Message::Unsubscribe, ..) => {
+                self.subscriptions.handle_unsubscribe(&mut self.peers, link)
+            }
+            (Message::Checkpoints(items), ..) => self.handle_checkpoints(link, items),
+            // An offer is recorded now and taken up once the peer is known.
+            (Message::Have(ranges), ..) => {
+                self.exchange.handle_have(now, &self.peers, link, ranges)
+            }
+            (Message::Batch(bytes), ..) => self.handle_batch(link, bytes),
+            (Message::WantCompleted { sequence, ranges }, _, Some(logs)) => {
+                self.exchange
+                    .handle_want_completed(now, link, sequence, ranges, &logs);
+            }
+            (Message::Want { sequence, ranges }, Access::Member, Some(logs)) => {
+                self.exchange.handle_want(link, sequence, ranges, &logs);
+            }
+            (Message::Want { sequence, .. }, ..) => {
+                self.peers.send(
+                    link,
+                    &Message::WantCompleted {
+                        sequence,
+                        ranges: Vec::new(),
+                    },
+                );
+            }
+            (Message::Confirmer(envelope), Access::Member, _) => {
+                self.handle_envelope(key, envelope)
+            }
+            (Message::PackRequest(hash), Access::Member, _) => self.handle_pack_request(link, hash),
+            (Message::Pack(pack), Access::Member, _) => self.handle_pack(pack),
+            (Message::Probe(probe), Access::Member, _) => self.handle_probe(Some(link), probe),
+            (Message::ProbeReply(reply), Access::Member, _) => self.handle_probe_reply(reply),
+            _ => {}
+        }
+    }
+
+    /// Reports this node's status, and supplies the genesis record to members that lack it.
+    pub(crate) fn advance_links(&mut self) {
+        let has_majority = self.is_confirming();
+        let local = Status {
+            needs_genesis: self.storage.chain().is_none(),
+            is_catching_up: !self.readiness.is_readable(),
+            checkpoint_count: self.get_checkpoint_count(),
+            first_checkpoint_index: self.storage.history().get_first_index(),
+            quorum_distance: has_majority.then_some(0),
+            leader: self.confirmation.get_leader().filter(|_| has_majority),
+        };
+        let deadline = self.peers.advance(self.now(), local);
+        self.wake_at(deadline);
+        if let Some(chain) = self.storage.chain() {
+            self.peers.supply_genesis(chain.genesis());
+        }
+        if self.peers.local_status().quorum_distance.is_some() || self.has_confirmer_link() {
+            self.counters.last_hub_contact_ms = Some(self.time.wall_clock_ms);
+        }
+        self.close_idle_unknown_links();
+    }
+
+    pub(crate) fn has_confirmer_link(&self) -> bool {
+        self.storage.chain().is_some_and(|chain| {
+            self.peers
+                .iter()
+                .any(|(_, peer)| chain.confirmers().find_index(&peer.key).is_some())
+        })
+    }
+
+    /// A node that is no member itself keeps its links, since it waits to be enrolled.
+    fn close_idle_unknown_links(&mut self) {
+        if self.get_own_roles().is_empty() {
+            return;
+        }
+        let unknown = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.access == Access::Unknown);
+        for (link, opened_at) in unknown
+            .map(|(link, peer)| (link, peer.opened_at))
+            .collect::<Vec<_>>()
+        {
+            let is_supplying = self.subscriptions.is_source(link);
+            let timeout = UNKNOWN_PEER_TIMEOUT * if is_supplying { 30 } else { 1 };
+            if self.is_due(opened_at + timeout) {
+                self.close_link(link, &"the peer is not a member");
+            }
+        }
+    }
+
+    fn handle_genesis(&mut self, link: LinkId, genesis: Genesis) {
+        if genesis.compute_id() != self.config.database {
+            return self.close_link(link, &"the genesis record is of another database");
+        }
+        if let Err(error) = self.install_genesis(genesis) {
+            self.close_link(link, &error);
+        }
+    }
+}

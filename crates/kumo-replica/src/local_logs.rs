@@ -1,0 +1,50 @@
+//! The stored logs, as the entry exchange sees them.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use bytes::Bytes;
+use kumo_log::LogId;
+use kumo_order::Graph;
+use kumo_sync::replication::LocalLogs;
+
+/// The entry bytes of a batch that is encoded for a peer. Larger batches compress better.
+const BATCH_BYTES: usize = 2 << 20;
+
+pub(crate) struct StoredLogs<'a> {
+    pub graph: &'a mut Graph,
+    /// Limits this process's own logs, whose entries are sent only once they are durable.
+    pub durable_lengths: &'a BTreeMap<LogId, u64>,
+}
+
+impl LocalLogs for StoredLogs<'_> {
+    fn list_logs(&self) -> Vec<LogId> {
+        self.graph.iter_logs().map(|(log, ..)| log).collect()
+    }
+
+    fn get_available(&self, log: &LogId) -> Range<u64> {
+        let limit = self.durable_lengths.get(log).copied().unwrap_or(u64::MAX);
+        let start = self.graph.chain().get_log_length(log);
+        start..self.graph.get_stored_length(log).min(limit).max(start)
+    }
+
+    fn get_anchored_length(&self, log: &LogId) -> u64 {
+        self.graph.get_anchored_length(log)
+    }
+
+    fn get_first_missing(&self, log: &LogId) -> Option<u64> {
+        let is_closed = self
+            .graph
+            .chain()
+            .logs()
+            .get(log)
+            .is_some_and(|state| state.is_closed);
+        (!is_closed).then(|| self.graph.get_stored_length(log))
+    }
+
+    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>) -> Option<Bytes> {
+        let batch = self.graph.next_batch(pending, BATCH_BYTES);
+        batch
+            .inspect_err(|error| tracing::error!("cannot read entries for a peer: {error}"))
+            .ok()?
+    }
+}

@@ -1,0 +1,56 @@
+//! The content of the boot marker, which shows whether the disk went back in time.
+
+use std::io;
+
+use kumo_confirm::Marker;
+use kumo_log::codec;
+use kumo_store::BootMarker;
+
+/// The boot marker and a copy of its content.
+#[derive(Debug)]
+pub(crate) struct MarkerState {
+    marker: Box<dyn BootMarker>,
+    /// The confirmer's promise and accepted chain, while it is `current`.
+    votes: Option<Marker>,
+    /// The greatest confirmed length since boot.
+    confirmed_length: u64,
+}
+
+impl MarkerState {
+    /// Reads `marker`. Generating a key writes it with empty content, which stands for zero values.
+    pub fn read(marker: Box<dyn BootMarker>) -> Self {
+        let (votes, confirmed_length) = match marker.read_marker().as_deref() {
+            Some([]) => (Some(Marker::default()), 0),
+            Some(content) => codec::decode("boot marker", content).unwrap_or_default(),
+            None => (None, 0),
+        };
+        Self {
+            marker,
+            votes,
+            confirmed_length,
+        }
+    }
+
+    pub fn votes(&self) -> Option<Marker> {
+        self.votes
+    }
+
+    pub fn confirmed_length(&self) -> u64 {
+        self.confirmed_length
+    }
+
+    pub fn write_votes(&mut self, votes: Option<Marker>) -> io::Result<()> {
+        self.marker
+            .write_marker(&codec::encode(&(votes, self.confirmed_length)))?;
+        self.votes = votes;
+        Ok(())
+    }
+
+    pub fn raise_confirmed_length(&mut self, confirmed_length: u64) -> io::Result<()> {
+        if confirmed_length <= self.confirmed_length {
+            return Ok(());
+        }
+        self.confirmed_length = confirmed_length;
+        self.write_votes(self.votes)
+    }
+}

@@ -1,0 +1,209 @@
+//! What a replica reports about itself.
+
+use kumo_chain::Roles;
+use kumo_log::PublicKey;
+use kumo_sync::topology::LinkKind;
+
+use crate::{Replica, records::RecordKind};
+
+/// A replica's state, for operators.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// The member name of this node, once it is known.
+    pub name: Option<String>,
+    /// Its roles.
+    pub roles: Roles,
+    /// Whether it can reach a confirmer majority that makes progress.
+    pub has_quorum: bool,
+    /// The name of that majority's leader.
+    pub leader: Option<String>,
+    /// The state of a confirmer, or `None` on any other node.
+    pub confirmer_state: Option<ConfirmerState>,
+    /// Why confirmation waits, and what to do about it.
+    pub confirmation_wait: Option<String>,
+    /// Faults that need an operator's attention.
+    pub problems: Vec<String>,
+    /// The number of checkpoints held.
+    pub checkpoint_count: u64,
+    /// The greatest number of checkpoints here or on a linked peer.
+    pub known_checkpoint_count: u64,
+    /// The entries that are held and not confirmed.
+    pub unconfirmed_entry_count: u64,
+    /// The entries of this node that are not confirmed.
+    pub own_unconfirmed_count: u64,
+    /// The entries that wait for their dependencies.
+    pub staged_entry_count: u64,
+    /// The wall-clock time at which this process last had a route to a confirmer.
+    pub last_hub_contact_ms: Option<i64>,
+    /// The linked peers.
+    pub peers: Vec<PeerStatus>,
+    /// Named counts of events since the process started.
+    pub counters: Vec<(&'static str, u64)>,
+}
+
+/// Whether a confirmer is sure that it has forgotten no vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ConfirmerState {
+    /// It is, and its votes count.
+    Current,
+    /// It rebooted or lost data, and has yet to accept a newer chain.
+    Recovering,
+}
+
+/// A linked peer.
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    /// Its member name, if it is known.
+    pub name: Option<String>,
+    /// Its key.
+    pub key: PublicKey,
+    /// The link's place in the topology.
+    pub kind: LinkKind,
+    /// The number of checkpoints that it is known to hold.
+    pub checkpoint_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Counters {
+    pub anchor_count: u64,
+    pub closed_link_count: u64,
+    pub received_entry_count: u64,
+    pub sync_count: u64,
+    pub written_entry_count: u64,
+    pub last_hub_contact_ms: Option<i64>,
+}
+
+impl Replica {
+    /// The replica's current status.
+    pub fn get_status(&self) -> Status {
+        let local = self.peers.local_status();
+        let has_quorum = local.quorum_distance.is_some();
+        let counts = self
+            .storage
+            .graph()
+            .map(|graph| graph.counts())
+            .unwrap_or_default();
+        let peers = self.peers.iter().map(|(_, peer)| PeerStatus {
+            name: self.find_name(&peer.key),
+            key: peer.key,
+            kind: peer.kind,
+            checkpoint_count: peer.checkpoint_count(),
+        });
+        let peers: Vec<_> = peers.collect();
+        let checkpoint_count = self.get_checkpoint_count();
+        let confirmer = self
+            .confirmation
+            .machine()
+            .filter(|_| self.is_confirmer_key(&self.key));
+        let is_in_contact = has_quorum || self.has_confirmer_link();
+        Status {
+            name: self.find_name(&self.key),
+            roles: self.get_own_roles(),
+            has_quorum,
+            leader: local.leader.and_then(|key| self.find_name(&key)),
+            confirmer_state: confirmer.map(|machine| match machine.is_current() {
+                true => ConfirmerState::Current,
+                false => ConfirmerState::Recovering,
+            }),
+            confirmation_wait: (!has_quorum).then(|| self.explain_wait()),
+            problems: self.list_problems(),
+            checkpoint_count,
+            known_checkpoint_count: peers
+                .iter()
+                .map(|peer| peer.checkpoint_count)
+                .fold(checkpoint_count, u64::max),
+            unconfirmed_entry_count: counts.held,
+            own_unconfirmed_count: self.count_own_unconfirmed(),
+            staged_entry_count: counts.staged,
+            last_hub_contact_ms: is_in_contact
+                .then_some(self.time.wall_clock_ms)
+                .or(self.counters.last_hub_contact_ms),
+            peers,
+            counters: vec![
+                ("anchors_written", self.counters.anchor_count),
+                ("entries_received", self.counters.received_entry_count),
+                ("entries_written", self.counters.written_entry_count),
+                ("links_closed", self.counters.closed_link_count),
+                ("syncs", self.counters.sync_count),
+            ],
+        }
+    }
+
+    fn find_name(&self, key: &PublicKey) -> Option<String> {
+        Some(
+            self.storage
+                .chain()?
+                .membership()
+                .get_member(key)?
+                .name
+                .clone(),
+        )
+    }
+
+    fn count_own_unconfirmed(&self) -> u64 {
+        let logs = self
+            .storage
+            .graph()
+            .into_iter()
+            .flat_map(|graph| graph.iter_logs());
+        let own_logs = logs.filter(|(_, header, _)| header.writer == self.key);
+        own_logs
+            .map(|(.., lengths)| lengths.stored - lengths.confirmed)
+            .sum()
+    }
+
+    fn explain_wait(&self) -> String {
+        let machine = self.confirmation.machine();
+        if let Some(reason) = machine.and_then(|machine| machine.get_wait_reason(self.now())) {
+            return reason.to_string();
+        }
+        let explanation = if self.confirmation.has_quorum(self.now()) {
+            "a majority of confirmers is reachable but confirms nothing; check their disks with `kumo status`"
+        } else if self.peers.iter().next().is_none() {
+            "no peer is reachable; check the network and the peer addresses"
+        } else if self.get_own_roles().is_empty() {
+            "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
+        } else if self.has_confirmer_link() {
+            "the hub of this node has no confirmer majority; run `kumo status` there"
+        } else {
+            "no linked peer has a route to a confirmer majority; check the site's uplink"
+        };
+        explanation.to_owned()
+    }
+
+    fn list_problems(&self) -> Vec<String> {
+        let mut problems = self.storage.recovery_report().describe_problems();
+        problems.extend(
+            self.storage
+                .stop_cause()
+                .map(|cause| format!("writes have stopped until restart: {cause}")),
+        );
+        if let count @ 1.. = self.storage.get_detached_entry_count() {
+            problems.push(format!(
+                "{count} saved entries follow a damaged one, and wait for a peer to supply it"
+            ));
+        }
+        if let Some(version) = self.view.get_status().unsupported_rules_version {
+            problems.push(format!(
+                "the database uses rules version {version}; upgrade this node to apply its entries"
+            ));
+        }
+        if self
+            .storage
+            .get_record(&RecordKind::Conflict.build_key(&[]))
+            .is_some()
+        {
+            problems.push(
+                "two certificates conflict: a majority of confirmers lost durable state".to_owned(),
+            );
+        }
+        problems.extend(self.forks.iter_proofs().map(|proof| {
+            let name = self.find_name(&proof.header.writer).unwrap_or_default();
+            format!(
+                "member {name:?} signed two branches of log {}",
+                proof.losing_branch.head.log
+            )
+        }));
+        problems
+    }
+}
