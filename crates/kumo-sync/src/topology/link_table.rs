@@ -183,7 +183,10 @@ impl Topology {
             self.close_link(now, link);
         }
         let mut bridge_count = 0;
-        for link in self.links.list_ids() {
+        let mut links = self.links.list_ids();
+        // The old upstream link is demoted before the new one is reported.
+        links.sort_by_key(|link| self.upstream == Some(*link));
+        for link in links {
             let (status, kind) = self.evaluate_link(link, &mut bridge_count);
             match self.apply_evaluation(now, link, status, kind) {
                 Some(close_time) if close_time <= now => self.close_link(now, link),
