@@ -43,13 +43,14 @@ struct Limits {
 }
 
 impl Purpose {
-    fn get_limits(self) -> Limits {
+    fn get_limits(self, is_relay: bool) -> Limits {
         let (max_dial_count, dial_interval_ms, max_failure_delay_ms) = match self {
             Self::Mesh => (64, 0, 1_000),
             Self::Shortcut => (2, 0, 8_000),
             Self::Site => (32, 40, 4_000),
             Self::Hub => (16, 300, 1_000),
-            Self::Probe => (24, 100, 2_000),
+            Self::Probe if is_relay => (24, 100, 2_000),
+            Self::Probe => (1, 100, 2_000),
         };
         Limits {
             max_dial_count,
@@ -69,6 +70,8 @@ pub(super) struct DialPlan<'a> {
     pub own_key: PublicKey,
     pub own_site: SiteId,
     pub is_confirmer: bool,
+    /// Unset for a device that searches for its relay. Those take turns, so they probe slowly.
+    pub is_relay: bool,
     pub linked_peers: &'a BTreeMap<PublicKey, LinkId>,
 }
 
@@ -192,7 +195,7 @@ impl Dialer {
         targets: &mut Targets,
         actions: &mut VecDeque<Action>,
     ) -> Option<Duration> {
-        let limits = purpose.get_limits();
+        let limits = purpose.get_limits(plan.is_relay);
         loop {
             let schedule = self.schedules.get(&purpose)?;
             if schedule.next_dial_at > now {
@@ -250,8 +253,8 @@ impl Dialer {
         plan: &DialPlan<'_>,
         targets: &Targets,
     ) -> Result<Address, Option<Duration>> {
-        let max_failure_delay = purpose.get_limits().max_failure_delay;
-        let allowance = REDUNDANT_PROBE_INTERVAL * REDUNDANT_PROBE_BURST;
+        let max_failure_delay = purpose.get_limits(plan.is_relay).max_failure_delay;
+        let allowance = REDUNDANT_PROBE_INTERVAL * REDUNDANT_PROBE_BURST * u32::from(plan.is_relay);
         let next_probe_at = self.probe_debt_until.saturating_sub(allowance);
         let candidates = targets.by_address.iter().filter(|(address, target)| {
             plan.includes(purpose, address, target) && !self.dials.contains_key(address)
