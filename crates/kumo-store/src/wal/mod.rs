@@ -278,7 +278,7 @@ impl Wal {
                 .range(block.first_id.min(id)..id)
                 .map(|(id, _)| *id);
             let is_replaced =
-                |id: &u64| id % 2 == 0 && block.retained_ids.binary_search(id).is_err();
+                |id: &u64| id.is_multiple_of(2) && block.retained_ids.binary_search(id).is_err();
             for id in ids.filter(is_replaced).collect::<Vec<_>>() {
                 self.release_batch(id);
             }
