@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// A reorder of at most this many entries always runs at once.
-pub(super) const SHALLOW_ENTRY_COUNT: u64 = 4096;
+pub(super) const SHALLOW_ENTRY_COUNT: u64 = 1024;
 const APPLIES_PER_ENTRY: u64 = 3;
 /// Reusing this many entries is charged as one apply.
 const REUSES_PER_APPLY: u64 = 4;
@@ -63,7 +63,7 @@ impl ReorderPacing {
 
     /// Whether to apply the last `entry_count` entries of an order of `length` now.
     pub fn is_due(&mut self, now: Duration, entry_count: u64, length: u64) -> bool {
-        let is_covered = entry_count <= SHALLOW_ENTRY_COUNT + self.compute_credit(length);
+        let is_covered = entry_count <= SHALLOW_ENTRY_COUNT.max(self.compute_credit(length));
         let Some(wait) = self.wait else {
             if !is_covered {
                 self.start_wait(now);

@@ -1,0 +1,164 @@
+//! A small application with guards, dynamic keys, long values and writer roles.
+
+use kumo_log::{EntryId, LogId};
+use kumo_view::{
+    Application, Conflict, Context, KeyList, Outcome, Reason, Rows, Slot, Transaction, ViewError,
+};
+
+pub const INSUFFICIENT: Reason = Reason::new(0, "insufficient");
+pub const NOT_FOUND: Reason = Reason::new(1, "not_found");
+pub const NOT_ADMIN: Reason = Reason::new(2, "not_admin");
+
+/// `[ADD, account, amount]`
+pub const ADD: u8 = 0;
+/// `[TAKE, account, amount]`
+pub const TAKE: u8 = 1;
+/// `[MOVE, from, amount, to]` credits first, so a rejection has a write to discard.
+pub const MOVE: u8 = 2;
+/// `[LINK, link, account, padding]` stores a long value that names an account.
+pub const LINK: u8 = 3;
+/// `[FOLLOW, link]` deletes the link and credits its account, whose key is not declared.
+pub const FOLLOW: u8 = 4;
+/// `[CLEAR, account]` needs the admin role.
+pub const CLEAR: u8 = 5;
+/// `[RESOLVE, log id, index]`
+pub const RESOLVE: u8 = 6;
+/// `[WRITE_RESERVED]` writes a key that belongs to the engine.
+pub const WRITE_RESERVED: u8 = 7;
+/// `[OBSERVE, account]`; `prepare` appends the balance, and `apply` requires it.
+pub const OBSERVE: u8 = 8;
+/// `[DRAW, account, amount]` is a `TAKE` from escrow.
+pub const DRAW: u8 = 9;
+
+pub struct Accounts;
+
+pub fn encode_resolve(id: EntryId) -> Vec<u8> {
+    [&[RESOLVE][..], &id.log.0, &id.index.to_le_bytes()].concat()
+}
+
+fn read_balance(transaction: &mut dyn Transaction, slot: Slot) -> u32 {
+    let value = transaction.get(slot);
+    value.map_or(0, |value| u32::from_le_bytes(value.try_into().unwrap()))
+}
+
+fn add_amount(transaction: &mut dyn Transaction, slot: Slot, amount: i32) -> Result<(), Reason> {
+    let balance = read_balance(transaction, slot).checked_add_signed(amount);
+    match balance.ok_or(INSUFFICIENT)? {
+        0 => transaction.delete(slot),
+        balance => transaction.put(slot, &balance.to_le_bytes()),
+    }
+    Ok(())
+}
+
+fn execute_operation(
+    operation: &[u8],
+    context: &Context<'_>,
+    transaction: &mut dyn Transaction,
+) -> Result<(), Reason> {
+    let first = Slot::declared(0);
+    match *operation {
+        [ADD, _, amount] => add_amount(transaction, first, amount.into())?,
+        [TAKE, _, amount] => add_amount(transaction, first, -i32::from(amount))?,
+        [DRAW, _, amount] => {
+            add_amount(transaction, first, -i32::from(amount))?;
+            transaction.mark_escrowed();
+        }
+        [MOVE, _, amount, _] => {
+            add_amount(transaction, Slot::declared(1), amount.into())?;
+            add_amount(transaction, first, -i32::from(amount))?;
+        }
+        [LINK, _, account, padding] => {
+            let value = [
+                &vec![account; usize::from(padding) + 1],
+                context.writer.name.as_bytes(),
+            ];
+            transaction.put(first, &value.concat());
+        }
+        [FOLLOW, _] => {
+            let account = transaction.get(first).ok_or(NOT_FOUND)?[0];
+            transaction.delete(first);
+            let slot = transaction.resolve_key(&[b'a', account]);
+            add_amount(transaction, slot, 1)?;
+        }
+        [CLEAR, _] if context.writer.is_admin => transaction.delete(first),
+        [CLEAR, _] => return Err(NOT_ADMIN),
+        [RESOLVE, ..] => {
+            transaction.get(first).ok_or(NOT_FOUND)?;
+            transaction.delete(first);
+        }
+        [WRITE_RESERVED] => transaction.put(first, b"value"),
+        [OBSERVE, _, observed] if read_balance(transaction, first) as u8 == observed => {}
+        [OBSERVE, _, _] => return Err(NOT_FOUND),
+        _ => return Err(Reason::MALFORMED),
+    }
+    Ok(())
+}
+
+impl Application for Accounts {
+    fn name(&self) -> &'static str {
+        "accounts"
+    }
+
+    fn rules_version(&self) -> u32 {
+        1
+    }
+
+    fn reasons(&self) -> &'static [Reason] {
+        &[INSUFFICIENT, NOT_FOUND, NOT_ADMIN]
+    }
+
+    fn declare_keys(&self, operation: &[u8], keys: &mut KeyList) {
+        match *operation {
+            [ADD | TAKE | CLEAR | OBSERVE | DRAW, account, ..] => keys.push(&[b'a', account]),
+            [MOVE, from, _, to] => {
+                keys.push(&[b'a', from]);
+                keys.push(&[b'a', to]);
+            }
+            [LINK | FOLLOW, link, ..] => {
+                keys.push(&[&b"link-with-a-long-name-"[..], &[link]].concat())
+            }
+            [RESOLVE, ref id @ ..] if id.len() == 24 => keys.push(&Conflict::encode_key(EntryId {
+                log: LogId(id[..16].try_into().unwrap()),
+                index: u64::from_le_bytes(id[16..].try_into().unwrap()),
+            })),
+            [WRITE_RESERVED] => keys.push(&[0xff]),
+            _ => {}
+        }
+    }
+
+    fn apply(
+        &self,
+        operation: &[u8],
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> Outcome {
+        execute_operation(operation, context, transaction).into()
+    }
+
+    fn prepare(
+        &self,
+        operation: &[u8],
+        _: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> Option<Vec<u8>> {
+        let [OBSERVE, account] = *operation else {
+            return None;
+        };
+        let balance = read_balance(transaction, Slot::declared(0));
+        transaction.delete(Slot::declared(0));
+        Some(vec![OBSERVE, account, balance as u8])
+    }
+
+    fn may_use_escrow(&self, operation: &[u8]) -> bool {
+        operation.first() == Some(&DRAW)
+    }
+
+    fn is_guaranteed(
+        &self,
+        operation: &[u8],
+        _: &Context<'_>,
+        confirmed: &dyn Rows,
+    ) -> Result<bool, ViewError> {
+        Ok(confirmed.get(&[b'a', operation[1]])?.is_some())
+    }
+}

@@ -1,0 +1,256 @@
+//! Seeded runs of writes, late deliveries, anchors, checkpoints, membership changes and restarts.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kumo_chain::{Change, Role};
+use kumo_log::EntryId;
+use kumo_view::{Event, Outcome, RebaseStrategy, ViewConfig, ViewKind, ViewReader};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::{
+    application::*,
+    check::{check_converged, check_order, check_replay},
+    world::{LOCAL_MEMBER, MEMBER_COUNT, NEAR, World, describe_member},
+};
+
+const ACTION_COUNT: usize = 150;
+
+/// What a client knows from one read of the history and the events since.
+#[derive(Default)]
+struct Subscriber {
+    sequence: u64,
+    order: Vec<EntryId>,
+    outcomes: BTreeMap<EntryId, Outcome>,
+}
+
+struct Run {
+    world: World,
+    random: ChaCha8Rng,
+    time_ms: i64,
+    subscriber: Subscriber,
+    old_reader: Option<ViewReader>,
+}
+
+impl Run {
+    fn new(seed: u64) -> Self {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let mut pick_size = |small: usize| [0, small, 1 << 24][random.random_range(0..3)];
+        let config = ViewConfig {
+            overlay_bytes: pick_size(4000).max(1500),
+            unflushed_bytes: pick_size(1000),
+            cache_bytes: pick_size(1000),
+            step_entry_count: pick_size(20).max(3),
+            rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
+                [seed as usize % 2],
+        };
+        Self {
+            world: World::new(config),
+            random,
+            time_ms: 0,
+            subscriber: Subscriber::default(),
+            old_reader: None,
+        }
+    }
+
+    fn generate_operations(&mut self) -> Vec<Vec<u8>> {
+        let count = [1, 1, 3, 12][self.random.random_range(0..4)];
+        let generate_operation = |_| {
+            let [first, second, amount] = [12, 12, 9].map(|end| self.random.random_range(0..end));
+            let known = &self.subscriber.order;
+            match self.random.random_range(0..20) {
+                0..=4 => vec![ADD, first, amount],
+                5..=7 => vec![TAKE, first, amount],
+                8..=10 => vec![MOVE, first, amount, second],
+                11 | 12 => vec![LINK, first, second, amount * 9],
+                13 | 14 => vec![FOLLOW, first],
+                15 => vec![CLEAR, first],
+                16 | 17 if !known.is_empty() => {
+                    encode_resolve(known[self.random.random_range(0..known.len())])
+                }
+                18 => vec![OBSERVE, first],
+                _ => [vec![WRITE_RESERVED], vec![], vec![DRAW, first, amount]]
+                    [usize::from(amount % 3)]
+                .clone(),
+            }
+        };
+        (0..count).map(generate_operation).collect()
+    }
+
+    fn write_operations(&mut self, member: usize) {
+        let operations = self.generate_operations();
+        let timestamp_ms = self.time_ms + self.random.random_range(-40..40);
+        let published = self.world.handle.read(ViewKind::Latest);
+        let chain = match &published {
+            Some(reader) if member == LOCAL_MEMBER => reader.chain(),
+            _ => self.world.chain(),
+        };
+        if !chain
+            .membership()
+            .get_roles(&describe_member(member, &[]).key)
+            .contains(Role::Writer)
+        {
+            return;
+        }
+        if member != LOCAL_MEMBER {
+            self.world
+                .append_operations(member, timestamp_ms, &operations);
+        } else if let Some((id, outcomes)) = self.world.write_locally(timestamp_ms, &operations) {
+            let receipts = self
+                .world
+                .read(ViewKind::Latest)
+                .get_receipts(id.log, id.index..u64::MAX)
+                .unwrap();
+            assert_eq!(
+                receipts
+                    .iter()
+                    .map(|receipt| receipt.outcome)
+                    .collect::<Vec<_>>(),
+                outcomes
+            );
+        } else {
+            assert!(published.is_none(), "a published view refused a write");
+        }
+    }
+
+    fn change_membership(&mut self, side: usize) {
+        let member = self.random.random_range(2..MEMBER_COUNT);
+        let change = match self.random.random_range(0..4) {
+            0 => Change::Remove(describe_member(member, &[]).name),
+            1 => Change::Put(describe_member(member, &[Role::Writer, Role::Admin])),
+            _ => Change::Put(describe_member(member, &[Role::Writer])),
+        };
+        self.world.append_changes(side, &[change]);
+    }
+
+    fn run_action(&mut self, checkpoint_weight: u32) {
+        self.time_ms += 5;
+        let side = self.random.random_range(0..2);
+        match self.random.random_range(0..80 + checkpoint_weight) {
+            0..25 => {
+                let member = self.random.random_range(0..MEMBER_COUNT);
+                self.write_operations(member);
+            }
+            25..35 => self.write_operations(LOCAL_MEMBER),
+            35..47 => self
+                .world
+                .deliver_runs(side, self.random.random_range(1..6)),
+            47..51 => self.world.append_anchor(side, self.time_ms),
+            51 => self.change_membership(side),
+            52 => {
+                if self.random.random() {
+                    self.world.worker.flush().unwrap();
+                }
+                self.old_reader = None;
+                self.world.restart_view(|_| {});
+                self.subscriber = Subscriber::default();
+            }
+            53 => self.world.now += Duration::from_secs(400),
+            54..64 => self.world.set_target(),
+            64..80 => {
+                for _ in 0..self.random.random_range(1..8) {
+                    self.world.worker.step(self.world.now);
+                    assert_eq!(self.world.handle.get_status().last_error, None);
+                }
+                self.check_published_view();
+            }
+            _ => drop(
+                self.world
+                    .confirm_entries(side, self.random.random_range(1..40)),
+            ),
+        }
+    }
+
+    /// Any published view is consistent, has all that earlier ones had, and differs only as its events say.
+    fn check_published_view(&mut self) {
+        let Some(reader) = self.world.handle.read(ViewKind::Latest) else {
+            return;
+        };
+        let items = check_replay(&reader, &self.world.history);
+        check_order(&reader, &items, &self.world.history);
+        let subscriber = &mut self.subscriber;
+        assert!(
+            subscriber
+                .order
+                .iter()
+                .all(|id| id.index < reader.get_log_length(&id.log))
+        );
+        for event in self
+            .world
+            .handle
+            .read_events(subscriber.sequence, usize::MAX)
+            .events
+        {
+            match event {
+                Event::Reordered {
+                    position,
+                    are_changes_listed,
+                } => {
+                    subscriber.order.truncate(position as usize);
+                    if !are_changes_listed {
+                        subscriber.outcomes.clear();
+                    }
+                }
+                Event::OutcomeChanged { id, outcome } => {
+                    subscriber
+                        .outcomes
+                        .entry(id)
+                        .and_modify(|known| *known = outcome);
+                }
+                Event::Appended { .. } | Event::Confirmed { .. } => {}
+            }
+        }
+        let order: Vec<_> = items.iter().map(|item| item.id).collect();
+        let outcomes: BTreeMap<_, _> = items.iter().map(|item| (item.id, item.outcome)).collect();
+        assert!(
+            order.starts_with(&subscriber.order),
+            "a reorder has no event"
+        );
+        for (id, outcome) in &subscriber.outcomes {
+            assert_eq!(
+                outcomes[id], *outcome,
+                "the changed outcome of {id} has no event"
+            );
+        }
+        let sequence = self.world.handle.next_event_sequence();
+        *subscriber = Subscriber {
+            sequence,
+            order,
+            outcomes,
+        };
+        if self.random.random_ratio(1, 8)
+            && let Some(old_reader) = self.old_reader.replace(reader)
+        {
+            check_replay(&old_reader, &self.world.history);
+        }
+    }
+}
+
+#[test]
+fn every_published_view_equals_a_plain_replay() {
+    let seed_count = std::env::var("KUMO_VIEW_SEEDS").map_or(60, |text| text.parse().unwrap());
+    let (mut spilled_count, mut reused_count) = (0, 0);
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut run = Run::new(seed);
+        let checkpoint_weight = [1, 5, 25][seed as usize % 3];
+        for _ in 0..ACTION_COUNT {
+            run.run_action(checkpoint_weight);
+        }
+        check_converged(&mut run.world);
+        let status = run.world.handle.get_status();
+        spilled_count += u64::from(status.is_spilled);
+        reused_count += status.entries_reused;
+        run.world.deliver_runs(NEAR, usize::MAX);
+        check_converged(&mut run.world);
+        while run.world.confirm_entries(NEAR, 50) {
+            run.world.run_until_published();
+        }
+        check_converged(&mut run.world);
+        assert_eq!(
+            run.world.read(ViewKind::Latest).digest(),
+            run.world.read(ViewKind::Confirmed).digest()
+        );
+    }
+    assert!(spilled_count > 0 && reused_count > 0);
+}
