@@ -12,6 +12,7 @@
 //! ```
 
 mod application;
+pub mod audit;
 mod json;
 mod limits;
 mod operation;

@@ -11,7 +11,7 @@ use utoipa::ToSchema;
 
 use crate::application::contains_operation;
 use crate::json::normalize_name;
-use crate::rows::{Balance, Handoff, NAME_SEPARATOR, Reservation, Table, Task, decode_key};
+use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 use crate::{Ledger, format_operation};
 
 /// A page ends early once its rows have this many bytes, so that large values cannot exhaust memory.
@@ -59,6 +59,13 @@ pub struct StockItem {
     pub quantity: u64,
     /// The sum of the open reservations.
     pub reserved: u64,
+}
+
+/// A site that has stock.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SiteItem {
+    /// The site.
+    pub site: String,
 }
 
 /// The total that handoffs of one lot to one site lost in transit.
@@ -211,13 +218,65 @@ pub fn list_tasks(
     })
 }
 
+/// Lists the sites that have stock, with one seek for each.
+pub fn list_sites(rows: &dyn Rows, request: PageRequest<'_>) -> Result<Page<SiteItem>, QueryError> {
+    let mut start = decode_cursor(Table::Stock as u8, request)?;
+    let mut page = PageBuilder::new(request);
+    while let Some(site) = seek_site(rows, Table::Stock, &mut start)? {
+        if page
+            .push(SiteItem { site }, 0, || hex::encode(&start))
+            .is_break()
+        {
+            break;
+        }
+    }
+    Ok(page.page)
+}
+
+/// Returns the site of the first row from `start` on, and moves `start` past that site's rows.
+fn seek_site(
+    rows: &dyn Rows,
+    table: Table,
+    start: &mut Vec<u8>,
+) -> Result<Option<String>, ViewError> {
+    let mut next_key = None;
+    rows.scan(start, Some(&[table as u8 + 1]), &mut |key, _| {
+        next_key = Some(decode_key::<3>(key));
+        ControlFlow::Break(())
+    })?;
+    let Some([site, ..]) = next_key.transpose()? else {
+        return Ok(None);
+    };
+    // No key contains the byte 0xff.
+    *start = [&table.encode_key(&[site.as_bytes(), b""])[..], &[0xff]].concat();
+    Ok(Some(site))
+}
+
 /// Lists open handoffs by name.
 pub fn list_handoffs(
     rows: &dyn Rows,
     request: PageRequest<'_>,
 ) -> Result<Page<HandoffItem>, QueryError> {
+    filter_handoffs(rows, None, None, request)
+}
+
+/// Lists the open handoffs of `item` from or to `site`. It scans every handoff.
+pub fn filter_handoffs(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    let (site, item) = (site.map(normalize_name), item.map(normalize_name));
     list_rows(rows, &[Table::Handoff as u8], request, |key, value| {
-        let ([handoff], row) = (decode_key(key)?, Handoff::decode(value)?);
+        let row = Handoff::decode(value)?;
+        let has_site = [row.source.site, row.to]
+            .iter()
+            .any(|name| matches_filter(&site, Some(name)));
+        if !has_site || !matches_filter(&item, Some(row.source.item)) {
+            return Ok(None);
+        }
+        let [handoff] = decode_key(key)?;
         Ok(Some(HandoffItem {
             handoff,
             from: decode_text(row.source.site)?,
@@ -234,8 +293,25 @@ pub fn list_reservations(
     rows: &dyn Rows,
     request: PageRequest<'_>,
 ) -> Result<Page<ReservationItem>, QueryError> {
+    filter_reservations(rows, None, None, request)
+}
+
+/// Lists the open reservations of `item` at `site`. It scans every reservation.
+pub fn filter_reservations(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<ReservationItem>, QueryError> {
+    let (site, item) = (site.map(normalize_name), item.map(normalize_name));
     list_rows(rows, &[Table::Reservation as u8], request, |key, value| {
-        let ([reservation], row) = (decode_key(key)?, Reservation::decode(value)?);
+        let row = Reservation::decode(value)?;
+        if !matches_filter(&site, Some(row.stock.site))
+            || !matches_filter(&item, Some(row.stock.item))
+        {
+            return Ok(None);
+        }
+        let [reservation] = decode_key(key)?;
         Ok(Some(ReservationItem {
             reservation,
             holder: decode_text(row.holder)?,
@@ -339,18 +415,11 @@ fn list_item_at_each_site<T>(
     let mut page = PageBuilder::new(request);
     let mut site_start = start.clone();
     while page.page.next.is_none() {
-        let mut next_key = None;
-        rows.scan(&site_start, Some(&[table as u8 + 1]), &mut |key, _| {
-            next_key = Some(decode_key::<3>(key));
-            ControlFlow::Break(())
-        })?;
-        let Some([site, ..]) = next_key.transpose().map_err(ViewError::from)? else {
+        let Some(site) = seek_site(rows, table, &mut site_start)? else {
             break;
         };
         let prefix = table.encode_key(&[site.as_bytes(), item.as_bytes(), b""]);
         page.scan_prefix(rows, &prefix, &start, &decode)?;
-        site_start = table.encode_key(&[site.as_bytes()]);
-        site_start.push(NAME_SEPARATOR + 1);
     }
     Ok(page.page)
 }
