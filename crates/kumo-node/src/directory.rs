@@ -147,6 +147,10 @@ impl DataDirectory {
         marker::get_marker_path(&self.runtime_directory, identity)
     }
 
+    pub(crate) fn prepare_marker_path(&self, identity: &Identity) -> Result<PathBuf, SetupError> {
+        marker::prepare_marker_path(&self.runtime_directory, identity)
+    }
+
     /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
     pub(crate) fn lock(&self) -> Result<File, SetupError> {
         let file = File::open(&self.path).map_err(SetupError::for_file(&self.path))?;
@@ -208,7 +212,7 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let directory = DataDirectory::new(root.path().join("node"))
             .with_runtime_directory(root.path().join("run"));
-        let identity = Identity::generate_founder("hub", "ledger", 1).unwrap();
+        let identity = Identity::generate_founder("hub", &kumo_ledger::Ledger).unwrap();
         let settings = Settings {
             site: Some("north".into()),
             ..Settings::default()

@@ -1,9 +1,35 @@
-//! Errors of setting up a node.
+//! Errors of setting up and using a node.
 
 use std::io;
 use std::path::{Path, PathBuf};
 
 use kumo_chain::ChangeError;
+use kumo_log::EntryId;
+use kumo_replica::{OpenError, RequestError};
+use kumo_store::StoreError;
+use kumo_store::view_store::ViewStoreError;
+use kumo_transport::{ParsePeerError, StartError};
+use kumo_view::ViewError;
+
+/// A call to a running node failed.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The replica refused the request.
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    /// The view could not be read.
+    #[error(transparent)]
+    View(#[from] ViewError),
+    /// The view has no such entry.
+    #[error("this node has no entry with id {0}")]
+    UnknownEntry(EntryId),
+    /// The node has stopped. A write that was in progress may or may not be saved.
+    #[error("the node is stopping")]
+    Stopped,
+    /// The node stopped by itself.
+    #[error("the node failed: {0}")]
+    Failed(String),
+}
 
 /// A node could not be created or started.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +63,42 @@ pub enum SetupError {
     /// The first members are invalid.
     #[error(transparent)]
     Genesis(#[from] ChangeError),
+    /// A setting has an invalid value.
+    #[error("setting `{name}` is invalid: {cause}")]
+    InvalidSetting {
+        /// The setting's name.
+        name: &'static str,
+        /// What is wrong with it.
+        cause: ParsePeerError,
+    },
+    /// The database holds the operations of another application.
+    #[error("the database belongs to application {expected:?}, not {actual:?}")]
+    Application {
+        /// The name in the genesis record.
+        expected: String,
+        /// The name of the application that was passed.
+        actual: &'static str,
+    },
+    /// The logs and history could not be opened.
+    #[error(transparent)]
+    Storage(#[from] StoreError),
+    /// The view store could not be opened.
+    #[error(transparent)]
+    ViewStore(#[from] ViewStoreError),
+    /// The replica could not be opened.
+    #[error(transparent)]
+    Replica(#[from] OpenError),
+    /// The transport could not start.
+    #[error(transparent)]
+    Transport(#[from] StartError),
+    /// The operating system refused a thread.
+    #[error("cannot start thread {name}: {cause}")]
+    Thread {
+        /// The thread's name.
+        name: &'static str,
+        /// The system's error.
+        cause: io::Error,
+    },
 }
 
 impl SetupError {

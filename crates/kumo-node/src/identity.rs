@@ -2,6 +2,7 @@
 
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::{DatabaseId, Keypair, PublicKey, codec};
+use kumo_view::Application;
 use serde::{Deserialize, Serialize};
 
 use crate::SetupError;
@@ -41,18 +42,18 @@ impl Identity {
 
     /// Generates a key and a database of `application` whose only member, named `name`, is admin,
     /// confirmer and writer.
-    pub fn generate_founder(
-        name: &str,
-        application: &str,
-        rules_version: u32,
-    ) -> Result<Self, SetupError> {
+    pub fn generate_founder(name: &str, application: &dyn Application) -> Result<Self, SetupError> {
         let keypair = generate_keypair();
         let member = Member {
             name: name.to_owned(),
             key: keypair.public_key(),
             roles: [Role::Admin, Role::Confirmer, Role::Writer].into(),
         };
-        let genesis = create_genesis(application, rules_version, vec![member])?;
+        let genesis = create_genesis(
+            application.name(),
+            application.rules_version(),
+            vec![member],
+        )?;
         Ok(Self::from_genesis(keypair, genesis))
     }
 

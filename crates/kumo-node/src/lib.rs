@@ -1,12 +1,59 @@
-//! The embeddable node.
+//! A kumo node to embed in a program.
+//!
+//! A [`Node`] saves operations in its own signed log, exchanges logs with its peers, and folds all of
+//! them, in the same order on every node, into the rows of a view. The rules of that fold are an
+//! [`Application`](view::Application): the `kumo` binary uses `kumo_ledger::Ledger`, and
+//! `examples/seat_booking.rs` defines its own.
+//!
+//! ```
+//! use std::time::Duration;
+//!
+//! use kumo_ledger::{Ledger, parse_operation, query};
+//! use kumo_node::view::ViewKind;
+//! use kumo_node::{DataDirectory, Identity, Node, NodeOptions, Settings, WriteOptions};
+//!
+//! # #[tokio::main(flavor = "current_thread")]
+//! # async fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let root = tempfile::tempdir()?;
+//! # let path = root.path().join("node");
+//! let directory = DataDirectory::new(path);
+//! # let directory = directory.with_runtime_directory(root.path());
+//! let settings = Settings {
+//!     listen: Some("127.0.0.1:0".parse()?),
+//!     discovery: Some(false),
+//!     ..Settings::default()
+//! };
+//! directory.initialize(&Identity::generate_founder("hub", &Ledger)?, &settings)?;
+//!
+//! let timeout = Duration::from_secs(60);
+//! let node = Node::start(&directory, Ledger, NodeOptions::default())?;
+//! node.wait_for_view(ViewKind::Latest, timeout, |_| true).await?;
+//!
+//! let operation = parse_operation(br#"{"type": "kv.put", "key": "colour", "value": "red"}"#)?;
+//! let saved = node.write_operations(vec![operation], WriteOptions::default()).await?;
+//! assert!(node.wait_for_confirmation(saved.first, timeout).await?.is_confirmed);
+//!
+//! let rows = node.read_view(ViewKind::Confirmed)?;
+//! assert_eq!(query::get_value(&rows, "colour")?.unwrap().value.get(), r#""red""#);
+//! node.shutdown().await?;
+//! # Ok(())
+//! # }
+//! ```
 
+mod bundle;
 mod directory;
 mod error;
 mod identity;
 mod marker;
+mod node;
+mod runtime;
 mod settings;
 
+pub use bundle::BundleError;
 pub use directory::DataDirectory;
-pub use error::SetupError;
+pub use error::{NodeError, SetupError};
 pub use identity::{Identity, create_genesis, generate_keypair, generate_random_bytes};
+pub use kumo_replica::{Idempotency, RequestError, Status};
+pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
 pub use settings::{DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS, Settings};
+pub use {kumo_chain as chain, kumo_log as log, kumo_view as view};

@@ -1,0 +1,158 @@
+//! Synchronization through a file. `docs/formats/bundle.md` describes the bytes.
+//!
+//! The file's checksums only detect damage. The replica verifies each record like a peer's message.
+
+use std::io;
+
+use kumo_log::DatabaseId;
+use kumo_replica::{Reply, Request};
+use kumo_transport::MAX_MESSAGE_BYTES;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{Node, NodeError};
+
+const MAGIC: [u8; 8] = *b"KUMOBNDL";
+const FORMAT_VERSION: u8 = 1;
+
+/// A bundle could not be written or read.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum BundleError {
+    /// The input does not start like a bundle.
+    #[error("the file is not a kumo bundle")]
+    NotABundle,
+    /// The bundle has a newer format.
+    #[error("bundle format version is {0}; this program reads version {FORMAT_VERSION}")]
+    Version(u8),
+    /// The bundle is from another database.
+    #[error("the bundle belongs to database {actual}, and this node to {expected}")]
+    Database {
+        /// The node's database.
+        expected: DatabaseId,
+        /// The bundle's database.
+        actual: DatabaseId,
+    },
+    /// The input ends before the bundle does.
+    #[error("the bundle is truncated; the records before the cut were imported")]
+    Truncated,
+    /// A record does not match its checksum.
+    #[error("record {0} of the bundle is damaged; the records before it were imported")]
+    Damaged(u64),
+    /// Reading or writing failed.
+    #[error("bundle transfer failed: {0}")]
+    Io(io::Error),
+    /// The node refused a record, or could not supply one.
+    #[error(transparent)]
+    Node(#[from] NodeError),
+}
+
+impl From<io::Error> for BundleError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == io::ErrorKind::UnexpectedEof {
+            Self::Truncated
+        } else {
+            Self::Io(error)
+        }
+    }
+}
+
+impl Node {
+    /// Writes the node's unconfirmed entries, and its checkpoints from `first_checkpoint` on (by
+    /// default, all that it has). Returns the number of records. The output is not encrypted.
+    pub async fn export_bundle(
+        &self,
+        first_checkpoint: Option<u64>,
+        mut output: impl AsyncWrite + Unpin,
+    ) -> Result<u64, BundleError> {
+        let mut header = Some([&MAGIC[..], &[FORMAT_VERSION], &self.database().0].concat());
+        let mut record_count = 0;
+        let mut cursor = None;
+        loop {
+            let Reply::Records { records, next } = self
+                .send_request(Request::ExportRecords {
+                    cursor,
+                    first_checkpoint,
+                })
+                .await?
+            else {
+                unreachable!("the reply to ExportRecords has records");
+            };
+            // A refused export writes nothing.
+            output.write_all(&header.take().unwrap_or_default()).await?;
+            for record in records.iter().filter(|record| !record.is_empty()) {
+                write_record(&mut output, record_count, record).await?;
+                record_count += 1;
+            }
+            cursor = next;
+            if cursor.is_none() {
+                write_record(&mut output, record_count, &[]).await?;
+                output.flush().await?;
+                return Ok(record_count);
+            }
+        }
+    }
+
+    /// Verifies and saves a bundle's records, and returns their number. What the node already has is
+    /// skipped, so a repeated or interrupted import is harmless.
+    pub async fn import_bundle(
+        &self,
+        mut input: impl AsyncRead + Unpin,
+    ) -> Result<u64, BundleError> {
+        let mut magic = [0; MAGIC.len()];
+        if input.read_exact(&mut magic).await.is_err() || magic != MAGIC {
+            return Err(BundleError::NotABundle);
+        }
+        match input.read_u8().await? {
+            FORMAT_VERSION => {}
+            version => return Err(BundleError::Version(version)),
+        }
+        let mut actual = DatabaseId::default();
+        input.read_exact(&mut actual.0).await?;
+        if actual != self.database() {
+            return Err(BundleError::Database {
+                expected: self.database(),
+                actual,
+            });
+        }
+        let mut record_count = 0;
+        loop {
+            let record = read_record(&mut input, record_count).await?;
+            if record.is_empty() {
+                return Ok(record_count);
+            }
+            self.send_request(Request::ImportRecord(record.into()))
+                .await?;
+            record_count += 1;
+        }
+    }
+}
+
+async fn write_record(
+    output: &mut (impl AsyncWrite + Unpin),
+    index: u64,
+    record: &[u8],
+) -> io::Result<()> {
+    output.write_u32_le(record.len() as u32).await?;
+    output
+        .write_u64_le(xxh3_64_with_seed(record, index))
+        .await?;
+    output.write_all(record).await
+}
+
+async fn read_record(
+    input: &mut (impl AsyncRead + Unpin),
+    index: u64,
+) -> Result<Vec<u8>, BundleError> {
+    let length = input.read_u32_le().await? as usize;
+    let checksum = input.read_u64_le().await?;
+    if length > MAX_MESSAGE_BYTES {
+        return Err(BundleError::Damaged(index));
+    }
+    let mut record = vec![0; length];
+    input.read_exact(&mut record).await?;
+    if xxh3_64_with_seed(&record, index) != checksum {
+        return Err(BundleError::Damaged(index));
+    }
+    Ok(record)
+}

@@ -1,0 +1,320 @@
+//! The handle of a running node.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use kumo_chain::Change;
+use kumo_log::{DatabaseId, EntryId, PublicKey};
+use kumo_replica::{Idempotency, Reply, Request, RequestError, Status};
+use kumo_store::HistoryReader;
+use kumo_transport::Transport;
+use kumo_view::{Application, Receipt, ViewHandle, ViewKind, ViewReader};
+use tokio::sync::oneshot;
+
+use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
+use crate::{DataDirectory, NodeError, Settings, SetupError};
+
+/// How to start a [`Node`].
+#[derive(Clone, Debug, Default)]
+pub struct NodeOptions {
+    /// Overrides the settings in `kumo.toml`.
+    pub settings: Settings,
+    /// See [`Node::set_clock_offset_ms`].
+    pub clock_offset_ms: i64,
+}
+
+/// How to save operations.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteOptions {
+    /// Whether to save nothing if the latest view rejects any of the operations. `true` by default.
+    pub precheck: bool,
+    /// Makes a retry on this node, also after a crash, return the first call's entries.
+    pub idempotency: Option<Idempotency>,
+}
+
+impl Default for WriteOptions {
+    fn default() -> Self {
+        Self {
+            precheck: true,
+            idempotency: None,
+        }
+    }
+}
+
+/// Consecutive entries of this node's log that are durable.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SavedEntries {
+    /// The first entry.
+    pub first: EntryId,
+    /// The number of entries, at least 1.
+    pub entry_count: u64,
+    /// Whether an earlier call with the same idempotency key saved them.
+    pub is_retry: bool,
+}
+
+impl SavedEntries {
+    /// The entries' ids, in the order of their operations.
+    pub fn ids(&self) -> impl Iterator<Item = EntryId> + use<> {
+        let EntryId { log, index } = self.first;
+        (index..index + self.entry_count).map(move |index| EntryId { log, index })
+    }
+
+    /// The last entry. Once it is confirmed, so are the others.
+    pub fn last(&self) -> EntryId {
+        EntryId {
+            index: self.first.index + self.entry_count - 1,
+            ..self.first
+        }
+    }
+}
+
+/// A running node. Clones share it, and it stops when the last one is dropped.
+#[derive(Clone)]
+pub struct Node {
+    inner: Arc<Inner>,
+}
+
+struct Inner {
+    runtime: Runtime,
+    database: DatabaseId,
+    public_key: PublicKey,
+    settings: Settings,
+}
+
+impl Node {
+    /// Starts the node in `directory`. Blocks while it opens the files, which does not include
+    /// applying entries: see [`wait_for_view`](Self::wait_for_view).
+    ///
+    /// # Panics
+    /// Outside a tokio runtime with I/O and timers. The node's sockets use that runtime.
+    pub fn start(
+        directory: &DataDirectory,
+        application: impl Application,
+        options: NodeOptions,
+    ) -> Result<Self, SetupError> {
+        let identity = directory.read_identity()?;
+        let settings = options.settings.merge(directory.read_settings()?);
+        let runtime = start_runtime(
+            directory,
+            &identity,
+            Arc::new(application),
+            &settings,
+            options.clock_offset_ms,
+        )?;
+        let inner = Inner {
+            runtime,
+            database: identity.database,
+            public_key: identity.public_key(),
+            settings,
+        };
+        Ok(Self {
+            inner: Arc::new(inner),
+        })
+    }
+
+    /// The id of the node's database.
+    pub fn database(&self) -> DatabaseId {
+        self.inner.database
+    }
+
+    /// The node's member key.
+    pub fn public_key(&self) -> PublicKey {
+        self.inner.public_key
+    }
+
+    /// The settings in effect.
+    pub fn settings(&self) -> &Settings {
+        &self.inner.settings
+    }
+
+    /// The address on which the node accepts peers.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.transport().local_address()
+    }
+
+    /// The node's links and their byte counters.
+    pub fn transport(&self) -> &Transport {
+        &self.inner.runtime.transport
+    }
+
+    /// The view engine, for its events and counters. Use [`read_view`](Self::read_view) for reads.
+    pub fn view(&self) -> &ViewHandle {
+        &self.shared().view
+    }
+
+    /// The confirmed checkpoints.
+    pub fn history(&self) -> &HistoryReader {
+        &self.shared().history
+    }
+
+    /// Shifts the wall clock that the node stamps on its entries.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.shared().clock.set_offset_ms(offset_ms);
+    }
+
+    /// The node's wall clock with its offset, in milliseconds since 1970.
+    pub fn read_wall_clock_ms(&self) -> i64 {
+        self.shared().clock.read_time().wall_clock_ms
+    }
+
+    /// Saves one entry per operation, all or none, and returns once they are durable. They are
+    /// visible in the latest view by then, and tentative until they are confirmed.
+    pub async fn write_operations(
+        &self,
+        operations: Vec<Vec<u8>>,
+        options: WriteOptions,
+    ) -> Result<SavedEntries, NodeError> {
+        let WriteOptions {
+            precheck,
+            idempotency,
+        } = options;
+        self.save_entries(Request::Write {
+            operations,
+            precheck,
+            idempotency,
+        })
+        .await
+    }
+
+    /// Saves `changes` as one membership entry, which takes effect once it is confirmed. Without a
+    /// reachable majority of confirmers, it saves nothing.
+    pub async fn change_membership(&self, changes: Vec<Change>) -> Result<EntryId, NodeError> {
+        Ok(self
+            .save_entries(Request::ChangeMembership(changes))
+            .await?
+            .first)
+    }
+
+    /// Returns the state of replication and confirmation.
+    pub async fn get_status(&self) -> Result<Status, NodeError> {
+        match self.send_request(Request::GetStatus).await? {
+            Reply::Status(status) => Ok(*status),
+            _ => unreachable!("the reply to GetStatus is a status"),
+        }
+    }
+
+    /// Declares that this confirmer's disk is not an old copy, so that it votes again after a reboot
+    /// without waiting for other confirmers. If that is wrong, confirmed entries can be lost.
+    pub async fn trust_disk(&self) -> Result<(), NodeError> {
+        self.send_request(Request::TrustDisk).await.map(drop)
+    }
+
+    /// Returns an immutable, consistent view, without waiting for any other thread's work.
+    pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
+        let shared = self.shared();
+        if shared.is_stopped() {
+            return Err(NodeError::Stopped);
+        }
+        let reader = shared
+            .is_readable
+            .load(Ordering::SeqCst)
+            .then(|| shared.view.read(kind));
+        reader
+            .flatten()
+            .ok_or(NodeError::Request(RequestError::CatchingUp))
+    }
+
+    /// Waits until the node is readable and `condition` holds, and returns that view. After `timeout`,
+    /// it returns what [`read_view`](Self::read_view) does.
+    pub async fn wait_for_view(
+        &self,
+        kind: ViewKind,
+        timeout: Duration,
+        mut condition: impl FnMut(&ViewReader) -> bool,
+    ) -> Result<ViewReader, NodeError> {
+        let reader = self
+            .wait_until(timeout, || self.read_view(kind).ok().filter(&mut condition))
+            .await;
+        reader.map_or_else(|| self.read_view(kind), Ok)
+    }
+
+    /// Returns the receipt of entry `id` once it is confirmed, or its tentative one after `timeout`.
+    pub async fn wait_for_confirmation(
+        &self,
+        id: EntryId,
+        timeout: Duration,
+    ) -> Result<Receipt, NodeError> {
+        let reader = self
+            .wait_for_view(ViewKind::Latest, timeout, |reader| is_confirmed(reader, id))
+            .await?;
+        reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))
+    }
+
+    /// Calls `probe` now and after each published view, until it returns a value, `timeout` passes or
+    /// the node stops.
+    pub async fn wait_until<T>(
+        &self,
+        timeout: Duration,
+        mut probe: impl FnMut() -> Option<T>,
+    ) -> Option<T> {
+        let mut changes = self.shared().changes.subscribe();
+        let wait = async {
+            loop {
+                let value = probe();
+                if value.is_some() || self.shared().is_stopped() || changes.changed().await.is_err()
+                {
+                    return value;
+                }
+            }
+        };
+        tokio::time::timeout(timeout, wait).await.ok().flatten()
+    }
+
+    /// Waits until the node stops. An error means that it stopped by itself.
+    pub async fn wait_until_stopped(&self) -> Result<(), NodeError> {
+        let mut run_state = self.shared().run_state.subscribe();
+        match run_state
+            .wait_for(|state| *state != RunState::Running)
+            .await
+            .as_deref()
+        {
+            Ok(RunState::Stopped(Some(cause))) => Err(NodeError::Failed(cause.clone())),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stops the node, and returns once its state is on disk and its directory is unlocked. Requests
+    /// in progress fail with [`NodeError::Stopped`].
+    pub async fn shutdown(&self) -> Result<(), NodeError> {
+        let node = self.clone();
+        node.shared().stop(None);
+        let task = tokio::task::spawn_blocking(move || node.inner.runtime.shutdown());
+        task.await
+            .map_err(|error| NodeError::Failed(error.to_string()))?;
+        self.wait_until_stopped().await
+    }
+
+    pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
+        let (sender, receiver) = oneshot::channel();
+        self.shared()
+            .inbox
+            .push_local(LocalWork::Request(request, sender));
+        Ok(receiver.await.map_err(|_| NodeError::Stopped)??)
+    }
+
+    async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {
+        match self.send_request(request).await? {
+            Reply::Written {
+                first,
+                entry_count,
+                is_retry,
+            } => Ok(SavedEntries {
+                first,
+                entry_count,
+                is_retry,
+            }),
+            _ => unreachable!("the reply to a write names its entries"),
+        }
+    }
+
+    fn shared(&self) -> &Shared {
+        &self.inner.runtime.shared
+    }
+}
+
+/// Whether entry `id` is in the confirmed prefix of `reader`'s view.
+pub fn is_confirmed(reader: &ViewReader, id: EntryId) -> bool {
+    reader.chain().get_log_length(&id.log) > id.index
+}

@@ -1,0 +1,188 @@
+//! The thread that owns the [`Replica`], feeds it inputs and carries out its outputs.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::Sender;
+use std::time::{Duration, Instant};
+
+use kumo_chain::{ChainState, Role};
+use kumo_log::PublicKey;
+use kumo_replica::{Input, Job, Output, Replica, RequestId};
+use kumo_store::SyncJob;
+use kumo_transport::{Event, LinkId, MemberSet, Transport};
+
+use super::Shared;
+use super::inbox::{LocalWork, ReplySender};
+
+/// Peer events are handled in bursts of about this long, between calls of [`Replica::advance`].
+const PEER_BURST_DURATION: Duration = Duration::from_millis(2);
+
+pub(super) struct Core {
+    pub replica: Replica,
+    pub shared: Arc<Shared>,
+    pub transport: Transport,
+    pub sync_sender: Sender<SyncJob>,
+    pub job_sender: Sender<Job>,
+    /// This node's key, if another process on this machine runs with the same one.
+    pub duplicate_key: Option<PublicKey>,
+    pub peers: HashMap<LinkId, PublicKey>,
+    pub reply_senders: HashMap<u64, ReplySender>,
+    pub request_count: u64,
+}
+
+impl Core {
+    /// Runs until the inbox is closed, and returns the replica.
+    ///
+    /// Local work goes first. Peers then get as much time as it took, so that neither starves.
+    pub fn run(mut self) -> Replica {
+        let mut local_work = Vec::new();
+        loop {
+            let timeout = self
+                .replica
+                .next_deadline()
+                .saturating_sub(self.shared.clock.read_monotonic());
+            if !self.shared.inbox.take_local_work(timeout, &mut local_work) {
+                return self.replica;
+            }
+            let start = Instant::now();
+            let has_local_work = !local_work.is_empty();
+            if has_local_work {
+                local_work
+                    .drain(..)
+                    .for_each(|work| self.handle_local_work(work));
+                self.advance_replica();
+            }
+            if self.handle_peer_events(start.elapsed()) || !has_local_work {
+                self.advance_replica();
+            }
+        }
+    }
+
+    /// Handles a burst of peer events, which yields to local work only after `reserved_duration`.
+    /// Returns whether there was any.
+    fn handle_peer_events(&mut self, reserved_duration: Duration) -> bool {
+        let start = Instant::now();
+        let mut last_advance = start;
+        let mut yields_to_local_work = false;
+        let mut has_handled_event = false;
+        while let Some(event) = self.shared.inbox.pop_peer_event(yields_to_local_work) {
+            self.handle_peer_event(event);
+            has_handled_event = true;
+            let now = Instant::now();
+            yields_to_local_work = now - start >= reserved_duration;
+            if now - last_advance >= PEER_BURST_DURATION {
+                if yields_to_local_work {
+                    break;
+                }
+                self.advance_replica();
+                last_advance = now;
+            }
+        }
+        has_handled_event
+    }
+
+    fn handle_local_work(&mut self, work: LocalWork) {
+        let input = match work {
+            LocalWork::Input(input) => input,
+            LocalWork::Request(request, reply_sender) => {
+                self.request_count += 1;
+                self.reply_senders.insert(self.request_count, reply_sender);
+                Input::Request {
+                    id: RequestId(self.request_count),
+                    request,
+                }
+            }
+        };
+        self.handle_input(input);
+    }
+
+    fn handle_peer_event(&mut self, event: Event) {
+        match event {
+            Event::LinkUp { link, peer, kind } => {
+                self.peers.insert(link, peer);
+                self.handle_input(Input::LinkUp { link, peer, kind });
+            }
+            Event::LinkKindChanged { link, kind } => {
+                if let Some(&peer) = self.peers.get(&link) {
+                    self.handle_input(Input::LinkUp { link, peer, kind });
+                }
+            }
+            Event::LinkDown { link } => {
+                self.peers.remove(&link);
+                self.handle_input(Input::LinkDown { link });
+            }
+            Event::Message {
+                link,
+                bytes,
+                permit,
+                ..
+            } => {
+                self.handle_input(Input::Message { link, bytes });
+                drop(permit);
+            }
+            Event::BulkDrained { link, byte_count } => {
+                self.handle_input(Input::BulkDrained { link, byte_count })
+            }
+        }
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        self.replica.handle(self.shared.clock.read_time(), input);
+        self.dispatch_outputs();
+    }
+
+    fn advance_replica(&mut self) {
+        self.replica.advance(self.shared.clock.read_time());
+        self.dispatch_outputs();
+    }
+
+    /// A send to another thread fails only while the node stops, so such failures are ignored.
+    pub fn dispatch_outputs(&mut self) {
+        while let Some(output) = self.replica.poll_output() {
+            match output {
+                Output::Send { link, lane, bytes } => self.transport.send(link, lane, bytes),
+                Output::Close { link } => self.transport.close_link(link),
+                Output::Sync(job) => drop(self.sync_sender.send(job)),
+                Output::Job(job) => drop(self.job_sender.send(job)),
+                Output::Reply { id, reply } => {
+                    if let Some(reply_sender) = self.reply_senders.remove(&id.0) {
+                        let _ = reply_sender.send(reply);
+                    }
+                }
+                Output::MembershipChanged(chain) => self.update_members(&chain),
+                Output::Readable(is_readable) => {
+                    self.shared.is_readable.store(is_readable, Ordering::SeqCst);
+                    self.shared.changes.send_replace(());
+                }
+            }
+        }
+    }
+
+    fn update_members(&self, chain: &ChainState) {
+        let members = collect_members(chain);
+        if self
+            .duplicate_key
+            .is_some_and(|key| members.confirmers.contains(&key))
+        {
+            self.transport.shutdown();
+            self.shared.stop(Some(
+                "another process runs this confirmer's identity; a confirmer must never run twice"
+                    .to_owned(),
+            ));
+        }
+        self.transport.set_members(members);
+    }
+}
+
+/// The current members of `chain`, as the transport needs them.
+pub(super) fn collect_members(chain: &ChainState) -> MemberSet {
+    let membership = chain.membership();
+    MemberSet {
+        members: membership.members().map(|member| member.key).collect(),
+        confirmers: membership
+            .get_keys_with_role(Role::Confirmer)
+            .into_iter()
+            .collect(),
+    }
+}

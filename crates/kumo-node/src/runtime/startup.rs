@@ -1,0 +1,270 @@
+//! Opens a node's files and sockets, and starts its threads.
+
+use std::collections::HashMap;
+use std::fs::{self, File, TryLockError};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+
+use kumo_replica::{Input, Job, Replica, ReplicaConfig};
+use kumo_store::view_store::{DiskViewStore, ViewStore};
+use kumo_store::{
+    BootMarker, DiskFileSystem, FileBootMarker, MemoryBootMarker, Storage, StorageConfig, SyncJob,
+};
+use kumo_transport::{Transport, TransportConfig, parse_address, parse_peers_file};
+use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+
+use super::core_thread::{Core, collect_members};
+use super::{
+    Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
+};
+use crate::directory::{create_private_directory, sync_directory};
+use crate::{
+    DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
+};
+
+pub(crate) fn start_runtime(
+    directory: &DataDirectory,
+    identity: &Identity,
+    application: Arc<dyn Application>,
+    settings: &Settings,
+    clock_offset_ms: i64,
+) -> Result<Runtime, SetupError> {
+    let mut locks = vec![directory.lock()?];
+    let data_path = directory.data_path();
+    let transport_config = build_transport_config(identity, settings, &data_path)?;
+    create_private_directory(&data_path)?;
+    sync_directory(directory.path())?;
+
+    let (marker, marker_lock) = open_marker(&directory.prepare_marker_path(identity)?)?;
+    let duplicate_key = marker_lock.is_none().then(|| identity.public_key());
+    locks.extend(marker_lock);
+
+    let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
+    let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
+    check_application(identity, &storage, &*application)?;
+    let members = storage.chain().map(collect_members).unwrap_or_default();
+    let (shared, view_worker) =
+        open_shared_state(&storage, application, &data_path, clock_offset_ms)?;
+
+    let event_target = Arc::clone(&shared);
+    let transport = Transport::start(transport_config, members, move |event| {
+        event_target.inbox.push_peer_event(event)
+    })?;
+    let runtime = Runtime {
+        shared,
+        transport,
+        resources: Mutex::new(Resources {
+            threads: Vec::new(),
+            locks,
+        }),
+    };
+
+    let config = ReplicaConfig {
+        keypair: identity.keypair.clone(),
+        database: identity.database,
+        genesis: identity.genesis.clone(),
+        seed: generate_random_bytes(),
+    };
+    let replica = Replica::open(
+        config,
+        storage,
+        marker,
+        runtime.shared.view.clone(),
+        runtime.shared.clock.read_time(),
+    )?;
+    start_threads(&runtime, replica, view_worker, duplicate_key)?;
+    Ok(runtime)
+}
+
+fn build_transport_config(
+    identity: &Identity,
+    settings: &Settings,
+    data_path: &Path,
+) -> Result<TransportConfig, SetupError> {
+    let invalid_setting = |name| move |cause| SetupError::InvalidSetting { name, cause };
+    let listen = settings.listen.unwrap_or(DEFAULT_LISTEN_ADDRESS);
+    let mut config = TransportConfig::new(identity.database, identity.keypair.clone(), listen);
+    config.advertise = settings
+        .advertise
+        .as_deref()
+        .map(parse_address)
+        .transpose()
+        .map_err(invalid_setting("advertise"))?;
+    config.site = settings.site.clone().unwrap_or_default();
+    config.peers = settings
+        .peers
+        .iter()
+        .map(|peer| peer.parse())
+        .collect::<Result<_, _>>()
+        .map_err(invalid_setting("peer"))?;
+    if let Some(path) = &settings.peers_file {
+        let text = fs::read_to_string(path).map_err(SetupError::for_file(path))?;
+        config.peers.extend(
+            parse_peers_file(&text).map_err(|cause| SetupError::invalid_file(path, cause))?,
+        );
+    }
+    config.address_file = Some(data_path.join("addresses"));
+    config.lan_discovery = settings.discovery.unwrap_or(true);
+    Ok(config)
+}
+
+/// Opens the boot marker with its lock. If a copy of this node holds the lock, the marker describes
+/// that copy's disk, so this one starts without a marker, as after a reboot.
+fn open_marker(path: &Path) -> Result<(Box<dyn BootMarker>, Option<File>), SetupError> {
+    let file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
+        .map_err(SetupError::for_file(path))?;
+    match file.try_lock() {
+        Ok(()) => Ok((Box::new(FileBootMarker::new(path)), Some(file))),
+        Err(TryLockError::WouldBlock) => {
+            tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
+            Ok((Box::new(MemoryBootMarker::new()), None))
+        }
+        Err(TryLockError::Error(cause)) => Err(SetupError::for_file(path)(cause)),
+    }
+}
+
+fn check_application(
+    identity: &Identity,
+    storage: &Storage,
+    application: &dyn Application,
+) -> Result<(), SetupError> {
+    match storage
+        .chain()
+        .map(|chain| chain.genesis())
+        .or(identity.genesis.as_ref())
+    {
+        Some(genesis) if genesis.application != application.name() => {
+            Err(SetupError::Application {
+                expected: genesis.application.clone(),
+                actual: application.name(),
+            })
+        }
+        _ => Ok(()),
+    }
+}
+
+fn open_shared_state(
+    storage: &Storage,
+    application: Arc<dyn Application>,
+    data_path: &Path,
+    clock_offset_ms: i64,
+) -> Result<(Arc<Shared>, ViewWorker), SetupError> {
+    let open_store = |name| {
+        DiskViewStore::open(&data_path.join(name))
+            .map(|store| Box::new(store) as Box<dyn ViewStore>)
+    };
+    let stores = ViewStores {
+        confirmed: open_store("view")?,
+        overlay: open_store("overlay")?,
+        file_system: Arc::clone(storage.file_system()),
+    };
+    let (view, worker) = open_view(
+        ViewConfig::default(),
+        application,
+        stores,
+        storage.history().clone(),
+    );
+    let shared = Arc::new(Shared {
+        inbox: Inbox::default(),
+        clock: Clock::new(clock_offset_ms),
+        view,
+        history: storage.history().clone(),
+        is_readable: false.into(),
+        changes: watch::Sender::new(()),
+        run_state: watch::Sender::new(RunState::Running),
+    });
+    let listener = Arc::downgrade(&shared);
+    shared.view.set_listener(move || {
+        if let Some(shared) = listener.upgrade() {
+            shared.inbox.report_new_view();
+            shared.changes.send_replace(());
+        }
+    });
+    Ok((shared, worker))
+}
+
+fn start_threads(
+    runtime: &Runtime,
+    replica: Replica,
+    view_worker: ViewWorker,
+    duplicate_key: Option<kumo_log::PublicKey>,
+) -> Result<(), SetupError> {
+    let threads = &mut runtime.resources.lock().threads;
+    let shared = &runtime.shared;
+
+    let (sync_sender, sync_jobs) = mpsc::channel::<SyncJob>();
+    let run_syncs = serve_jobs(shared, sync_jobs, |job| Input::Synced(job.run()));
+    let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Normal, run_syncs)?;
+
+    let (job_sender, jobs) = mpsc::channel::<Job>();
+    let run_jobs = serve_jobs(shared, jobs, |job| Input::JobFinished(job.run()));
+    threads.push(spawn_thread(
+        shared,
+        "kumo-job",
+        Priority::Background,
+        run_jobs,
+    )?);
+
+    let mut core = Core {
+        replica,
+        shared: Arc::clone(shared),
+        transport: runtime.transport.clone(),
+        sync_sender,
+        job_sender,
+        duplicate_key,
+        peers: HashMap::new(),
+        reply_senders: HashMap::new(),
+        request_count: 0,
+    };
+    core.dispatch_outputs();
+    let core_thread = spawn_thread(shared, "kumo-core", Priority::Normal, move || {
+        let replica = core.run();
+        // The final sync must not overlap one that is still running.
+        let _ = sync_thread.join();
+        replica.close();
+    })?;
+
+    let view_shared = Arc::clone(shared);
+    threads.push(spawn_thread(shared, "kumo-view", Priority::Background, move || {
+        let mut worker = run_view(&view_shared, view_worker);
+        // The view is saved only up to the durable history.
+        let _ = core_thread.join();
+        if let Err(error) = worker.flush() {
+            tracing::warn!(%error, "the view is not saved; the next start replays its last entries");
+        }
+    })?);
+    Ok(())
+}
+
+/// Returns a thread body that runs each job, and passes its result to the core thread.
+fn serve_jobs<J: Send>(
+    shared: &Arc<Shared>,
+    jobs: mpsc::Receiver<J>,
+    run_job: fn(J) -> Input,
+) -> impl FnOnce() + Send + use<J> {
+    let shared = Arc::clone(shared);
+    move || {
+        for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
+            shared.inbox.push_local(LocalWork::Input(run_job(job)));
+        }
+    }
+}
+
+fn run_view(shared: &Shared, mut worker: ViewWorker) -> ViewWorker {
+    while !shared.is_stopped() {
+        if let Step::Idle { deadline } = worker.step(shared.clock.read_monotonic()) {
+            shared.view.wait_for_work(
+                deadline.map(|deadline| deadline.saturating_sub(shared.clock.read_monotonic())),
+            );
+        }
+    }
+    worker
+}
