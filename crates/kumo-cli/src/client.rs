@@ -1,0 +1,153 @@
+//! HTTP client of a running node, used by every client command.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kumo_node::DataDirectory;
+use reqwest::{Method, RequestBuilder, Response};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Selects the node that a client command calls.
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Node")]
+pub struct ConnectionArguments {
+    /// Data directory of the running node; supplies its API address and token.
+    #[arg(long, env = "KUMO_DATA_DIR", global = true)]
+    pub data_dir: Option<PathBuf>,
+    /// URL or address of the API, instead of the one in the data directory.
+    #[arg(long, alias = "api", env = "KUMO_API_URL", global = true)]
+    pub api_url: Option<String>,
+    /// API token, instead of the one in the data directory.
+    #[arg(long, env = "KUMO_TOKEN", hide_env_values = true, global = true)]
+    pub token: Option<String>,
+}
+
+/// An error response of the API.
+#[derive(Debug, Deserialize, thiserror::Error)]
+#[error("{code}: {message}")]
+pub struct ResponseError {
+    /// Stable identifier of the cause, such as `insufficient_stock`.
+    pub code: String,
+    /// Description of the cause.
+    pub message: String,
+    /// The line of an NDJSON body that caused the error, from 1.
+    pub line: Option<usize>,
+}
+
+#[derive(Deserialize)]
+struct ErrorBody {
+    error: ResponseError,
+}
+
+/// An authenticated connection to one node's API.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    api_url: String,
+    token: String,
+}
+
+impl Client {
+    /// Creates a client of the API at `api_url`, which may also be a bare socket address.
+    pub fn new(api_url: &str, token: String) -> Result<Self> {
+        // A proxy from the environment would receive the token.
+        let http = reqwest::Client::builder()
+            .no_proxy()
+            .connect_timeout(CONNECT_TIMEOUT)
+            .build()?;
+        let api_url = api_url.trim_end_matches('/');
+        let scheme = if api_url.contains("://") {
+            ""
+        } else {
+            "http://"
+        };
+        Ok(Self {
+            http,
+            api_url: format!("{scheme}{api_url}"),
+            token,
+        })
+    }
+
+    /// Creates a client of the node that `arguments` select.
+    pub fn from_arguments(arguments: &ConnectionArguments) -> Result<Self> {
+        let get_directory = || {
+            let path = arguments.data_dir.as_ref();
+            path.map(DataDirectory::new).context(
+                "no node is selected: pass --data-dir (or set KUMO_DATA_DIR), or pass both --api-url and --token",
+            )
+        };
+        let token = match &arguments.token {
+            Some(token) => token.clone(),
+            None => get_directory()?.read_api_token()?,
+        };
+        let api_url = match &arguments.api_url {
+            Some(api_url) => api_url.clone(),
+            None => get_directory()?.read_api_address()?.to_string(),
+        };
+        Self::new(&api_url, token)
+    }
+
+    /// The base URL, without a trailing slash.
+    pub fn api_url(&self) -> &str {
+        &self.api_url
+    }
+
+    /// The bearer token.
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+
+    /// Starts an authenticated request to `path`.
+    pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}{path}", self.api_url);
+        self.http.request(method, url).bearer_auth(&self.token)
+    }
+
+    /// Sends `request`. A response with an error status becomes a [`ResponseError`].
+    pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(|error| {
+            let hint = if error.is_connect() {
+                "; is `kumo serve` running?"
+            } else {
+                ""
+            };
+            anyhow::Error::new(error.without_url()).context(format!(
+                "no response from the node at {}{hint}",
+                self.api_url
+            ))
+        })?;
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body: ErrorBody = (response.json().await).with_context(|| {
+            format!("{} answered {status} without an error object", self.api_url)
+        })?;
+        Err(body.error.into())
+    }
+
+    /// Sends `request` and parses the JSON response.
+    pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let response = self.send_request(request).await?;
+        response
+            .json()
+            .await
+            .context("cannot parse the node's response")
+    }
+
+    /// Sends a `GET` request to `path` and parses the JSON response.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        self.fetch_json(self.build_request(Method::GET, path)).await
+    }
+}
+
+/// Percent-encodes `text` for use as one segment of a URL path.
+pub fn encode_path_segment(text: &str) -> String {
+    form_urlencoded::byte_serialize(text.as_bytes())
+        .collect::<String>()
+        .replace('+', "%20")
+}

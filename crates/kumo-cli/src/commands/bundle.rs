@@ -1,0 +1,104 @@
+//! `kumo bundle`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use futures_util::TryStreamExt;
+use indicatif::HumanBytes;
+use reqwest::{Body, Method};
+use serde_json::{Value, json};
+use tempfile::NamedTempFile;
+use tokio_util::io::ReaderStream;
+
+use crate::client::Client;
+use crate::output::{create_progress_bar, print_result};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum BundleCommand {
+    /// Write the node's checkpoints and unconfirmed entries to a file. The file is not encrypted.
+    Export {
+        /// The file to create or replace.
+        file: PathBuf,
+        /// Leave out earlier checkpoints: pass the number that `kumo status` shows on the receiver.
+        #[arg(long, value_name = "INDEX")]
+        from_checkpoint: Option<u64>,
+    },
+    /// Verify a bundle and save what the node lacks. Importing one twice is harmless.
+    Import {
+        /// The file that `kumo bundle export` wrote.
+        file: PathBuf,
+    },
+}
+
+pub async fn run_bundle_command(
+    client: &Client,
+    command: BundleCommand,
+    is_json: bool,
+) -> Result<()> {
+    let (result, text) = match command {
+        BundleCommand::Export {
+            file,
+            from_checkpoint,
+        } => {
+            let export = export_bundle(client, &file, from_checkpoint).await;
+            let byte_count =
+                export.with_context(|| format!("cannot export a bundle to {}", file.display()))?;
+            (
+                json!({"file": file.to_string_lossy(), "byte_count": byte_count}),
+                format!("Wrote {} to {}.", HumanBytes(byte_count), file.display()),
+            )
+        }
+        BundleCommand::Import { file } => {
+            let import = import_bundle(client, &file).await;
+            (
+                import.with_context(|| format!("cannot import the bundle {}", file.display()))?,
+                format!("Verified and imported {}.", file.display()),
+            )
+        }
+    };
+    Ok(print_result(is_json, &result, &text)?)
+}
+
+/// Returns the file's size once it is durable, so that the medium can be unplugged. A failure leaves
+/// an earlier file at `path` unchanged.
+async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64>) -> Result<u64> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().context("the path has no file name")?;
+    let mut file = NamedTempFile::new_in(directory)?;
+    let request = client
+        .build_request(Method::GET, "/v1/bundle")
+        .query(&[("from_checkpoint", from_checkpoint)]);
+    let mut response = client.send_request(request).await?;
+    let progress = create_progress_bar("bytes", None);
+    while let Some(chunk) = response
+        .chunk()
+        .await
+        .context("the node ended the export; see its log")?
+    {
+        file.write_all(&chunk)?;
+        progress.inc(chunk.len() as u64);
+    }
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    std::fs::File::open(directory)?.sync_all()?;
+    Ok(progress.position())
+}
+
+async fn import_bundle(client: &Client, path: &Path) -> Result<Value> {
+    let file = tokio::fs::File::open(path).await?;
+    let metadata = file.metadata().await?;
+    anyhow::ensure!(!metadata.is_dir(), "it is a directory");
+    let progress = create_progress_bar("bytes", Some(metadata.len()));
+    let chunks = ReaderStream::with_capacity(file, BUFFER_BYTES)
+        .inspect_ok(move |chunk| progress.inc(chunk.len() as u64));
+    client
+        .fetch_json(
+            client
+                .build_request(Method::POST, "/v1/bundle")
+                .body(Body::wrap_stream(chunks)),
+        )
+        .await
+}

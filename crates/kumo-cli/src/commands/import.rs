@@ -1,0 +1,248 @@
+//! `kumo import`: members and opening stock from CSV, all or nothing.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use kumo_chain::{MAX_NAME_BYTES, Role};
+use kumo_log::{Hash, PublicKey};
+use reqwest::{Method, header};
+use serde_json::{Value, json};
+use unicode_normalization::UnicodeNormalization;
+
+use super::member::{describe_change, send_change};
+use super::write::read_input;
+use crate::client::{Client, ConnectionArguments, ResponseError};
+use crate::http::limits::MAX_LINE_COUNT;
+use crate::http::{NDJSON_MEDIA_TYPE, REPLAY_HEADER};
+use crate::output::print_result;
+use crate::spreadsheet::{CsvOptions, Row, Schema, parse_quantity, read_rows};
+
+const MEMBER_SCHEMA: Schema = Schema {
+    required: &["name", "public_key", "roles"],
+    optional: &[],
+};
+const STOCK_SCHEMA: Schema = Schema {
+    required: &["site", "item", "quantity"],
+    optional: &["lot", "note"],
+};
+
+#[derive(Debug, clap::Subcommand)]
+pub enum ImportCommand {
+    /// Add members from a CSV file with the columns name, public_key and roles.
+    Members(SourceArguments),
+    /// Receive stock from a CSV file with the columns site, item, quantity, and optionally lot and note.
+    Stock {
+        #[command(flatten)]
+        source: SourceArguments,
+        /// The file's decimal separator, needed for a quantity such as 1,200.
+        #[arg(long, value_parser = [".", ","])]
+        decimal_separator: Option<String>,
+        /// Import the rows even if this node has imported the same ones in the last 7 days.
+        #[arg(long)]
+        repeat: bool,
+    },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct SourceArguments {
+    /// The CSV file, or `-` for standard input.
+    file: PathBuf,
+    /// Check the file and print what it would import, without calling a node.
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    options: CsvOptions,
+}
+
+/// The JSON of each imported row, with its row number.
+type Items = Vec<(u64, Value)>;
+
+pub async fn import_file(
+    command: ImportCommand,
+    connection: &ConnectionArguments,
+    is_json: bool,
+) -> Result<()> {
+    let (source, items) = match &command {
+        ImportCommand::Members(source) => {
+            let mut seen_rows = HashMap::new();
+            (
+                source,
+                read_items(source, &MEMBER_SCHEMA, |row| {
+                    convert_member(row, &mut seen_rows).map(Some)
+                })?,
+            )
+        }
+        ImportCommand::Stock {
+            source,
+            decimal_separator,
+            ..
+        } => {
+            let separator = decimal_separator
+                .as_ref()
+                .and_then(|text| text.chars().next());
+            (
+                source,
+                read_items(source, &STOCK_SCHEMA, |row| convert_stock(row, separator))?,
+            )
+        }
+    };
+    if source.dry_run {
+        let values: Vec<&Value> = items.iter().map(|(_, value)| value).collect();
+        let lines: Vec<String> = values.iter().map(ToString::to_string).collect();
+        return Ok(print_result(
+            is_json,
+            &json!({"items": values}),
+            &lines.join("\n"),
+        )?);
+    }
+    let client = Client::from_arguments(connection)?;
+    let (result, text) = match command {
+        ImportCommand::Members(_) => import_members(&client, &items).await?,
+        ImportCommand::Stock { repeat, .. } => import_stock(&client, &items, repeat).await?,
+    };
+    Ok(print_result(is_json, &result, &text)?)
+}
+
+fn read_items(
+    source: &SourceArguments,
+    schema: &Schema,
+    mut convert_row: impl FnMut(&Row) -> Result<Option<Value>>,
+) -> Result<Items> {
+    let bytes = read_input(&source.file)?;
+    let mut read = || {
+        let sheet = read_rows(&bytes, schema, &source.options)?;
+        if !sheet.ignored_columns.is_empty() {
+            eprintln!(
+                "warning: the columns {:?} are ignored",
+                sheet.ignored_columns
+            );
+        }
+        let mut items = Vec::new();
+        for row in &sheet.rows {
+            let item = convert_row(row).with_context(|| format!("row {}", row.number))?;
+            items.extend(item.map(|item| (row.number, item)));
+        }
+        ensure!(!items.is_empty(), "every quantity is 0");
+        Ok(items)
+    };
+    read().with_context(|| format!("nothing was imported from {}", source.file.display()))
+}
+
+/// `seen_rows` has the row number of each name and key so far.
+fn convert_member(row: &Row, seen_rows: &mut HashMap<String, u64>) -> Result<Value> {
+    let name: String = row.get_cell("name").nfc().collect();
+    ensure!(
+        name.len() <= MAX_NAME_BYTES,
+        "name has {} bytes; the limit is {MAX_NAME_BYTES}",
+        name.len()
+    );
+    let key: PublicKey = row.get_cell("public_key").parse().context("public_key")?;
+    ensure!(
+        key.is_valid(),
+        "public_key {key} is not a valid Ed25519 key"
+    );
+    for description in [format!("name {name:?}"), format!("public_key {key}")] {
+        if let Some(number) = seen_rows.insert(description.clone(), row.number) {
+            bail!("{description} is also in row {number}");
+        }
+    }
+    let words = row
+        .get_cell("roles")
+        .split([' ', ',', ';', '|', '/', '+'])
+        .filter(|word| !word.is_empty());
+    let roles: Vec<Role> = words
+        .map(str::parse)
+        .collect::<Result<_, String>>()
+        .map_err(|message| anyhow!(message))?;
+    Ok(json!({"name": name, "public_key": key, "roles": roles}))
+}
+
+/// A row with quantity 0 gives no operation.
+fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Option<Value>> {
+    let quantity = parse_quantity(row.get_cell("quantity"), decimal_separator)?;
+    if quantity == 0 {
+        return Ok(None);
+    }
+    let mut operation = json!({"type": "stock.receive", "quantity": quantity});
+    for column in ["site", "item", "lot", "note"] {
+        let text = row.get_cell(column);
+        if !text.is_empty() {
+            operation[column] = text.nfc().collect::<String>().into();
+        }
+    }
+    kumo_ledger::parse_operation(operation.to_string().as_bytes())?;
+    Ok(Some(operation))
+}
+
+async fn import_members(client: &Client, items: &Items) -> Result<(Value, String)> {
+    let members: Vec<&Value> = items.iter().map(|(_, member)| member).collect();
+    let request = client
+        .build_request(Method::POST, "/v1/members")
+        .json(&members);
+    let mut response = send_change(client, request).await.map_err(|error| {
+        // The node's message quotes the name of the member that it refused.
+        let message = error.to_string();
+        let mentions = items.iter().filter_map(|(number, member)| {
+            Some((
+                message.find(&format!("{:?}", member["name"].as_str()?))?,
+                number,
+            ))
+        });
+        match mentions.min() {
+            Some((_, number)) => error.context(format!("nothing was imported: row {number}")),
+            None => error,
+        }
+    })?;
+    response["row_count"] = items.len().into();
+    let text = describe_change(&format!("Importing {} members", items.len()), &response);
+    Ok((response, text))
+}
+
+/// Saves all rows in one request, which the node saves whole or not at all.
+async fn import_stock(
+    client: &Client,
+    items: &Items,
+    is_repeat_allowed: bool,
+) -> Result<(Value, String)> {
+    let rows_per_line = items.len().div_ceil(MAX_LINE_COUNT);
+    let format_line = |chunk: &[(u64, Value)]| match chunk {
+        [(_, operation)] => format!("{operation}\n"),
+        _ => {
+            let operations: Vec<&Value> = chunk.iter().map(|(_, operation)| operation).collect();
+            format!("{}\n", json!({"type": "batch", "operations": operations}))
+        }
+    };
+    let body: String = items.chunks(rows_per_line).map(format_line).collect();
+    let mut request = client
+        .build_request(Method::POST, "/v1/operations")
+        .header(header::CONTENT_TYPE, NDJSON_MEDIA_TYPE);
+    if !is_repeat_allowed {
+        let key = Hash::compute("kumo stock import 1", &[body.as_bytes()]);
+        request = request.header("idempotency-key", key.to_string());
+    }
+    let response = client
+        .send_request(request.body(body))
+        .await
+        .map_err(|error| {
+            let line = error
+                .downcast_ref::<ResponseError>()
+                .and_then(|error| error.line);
+            match line.and_then(|line| items.chunks(rows_per_line).nth(line.saturating_sub(1))) {
+                Some([(number, _)]) => error.context(format!("nothing was imported: row {number}")),
+                Some([(first, _), .., (last, _)]) => {
+                    error.context(format!("nothing was imported: rows {first} to {last}"))
+                }
+                _ => error,
+            }
+        })?;
+    let is_replay = response.headers().contains_key(REPLAY_HEADER);
+    let text = match is_replay {
+        true => "This node has already imported these rows, so nothing was saved. Pass --repeat to add them again.".to_owned(),
+        false => format!("Imported {} rows of stock.", items.len()),
+    };
+    Ok((
+        json!({"row_count": items.len(), "already_imported": is_replay}),
+        text,
+    ))
+}

@@ -1,0 +1,296 @@
+//! The commands that print a list of the API: `stock`, `tasks`, `history` and the like.
+
+use std::collections::BTreeMap;
+use std::io::{self, BufWriter, IsTerminal, Write};
+
+use anyhow::Result;
+use reqwest::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::client::Client;
+use crate::http::limits::MAX_PAGE_LIMIT;
+use crate::output::{Table, create_progress_bar};
+use crate::spreadsheet::CsvExport;
+
+/// A list of the API, and the fields that a table or CSV file shows.
+pub struct List {
+    pub path: &'static str,
+    pub columns: &'static [&'static str],
+}
+
+pub const STOCK: List = List {
+    path: "/v1/stock",
+    columns: &["site", "item", "lot", "quantity", "reserved"],
+};
+pub const STOCK_CARD: List = List {
+    path: "/v1/stock-card",
+    columns: &[
+        "time",
+        "type",
+        "lot",
+        "other_site",
+        "change",
+        "lot_balance",
+        "balance",
+        "status",
+        "writer",
+        "operator",
+        "note",
+        "id",
+    ],
+};
+pub const TASKS: List = List {
+    path: "/v1/tasks",
+    columns: &["task", "site", "owner", "title"],
+};
+pub const HANDOFFS: List = List {
+    path: "/v1/handoffs",
+    columns: &["handoff", "from", "to", "item", "lot", "quantity"],
+};
+pub const RESERVATIONS: List = List {
+    path: "/v1/reservations",
+    columns: &["reservation", "holder", "site", "item", "lot", "quantity"],
+};
+pub const CONFLICTS: List = List {
+    path: "/v1/conflicts",
+    columns: &["id", "writer", "reason", "operation"],
+};
+pub const KEY_VALUES: List = List {
+    path: "/v1/kv",
+    columns: &["key", "value"],
+};
+pub const MEMBERS: List = List {
+    path: "/v1/members",
+    columns: &["name", "roles", "public_key"],
+};
+pub const HISTORY: List = List {
+    path: "/v1/history",
+    columns: &[
+        "position",
+        "id",
+        "writer",
+        "kind",
+        "outcome",
+        "reason",
+        "operation",
+    ],
+};
+
+/// Options of every list command.
+#[derive(Debug, clap::Args)]
+pub struct ListOptions {
+    /// The view to read.
+    #[arg(long, value_parser = ["latest", "confirmed"], default_value = "latest")]
+    view: String,
+    /// Wait until at least this many entries are confirmed on the node.
+    #[arg(long)]
+    min_confirmed_length: Option<u64>,
+    /// How long to wait for --min-confirmed-length.
+    #[arg(long)]
+    timeout_ms: Option<u64>,
+    /// Print at most this many items [default: all].
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    limit: Option<u64>,
+    /// Continue after this cursor, the `next` of an earlier output.
+    #[arg(long)]
+    after: Option<String>,
+    /// Print CSV for a spreadsheet.
+    #[arg(long)]
+    csv: bool,
+}
+
+/// A list command: the filter `F`, which is sent as query parameters, and the shared options.
+#[derive(Debug, clap::Args)]
+pub struct ListArguments<F: clap::Args> {
+    #[command(flatten)]
+    filter: F,
+    #[command(flatten)]
+    options: ListOptions,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct NoFilter {}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct StockFilter {
+    /// Only this site.
+    #[arg(long)]
+    site: Option<String>,
+    /// Only this item.
+    #[arg(long)]
+    item: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct CardFilter {
+    /// The site.
+    #[arg(long)]
+    site: String,
+    /// The item, with all its lots.
+    #[arg(long)]
+    item: String,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct TaskFilter {
+    /// Only tasks at this site.
+    #[arg(long)]
+    site: Option<String>,
+    /// Only tasks that this member owns.
+    #[arg(long)]
+    owner: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct ConflictFilter {
+    /// Only operations that this member wrote.
+    #[arg(long)]
+    writer: Option<String>,
+    /// Only operations that name this site.
+    #[arg(long)]
+    site: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct KeyFilter {
+    /// Only keys that start with this text.
+    #[arg(long)]
+    prefix: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct HistoryFilter {
+    /// First position, from 0.
+    #[arg(long)]
+    from: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Page<'a> {
+    #[serde(borrow)]
+    items: Vec<&'a RawValue>,
+    #[serde(flatten)]
+    end: PageEnd,
+}
+
+#[derive(Deserialize, Serialize)]
+struct PageEnd {
+    next: Option<String>,
+    confirmed_length: u64,
+    length: u64,
+}
+
+enum Format {
+    Json,
+    Table(Table),
+    Csv(CsvExport),
+}
+
+impl Format {
+    /// Writes `items`, which follow `previous_count` earlier items.
+    fn write_items(
+        &mut self,
+        output: &mut impl Write,
+        items: &[&RawValue],
+        previous_count: u64,
+    ) -> Result<()> {
+        let parse_items = || {
+            items
+                .iter()
+                .map(|item| parse_cells(item))
+                .collect::<serde_json::Result<Vec<_>>>()
+        };
+        match self {
+            Format::Table(table) => table.write_rows(output, &parse_items()?)?,
+            Format::Csv(export) => export.write_rows(output, &parse_items()?)?,
+            Format::Json => {
+                for (index, item) in (previous_count..).zip(items) {
+                    let prefix = if index == 0 { r#"{"items":["# } else { "," };
+                    write!(output, "{prefix}{}", item.get())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn write_end(&self, output: &mut impl Write, end: &PageEnd, item_count: u64) -> Result<()> {
+        match self {
+            Format::Json => {
+                let prefix = if item_count == 0 { r#"{"items":["# } else { "" };
+                writeln!(output, "{prefix}],{}", &serde_json::to_string(end)?[1..])?;
+            }
+            Format::Table(_) => {
+                let PageEnd {
+                    confirmed_length,
+                    length,
+                    ..
+                } = end;
+                writeln!(
+                    output,
+                    "\n{item_count} rows; {confirmed_length} of the view's {length} entries are confirmed"
+                )?;
+                if let Some(cursor) = &end.next {
+                    writeln!(output, "More rows follow: repeat with --after {cursor}")?;
+                }
+            }
+            Format::Csv(_) => {}
+        }
+        Ok(output.flush()?)
+    }
+}
+
+/// Parses an item. An operation or a value stays as its text, which keeps its field order and numbers.
+fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
+    let fields: BTreeMap<&str, &RawValue> = serde_json::from_str(item.get())?;
+    let parse_cell = |(name, json): (&str, &RawValue)| match (name, json.get()) {
+        ("operation", "null") => Ok((name.to_owned(), Value::Null)),
+        ("operation" | "value", text) => Ok((name.to_owned(), text.into())),
+        (_, text) => Ok((name.to_owned(), serde_json::from_str::<Value>(text)?)),
+    };
+    fields.into_iter().map(parse_cell).collect()
+}
+
+/// Prints `list` page by page, so that memory use does not depend on its length.
+pub async fn print_list<F: clap::Args + Serialize>(
+    client: &Client,
+    list: &List,
+    arguments: ListArguments<F>,
+    is_json: bool,
+) -> Result<()> {
+    let ListArguments { filter, options } = arguments;
+    anyhow::ensure!(
+        !(is_json && options.csv),
+        "--json and --csv exclude each other"
+    );
+    let mut format = match (is_json, options.csv) {
+        (true, _) => Format::Json,
+        (_, true) => Format::Csv(CsvExport::new(list.columns)),
+        _ => Format::Table(Table::new(list.columns)),
+    };
+    let progress = (!io::stdout().is_terminal()).then(|| create_progress_bar("rows", None));
+    let mut output = BufWriter::new(io::stdout());
+    let limit = options.limit.unwrap_or(u64::MAX);
+    let mut cursor = options.after;
+    let mut item_count = 0;
+    loop {
+        let page_limit = (limit - item_count).min(MAX_PAGE_LIMIT as u64);
+        let request = (client.build_request(Method::GET, list.path).query(&filter))
+            .query(&[("view", Some(&options.view)), ("after", cursor.as_ref())])
+            .query(&[
+                ("limit", Some(page_limit)),
+                ("min_confirmed_length", options.min_confirmed_length),
+                ("timeout_ms", options.timeout_ms),
+            ]);
+        let body = client.send_request(request).await?.bytes().await?;
+        let page: Page = serde_json::from_slice(&body)?;
+        format.write_items(&mut output, &page.items, item_count)?;
+        item_count += page.items.len() as u64;
+        progress.iter().for_each(|bar| bar.set_position(item_count));
+        if page.end.next.is_none() || item_count >= limit {
+            return format.write_end(&mut output, &page.end, item_count);
+        }
+        cursor = page.end.next;
+    }
+}

@@ -1,0 +1,197 @@
+//! The subcommands of `kumo`.
+
+mod bundle;
+mod import;
+mod init;
+mod list;
+mod member;
+mod serve;
+mod status;
+mod write;
+
+use anyhow::Result;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use self::list::{ListArguments, print_list};
+use crate::client::{Client, ConnectionArguments};
+use crate::output::{print_json, print_result};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start a small cluster, merge a truck's offline work into it, and verify the result.
+    Demo(kumo_cluster::DemoArguments),
+    /// Create a database, or an identity for an existing one.
+    Init(init::InitArguments),
+    /// Run a node until SIGINT or SIGTERM.
+    Serve(serve::ServeArguments),
+    /// Show the node's state, and why confirmation is waiting.
+    Status(Connected<status::StatusArguments>),
+    /// Print the link to the node's web console. It contains the API token.
+    Console(ConnectionArguments),
+    /// Save operations.
+    Write(Connected<write::WriteArguments>),
+    /// Show the current status and outcome of an entry.
+    Receipt(Connected<write::ReceiptArguments>),
+    /// List stock.
+    Stock(Connected<ListArguments<list::StockFilter>>),
+    /// List every change of one item at one site, with running balances. Run it on a hub.
+    StockCard(Connected<ListArguments<list::CardFilter>>),
+    /// List open tasks.
+    Tasks(Connected<ListArguments<list::TaskFilter>>),
+    /// List stock in transit.
+    Handoffs(Connected<ListArguments<list::StockFilter>>),
+    /// List open reservations.
+    Reservations(Connected<ListArguments<list::StockFilter>>),
+    /// List operations that their writer saw applied and that the ledger rejects.
+    Conflicts(Connected<ListArguments<list::ConflictFilter>>),
+    /// List keys and values.
+    Kv(Connected<ListArguments<list::KeyFilter>>),
+    /// List the entries in their order.
+    History(Connected<ListArguments<list::HistoryFilter>>),
+    /// Add, remove and list members.
+    Member(Group<member::MemberCommand>),
+    /// Import members or opening stock from CSV, all or nothing.
+    Import(Group<import::ImportCommand>),
+    /// Synchronize through a file.
+    Bundle(Group<bundle::BundleCommand>),
+    /// Recover a confirmer.
+    Confirmer(Group<ConfirmerCommand>),
+    /// Print the OpenAPI document of the HTTP API.
+    Openapi,
+    /// Run a local cluster, and inject faults into it.
+    #[command(subcommand)]
+    Cluster(kumo_cluster::ClusterCommand),
+    /// Run benchmarks.
+    #[command(subcommand)]
+    Bench(kumo_cluster::BenchCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum ConfirmerCommand {
+    /// Let this confirmer vote after a reboot, without waiting for all the others.
+    ///
+    /// Use it only if the disk is the one that the node last ran on. If it was restored from a
+    /// backup or replaced, confirmed entries can be lost.
+    TrustDisk,
+}
+
+/// The arguments of a command that calls a running node.
+#[derive(clap::Args)]
+pub struct Connected<A: clap::Args> {
+    #[command(flatten)]
+    arguments: A,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+/// Subcommands that call a running node.
+#[derive(clap::Args)]
+pub struct Group<C: clap::Subcommand> {
+    #[command(subcommand)]
+    command: C,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+impl<A: clap::Args> Connected<A> {
+    fn call(
+        self,
+        is_json: bool,
+        run: impl AsyncFnOnce(&Client, A, bool) -> Result<()>,
+    ) -> Result<()> {
+        block_on(run(
+            &Client::from_arguments(&self.connection)?,
+            self.arguments,
+            is_json,
+        ))
+    }
+}
+
+impl<F: clap::Args + serde::Serialize> Connected<ListArguments<F>> {
+    fn print(self, list: &list::List, is_json: bool) -> Result<()> {
+        self.call(is_json, async |client, arguments, is_json| {
+            print_list(client, list, arguments, is_json).await
+        })
+    }
+}
+
+impl<C: clap::Subcommand> Group<C> {
+    fn call(
+        self,
+        is_json: bool,
+        run: impl AsyncFnOnce(&Client, C, bool) -> Result<()>,
+    ) -> Result<()> {
+        block_on(run(
+            &Client::from_arguments(&self.connection)?,
+            self.command,
+            is_json,
+        ))
+    }
+}
+
+fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(future)
+}
+
+impl Command {
+    pub fn run(self, is_json: bool) -> Result<()> {
+        match self {
+            Self::Demo(arguments) => arguments.run(is_json),
+            Self::Cluster(command) => command.run(is_json),
+            Self::Bench(command) => command.run(is_json),
+            Self::Init(arguments) => init::initialize_node(arguments, is_json),
+            Self::Serve(arguments) => serve::serve_node(arguments, is_json),
+            Self::Status(command) => command.call(is_json, status::print_status),
+            Self::Console(connection) => {
+                print_console_link(&Client::from_arguments(&connection)?, is_json)
+            }
+            Self::Write(command) => command.call(is_json, write::write_operations),
+            Self::Receipt(command) => command.call(is_json, write::print_receipt),
+            Self::Stock(command) => command.print(&list::STOCK, is_json),
+            Self::StockCard(command) => command.print(&list::STOCK_CARD, is_json),
+            Self::Tasks(command) => command.print(&list::TASKS, is_json),
+            Self::Handoffs(command) => command.print(&list::HANDOFFS, is_json),
+            Self::Reservations(command) => command.print(&list::RESERVATIONS, is_json),
+            Self::Conflicts(command) => command.print(&list::CONFLICTS, is_json),
+            Self::Kv(command) => command.print(&list::KEY_VALUES, is_json),
+            Self::History(command) => command.print(&list::HISTORY, is_json),
+            Self::Member(group) => group.call(is_json, member::run_member_command),
+            Self::Import(group) => block_on(import::import_file(
+                group.command,
+                &group.connection,
+                is_json,
+            )),
+            Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
+            Self::Confirmer(group) => group.call(is_json, run_confirmer_command),
+            Self::Openapi => Ok(print_json(&crate::http::build_openapi_document())?),
+        }
+    }
+}
+
+fn print_console_link(client: &Client, is_json: bool) -> Result<()> {
+    let url = format!(
+        "{}/#token={}",
+        client.api_url(),
+        crate::client::encode_path_segment(client.token())
+    );
+    Ok(print_result(is_json, &json!({"url": url}), &url)?)
+}
+
+async fn run_confirmer_command(
+    client: &Client,
+    ConfirmerCommand::TrustDisk: ConfirmerCommand,
+    is_json: bool,
+) -> Result<()> {
+    let response: Value = client
+        .fetch_json(client.build_request(Method::POST, "/v1/confirmer/trust-disk"))
+        .await?;
+    Ok(print_result(
+        is_json,
+        &response,
+        "This confirmer now trusts its disk, and votes again.",
+    )?)
+}

@@ -1,0 +1,221 @@
+//! `kumo serve`.
+
+use std::io::IsTerminal;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use axum::serve::ListenerExt;
+use kumo_ledger::Ledger;
+use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node, NodeOptions, Settings};
+use kumo_view::ViewKind;
+use serde_json::json;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
+
+use crate::http::build_router;
+use crate::http::status::convert_clock_offset;
+use crate::output::print_json;
+use crate::process::raise_file_limit;
+
+/// How long responses in progress may take after the node has stopped.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a starting node holds requests back before it answers `catching_up`.
+const STARTUP_TIMEOUT: Duration = Duration::from_millis(250);
+const LISTEN_BACKLOG: u32 = 1024;
+/// A hub serves many links, so it uses up to this many network threads. A device uses one.
+const MAX_HUB_NETWORK_THREADS: usize = 4;
+
+/// The flags that `kumo.toml` can also set.
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Network (also in kumo.toml)")]
+pub struct NetworkArguments {
+    /// Address for peers [default: 0.0.0.0:7400].
+    #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
+    listen: Option<SocketAddr>,
+    /// Address of the HTTP API and the console [default: 127.0.0.1:7401].
+    #[arg(long, value_name = "ADDR", value_parser = resolve_address)]
+    api: Option<SocketAddr>,
+    /// Address that peers dial, if it differs from --listen.
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Name of this node's LAN. Give each hub a site that starts with `hub`.
+    #[arg(long)]
+    site: Option<String>,
+    /// A known node, as HOST:PORT or SITE=HOST:PORT. Repeat it for several.
+    #[arg(long = "peer", value_name = "ADDR")]
+    peers: Vec<String>,
+    /// A file with one known node per line.
+    #[arg(long, value_name = "FILE")]
+    peers_file: Option<PathBuf>,
+    /// Do not announce this node or look for others on the LAN (mDNS).
+    #[arg(long)]
+    no_discovery: bool,
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let mut addresses =
+        std::net::ToSocketAddrs::to_socket_addrs(text).context("expected HOST:PORT")?;
+    addresses.next().context("the host has no address")
+}
+
+impl NetworkArguments {
+    pub fn into_settings(self) -> Result<Settings> {
+        Ok(Settings {
+            listen: self.listen,
+            api: self.api,
+            advertise: self.advertise,
+            site: self.site,
+            peers: self.peers,
+            peers_file: self.peers_file.map(std::path::absolute).transpose()?,
+            discovery: self.no_discovery.then_some(false),
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ServeArguments {
+    /// The directory that `kumo init` created.
+    #[arg(long, env = "KUMO_DATA_DIR")]
+    data_dir: PathBuf,
+    /// error, warn, info, debug or trace. Logs go to standard error.
+    #[arg(long, env = "KUMO_LOG_LEVEL", default_value = "info")]
+    log_level: LevelFilter,
+    /// Format of the log lines [default: text, or json with --json].
+    #[arg(long, env = "KUMO_LOG_FORMAT")]
+    log_format: Option<LogFormat>,
+    /// Threads for peers and HTTP [default: up to 4 on a site named hub*, otherwise 1].
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
+    network_threads: Option<u16>,
+    /// Shift the wall clock that the node stamps on entries. It is for tests.
+    #[arg(long, default_value_t = 0.0, allow_negative_numbers = true)]
+    clock_offset_seconds: f64,
+    #[command(flatten)]
+    network: NetworkArguments,
+}
+
+/// Runs the node until SIGINT or SIGTERM. With `is_json`, it prints its addresses once it listens.
+pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
+    let logger = tracing_subscriber::fmt()
+        .with_max_level(arguments.log_level)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    match arguments.log_format.unwrap_or(if is_json {
+        LogFormat::Json
+    } else {
+        LogFormat::Text
+    }) {
+        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+    raise_file_limit();
+    let directory = DataDirectory::new(arguments.data_dir);
+    let options = NodeOptions {
+        settings: arguments.network.into_settings()?,
+        clock_offset_ms: convert_clock_offset(arguments.clock_offset_seconds)
+            .map_err(|message| anyhow!(message))?,
+    };
+    let site = options
+        .settings
+        .site
+        .clone()
+        .or(directory.read_settings()?.site);
+    let runtime = build_runtime(
+        arguments.network_threads,
+        site.is_some_and(|site| site.starts_with("hub")),
+    )?;
+    let result = runtime.block_on(run_node(&directory, options, is_json));
+    // A read that is still running has nothing to save.
+    runtime.shutdown_background();
+    result
+}
+
+fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime> {
+    let get_hub_count = || {
+        std::thread::available_parallelism()
+            .map_or(1, usize::from)
+            .min(MAX_HUB_NETWORK_THREADS)
+    };
+    let thread_count =
+        thread_count.map_or_else(|| if is_hub { get_hub_count() } else { 1 }, usize::from);
+    let mut builder = if thread_count == 1 {
+        Builder::new_current_thread()
+    } else {
+        Builder::new_multi_thread()
+    };
+    builder
+        .worker_threads(thread_count)
+        .max_blocking_threads(2 * thread_count)
+        .thread_name("kumo-network");
+    builder
+        .enable_all()
+        .build()
+        .context("cannot start the network threads")
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // With a handler, a write beyond the file size limit fails like a full disk instead of killing the process.
+    let _file_size_signal = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let token = directory.read_api_token()?;
+    let node = Node::start(directory, Ledger, options)?;
+    let address = node.settings().api.unwrap_or(DEFAULT_API_ADDRESS);
+    let listener = bind_listener(address).with_context(|| {
+        format!("cannot listen on the API address {address}; choose another with --api")
+    })?;
+    let address = listener.local_addr()?;
+    if let Err(error) = directory.write_api_address(address) {
+        tracing::warn!(%error, "client commands will need --api-url");
+    }
+    if !address.ip().is_loopback() {
+        tracing::warn!(%address, "the API is reachable from other machines, and its token is sent unencrypted");
+    }
+    // A node with data is readable within milliseconds, so its first requests wait instead of failing.
+    let _ = node
+        .wait_for_view(ViewKind::Latest, STARTUP_TIMEOUT, |_| true)
+        .await;
+    let api_url = format!("http://{address}");
+    tracing::info!(api_url, listen = %node.listen_address(), public_key = %node.public_key(), database_id = %node.database(), "node started");
+    if is_json {
+        print_json(&json!({"api_url": api_url, "listen": node.listen_address()}))?;
+    }
+
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    let stopping_node = node.clone();
+    let server = axum::serve(
+        listener,
+        build_router(node.clone(), token).into_make_service(),
+    )
+    .with_graceful_shutdown(async move { drop(stopping_node.wait_until_stopped().await) });
+    let server = tokio::spawn(server.into_future());
+    tokio::select! {
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+        _ = node.wait_until_stopped() => {}
+    }
+    let result = node.shutdown().await;
+    let _ = tokio::time::timeout(DRAIN_TIMEOUT, server).await;
+    tracing::info!("node stopped");
+    Ok(result?)
+}

@@ -1,0 +1,160 @@
+//! `kumo status`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use serde_json::Value;
+
+use crate::client::Client;
+use crate::http::status::{NodeState, Status};
+use crate::http::{Lengths, WithLengths};
+use crate::output::{create_progress_bar, format_cell, print_result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// More peers are only counted.
+const MAX_LISTED_PEERS: usize = 8;
+
+#[derive(Debug, clap::Args)]
+pub struct StatusArguments {
+    /// First wait, with a progress bar, until the node has caught up with its peers.
+    #[arg(long)]
+    wait: bool,
+}
+
+pub async fn print_status(
+    client: &Client,
+    arguments: StatusArguments,
+    is_json: bool,
+) -> Result<()> {
+    if arguments.wait {
+        wait_until_caught_up(client).await?;
+    }
+    let json: Value = client.get_json("/v1/status").await?;
+    let WithLengths {
+        body: status,
+        lengths,
+    } = serde_json::from_value(json.clone())?;
+    Ok(print_result(
+        is_json,
+        &json,
+        &describe_status(&status, lengths),
+    )?)
+}
+
+async fn wait_until_caught_up(client: &Client) -> Result<()> {
+    let progress = create_progress_bar("checkpoints", Some(0));
+    loop {
+        let status: Status = client.get_json("/v1/status").await?;
+        if status.state == NodeState::Ready
+            && status.checkpoint_count >= status.known_checkpoint_count
+        {
+            return Ok(());
+        }
+        progress.set_length(status.known_checkpoint_count);
+        progress.set_position(status.checkpoint_count);
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn describe_status(status: &Status, lengths: Lengths) -> String {
+    let roles: Vec<_> = status.roles.iter().map(|role| role.name()).collect();
+    let node = match &status.name {
+        Some(name) if !roles.is_empty() => format!("{name} ({})", roles.join(", ")),
+        Some(name) => format!("{name} (removed from the database)"),
+        None => "not known to be a member yet".to_owned(),
+    };
+    let hub_contact = match status.seconds_since_hub_contact {
+        Some(..5.0) => "now".to_owned(),
+        Some(seconds) => format!("{} ago", HumanDuration(Duration::from_secs_f64(seconds))),
+        None => "not since the node started".to_owned(),
+    };
+    let [confirmed, unconfirmed, own] = [
+        lengths.confirmed_length,
+        lengths.length - lengths.confirmed_length,
+        status.own_unconfirmed_count,
+    ]
+    .map(HumanCount);
+    let rows = [
+        ("Node", node),
+        ("Public key", status.public_key.to_string()),
+        ("Database", status.database_id.to_string()),
+        (
+            "Entries",
+            format!(
+                "{confirmed} confirmed, {unconfirmed} tentative, {own} of this node's unconfirmed"
+            ),
+        ),
+        (
+            "Checkpoints",
+            HumanCount(status.checkpoint_count).to_string(),
+        ),
+        ("Reached a hub", hub_contact),
+        ("Peers", describe_peers(status)),
+        (
+            "Traffic",
+            format!(
+                "{} sent, {} received",
+                HumanBytes(status.bytes_sent),
+                HumanBytes(status.bytes_received)
+            ),
+        ),
+    ];
+    let rows = rows
+        .into_iter()
+        .map(|(label, value)| format!("{label:<15}{value}"));
+    let lines = rows.chain([String::new()]).chain(explain_state(status));
+    lines
+        .map(|line| format_cell(&line.into()))
+        .collect::<Vec<_>>()
+        .join("\n")
+}
+
+fn describe_peers(status: &Status) -> String {
+    let names = status
+        .peers
+        .iter()
+        .map(|peer| peer.name.as_deref().unwrap_or("(not a member)"));
+    let listed = names.take(MAX_LISTED_PEERS).collect::<Vec<_>>().join(", ");
+    match status.peers.len() {
+        0 => "none".to_owned(),
+        1..=MAX_LISTED_PEERS => listed,
+        count => format!("{listed} and {} more", count - MAX_LISTED_PEERS),
+    }
+}
+
+/// Says in sentences what the node is waiting for, and what the operator can do.
+fn explain_state(status: &Status) -> Vec<String> {
+    let mut sentences = Vec::new();
+    let missing_count = status
+        .known_checkpoint_count
+        .saturating_sub(status.checkpoint_count);
+    if status.state == NodeState::CatchingUp {
+        sentences.push("This node is catching up, and answers no reads until it has. Follow it with `kumo status --wait`.".to_owned());
+        if status.name.is_none() {
+            sentences.push(format!(
+                "If it stays so, check its --peer addresses, and that an admin has run `kumo member add {} --name NAME --role writer`.",
+                status.public_key
+            ));
+        }
+    } else if missing_count > 0 {
+        sentences.push(format!(
+            "This node is downloading {} checkpoints, and keeps working meanwhile.",
+            HumanCount(missing_count)
+        ));
+    }
+    match (&status.confirmation_wait, &status.leader) {
+        (Some(cause), _) => sentences.push(format!("Confirmation is waiting: {cause}.")),
+        (None, Some(leader)) if status.quorum => {
+            sentences.push(format!("Confirmation is working, led by {leader}."))
+        }
+        (None, _) => {}
+    }
+    sentences.extend(
+        status
+            .problems
+            .iter()
+            .map(|problem| format!("Problem: {problem}")),
+    );
+    sentences
+}

@@ -1,0 +1,127 @@
+//! `kumo write` and `kumo receipt`.
+
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use reqwest::{Method, header};
+use serde::Serialize;
+use serde_json::Value;
+use serde_json::value::RawValue;
+
+use crate::client::{Client, encode_path_segment};
+use crate::http::NDJSON_MEDIA_TYPE;
+use crate::output::{format_cell, print_result};
+
+/// Query parameters that make a request wait for confirmation.
+#[derive(Debug, clap::Args, Serialize)]
+pub struct WaitArguments {
+    /// Also wait for confirmation. After the timeout the receipt is still tentative.
+    #[arg(long, value_parser = ["confirmed"], num_args = 0..=1, default_missing_value = "confirmed")]
+    wait: Option<String>,
+    /// How long to wait for confirmation [default: 30000].
+    #[arg(long)]
+    timeout_ms: Option<u64>,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = r#"Example: kumo write --data-dir D '{"type": "stock.receive", "site": "north", "item": "rice", "quantity": 40}'"#
+)]
+pub struct WriteArguments {
+    /// One operation as JSON. Without it, or with `-`, operations are read from standard input.
+    #[arg(conflicts_with = "file")]
+    operation: Option<String>,
+    /// Read operations from this file, one JSON object per line (up to 10,000).
+    #[arg(long)]
+    file: Option<PathBuf>,
+    /// Save the operations even if the latest view rejects them.
+    #[arg(long)]
+    no_precheck: bool,
+    /// A retry with the same key returns the first receipt and saves nothing.
+    #[arg(long)]
+    idempotency_key: Option<String>,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ReceiptArguments {
+    /// The entry's id, LOG:INDEX.
+    id: String,
+    #[command(flatten)]
+    wait: WaitArguments,
+}
+
+/// Reads the file at `path`, or standard input if that is `-`.
+pub fn read_input(path: &Path) -> Result<Vec<u8>> {
+    if path != Path::new("-") {
+        return std::fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+    }
+    let mut bytes = Vec::new();
+    io::stdin()
+        .read_to_end(&mut bytes)
+        .context("cannot read standard input")?;
+    Ok(bytes)
+}
+
+pub async fn write_operations(
+    client: &Client,
+    arguments: WriteArguments,
+    is_json: bool,
+) -> Result<()> {
+    let bytes = match arguments.operation.filter(|text| text != "-") {
+        Some(text) => text.into_bytes(),
+        None => read_input(arguments.file.as_deref().unwrap_or(Path::new("-")))?,
+    };
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    ensure!(!has_errors, "the input is not valid {}", encoding.name());
+    ensure!(!text.trim().is_empty(), "the input has no operation");
+    let is_single = serde_json::from_str::<&RawValue>(&text).is_ok();
+    let mut request = (client.build_request(Method::POST, "/v1/operations"))
+        .header(
+            header::CONTENT_TYPE,
+            if is_single {
+                "application/json"
+            } else {
+                NDJSON_MEDIA_TYPE
+            },
+        )
+        .query(&arguments.wait)
+        .query(&[("precheck", !arguments.no_precheck)])
+        .body(text.into_owned());
+    if let Some(key) = arguments.idempotency_key {
+        request = request.header("idempotency-key", key);
+    }
+    print_receipts(&client.fetch_json(request).await?, is_json)
+}
+
+pub async fn print_receipt(
+    client: &Client,
+    arguments: ReceiptArguments,
+    is_json: bool,
+) -> Result<()> {
+    let path = format!("/v1/operations/{}", encode_path_segment(&arguments.id));
+    let request = client
+        .build_request(Method::GET, &path)
+        .query(&arguments.wait);
+    print_receipts(&client.fetch_json(request).await?, is_json)
+}
+
+fn print_receipts(response: &Value, is_json: bool) -> Result<()> {
+    let receipts = response["items"]
+        .as_array()
+        .map_or(std::slice::from_ref(response), Vec::as_slice);
+    let format_receipt = |receipt: &Value| {
+        let [id, status, outcome] =
+            ["id", "status", "outcome"].map(|field| format_cell(&receipt[field]));
+        let detail = match (receipt["reason"].as_str(), receipt["guaranteed"] == true) {
+            (Some(reason), _) => format!(" ({reason})"),
+            (None, true) => " (guaranteed)".to_owned(),
+            (None, false) => String::new(),
+        };
+        format!("{id} {status} {outcome}{detail}")
+    };
+    let lines: Vec<String> = receipts.iter().map(format_receipt).collect();
+    Ok(print_result(is_json, response, &lines.join("\n"))?)
+}

@@ -1,0 +1,89 @@
+//! Admission of requests: the bearer token, the web origin and the limit on concurrency.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::Next;
+use subtle::ConstantTimeEq;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::limits::MAX_CONCURRENT_REQUESTS;
+
+/// Passes on only requests that carry the node's token and come from no other web origin.
+///
+/// A browser never adds the token by itself and no response has CORS headers, so the origin check
+/// is a second barrier, for a page that has obtained the token.
+pub async fn admit_request(
+    State(state): State<ApiState>,
+    request: Request,
+    next: Next,
+) -> ApiResult {
+    check_origin(request.headers())?;
+    check_token(request.headers(), &state.token)?;
+    let _permit = state.acquire_permit()?;
+    let (start, method, uri) = (
+        Instant::now(),
+        request.method().clone(),
+        request.uri().clone(),
+    );
+    let response = next.run(request).await;
+    let (status, duration) = (response.status(), start.elapsed());
+    state
+        .request_metrics
+        .record_request(method.is_safe(), status, duration);
+    tracing::debug!(%method, %uri, status = status.as_u16(), duration_us = duration.as_micros() as u64, "request answered");
+    Ok(response)
+}
+
+impl ApiState {
+    /// Counts a request or an event stream against the limit, until the permit is dropped.
+    pub fn acquire_permit(&self) -> ApiResult<OwnedSemaphorePermit> {
+        Arc::clone(&self.request_permits)
+            .try_acquire_owned()
+            .map_err(|_| {
+                let message = format!(
+                    "{MAX_CONCURRENT_REQUESTS} requests are already in progress; retry later"
+                );
+                ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
+            })
+    }
+}
+
+fn check_origin(headers: &HeaderMap) -> ApiResult<()> {
+    let Some(origin) = headers.get(header::ORIGIN) else {
+        return Ok(());
+    };
+    let origin = String::from_utf8_lossy(origin.as_bytes());
+    let authority = origin
+        .split_once("://")
+        .map(|(_, authority)| authority.as_bytes());
+    match (authority, headers.get(header::HOST)) {
+        (Some(authority), Some(host)) if authority.eq_ignore_ascii_case(host.as_bytes()) => Ok(()),
+        _ => Err(ApiError::new(
+            StatusCode::FORBIDDEN,
+            "forbidden_origin",
+            format!("header Origin is {origin:?}; only this node's own origin may call the API"),
+        )),
+    }
+}
+
+fn check_token(headers: &HeaderMap, expected_token: &str) -> ApiResult<()> {
+    let token = (headers.get(header::AUTHORIZATION))
+        .and_then(|value| value.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .map(|(_, token)| token.trim());
+    let message = match token {
+        Some(token) if token.as_bytes().ct_eq(expected_token.as_bytes()).into() => return Ok(()),
+        Some(_) => "the bearer token differs from the file api-token in the node's data directory",
+        None => "header `Authorization: Bearer TOKEN` is missing",
+    };
+    Err(ApiError::new(
+        StatusCode::UNAUTHORIZED,
+        "unauthorized",
+        message,
+    ))
+}

@@ -1,0 +1,48 @@
+//! Serves the console's static files, which are part of the binary.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+use super::ApiState;
+
+const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+macro_rules! embed_file {
+    ($name:literal, $media_type:literal) => {
+        embed_file!(concat!("/console/", $name), $name, $media_type)
+    };
+    ($path:expr, $name:literal, $media_type:literal) => {
+        (
+            $path,
+            concat!($media_type, "; charset=utf-8"),
+            include_str!(concat!("../../console/static/", $name)),
+        )
+    };
+}
+
+const FILES: [(&str, &str, &str); 9] = [
+    embed_file!("/", "index.html", "text/html"),
+    embed_file!("style.css", "text/css"),
+    embed_file!("api.js", "text/javascript"),
+    embed_file!("conflicts.js", "text/javascript"),
+    embed_file!("dom.js", "text/javascript"),
+    embed_file!("main.js", "text/javascript"),
+    embed_file!("pages.js", "text/javascript"),
+    embed_file!("text.js", "text/javascript"),
+    embed_file!("writes.js", "text/javascript"),
+];
+
+pub fn build_router() -> Router<ApiState> {
+    FILES
+        .into_iter()
+        .fold(Router::new(), |router, (path, media_type, text)| {
+            let headers = [
+                (header::CONTENT_TYPE, media_type),
+                (header::CONTENT_SECURITY_POLICY, POLICY),
+                (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+                (header::CACHE_CONTROL, "no-cache"),
+            ];
+            router.route(path, get(async move || (headers, text)))
+        })
+}

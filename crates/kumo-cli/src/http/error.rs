@@ -1,0 +1,121 @@
+//! The API's error response.
+
+use axum::Json;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::read::Lengths;
+
+/// The cause of a failed request.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ErrorDetail {
+    /// Stable identifier, such as `bad_request`, `catching_up` or `insufficient_stock`.
+    pub code: String,
+    /// Description that names the parameter and its value.
+    pub message: String,
+    /// Line of the NDJSON body that caused the error, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub line: Option<usize>,
+}
+
+/// The body of every response with an error status.
+#[derive(Debug, Serialize, ToSchema)]
+pub struct ErrorBody {
+    error: ErrorDetail,
+    /// Present if the error is the result of reading a view.
+    #[serde(flatten)]
+    lengths: Option<Lengths>,
+}
+
+/// A failed request.
+#[derive(Debug)]
+pub struct ApiError {
+    status: StatusCode,
+    body: ErrorBody,
+}
+
+/// The result of a request handler.
+pub type ApiResult<T = Response> = Result<T, ApiError>;
+
+impl ApiError {
+    pub fn new(status: StatusCode, code: impl Into<String>, message: impl ToString) -> Self {
+        let error = ErrorDetail {
+            code: code.into(),
+            message: message.to_string(),
+            line: None,
+        };
+        Self {
+            status,
+            body: ErrorBody {
+                error,
+                lengths: None,
+            },
+        }
+    }
+
+    pub fn bad_request(message: impl ToString) -> Self {
+        Self::new(StatusCode::BAD_REQUEST, "bad_request", message)
+    }
+
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(StatusCode::NOT_FOUND, "not_found", message)
+    }
+
+    pub fn too_large(message: impl ToString) -> Self {
+        Self::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message)
+    }
+
+    pub fn pruned(message: impl ToString) -> Self {
+        Self::new(StatusCode::GONE, "pruned", message)
+    }
+
+    pub fn catching_up(message: impl ToString) -> Self {
+        Self::new(StatusCode::SERVICE_UNAVAILABLE, "catching_up", message)
+    }
+
+    pub fn internal(message: impl ToString) -> Self {
+        Self::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", message)
+    }
+
+    /// Attributes the error to a line of the NDJSON body, if there is one.
+    pub fn with_line(mut self, line: Option<usize>) -> Self {
+        if let Some(line) = line {
+            let detail = &mut self.body.error;
+            detail.message = format!("line {line}: {}", detail.message);
+            detail.line = Some(line);
+        }
+        self
+    }
+
+    /// Reports the lengths of the view that produced the error.
+    pub fn with_lengths(mut self, lengths: Lengths) -> Self {
+        self.body.lengths = Some(lengths);
+        self
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        if self.status == StatusCode::INTERNAL_SERVER_ERROR {
+            tracing::error!(cause = self.body.error.message, "request failed");
+        }
+        let mut response = (self.status, Json(&self.body)).into_response();
+        let headers = response.headers_mut();
+        if let Some(lengths) = self.body.lengths {
+            lengths.insert_headers(headers);
+        }
+        match self.status {
+            StatusCode::UNAUTHORIZED => headers.insert(
+                header::WWW_AUTHENTICATE,
+                header::HeaderValue::from_static("Bearer"),
+            ),
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => {
+                headers.insert(header::RETRY_AFTER, 1.into())
+            }
+            _ => None,
+        };
+        response
+    }
+}

@@ -1,0 +1,111 @@
+//! The status and code of each error that the node can return.
+
+use axum::http::StatusCode;
+use kumo_chain::ChangeError;
+use kumo_ledger::ParseError;
+use kumo_ledger::query::QueryError;
+use kumo_node::{BundleError, NodeError};
+use kumo_replica::RequestError;
+use kumo_store::StoreError;
+use kumo_view::ViewError;
+
+use super::error::ApiError;
+
+impl From<NodeError> for ApiError {
+    fn from(error: NodeError) -> Self {
+        match error {
+            NodeError::Request(error) => error.into(),
+            NodeError::View(error) => error.into(),
+            NodeError::UnknownEntry(_) => Self::not_found(error),
+            NodeError::Stopped => Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", error),
+            NodeError::Failed(_) => Self::internal(error),
+        }
+    }
+}
+
+impl From<RequestError> for ApiError {
+    fn from(error: RequestError) -> Self {
+        let (status, code) = match &error {
+            RequestError::CatchingUp => return Self::catching_up(error),
+            RequestError::NotWriter => (StatusCode::FORBIDDEN, "not_writer"),
+            RequestError::NotAdmin => (StatusCode::FORBIDDEN, "not_admin"),
+            RequestError::Rejected { reason, .. } => {
+                let message = format!(
+                    "the latest view rejects the operation with {reason}; nothing was saved"
+                );
+                return Self::new(StatusCode::CONFLICT, reason.name(), message);
+            }
+            RequestError::IdempotencyMismatch => {
+                let message = "this Idempotency-Key was used with another body";
+                return Self::new(
+                    StatusCode::UNPROCESSABLE_ENTITY,
+                    "idempotency_mismatch",
+                    message,
+                );
+            }
+            RequestError::EntryTooLarge { .. } => return Self::too_large(error),
+            RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
+            RequestError::NotCaughtUp { .. } => (StatusCode::CONFLICT, "not_caught_up"),
+            RequestError::Change(ChangeError::NotFound(_)) => return Self::not_found(error),
+            RequestError::Change(ChangeError::LastOfRole(role)) => {
+                return Self::new(StatusCode::BAD_REQUEST, format!("last_{role}"), &error);
+            }
+            RequestError::Change(_) | RequestError::ItemCount(_) => {
+                return Self::bad_request(error);
+            }
+            RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
+            RequestError::InvalidRecord(_) => (StatusCode::BAD_REQUEST, "invalid_bundle"),
+            RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+        };
+        Self::new(status, code, error)
+    }
+}
+
+impl From<ViewError> for ApiError {
+    fn from(error: ViewError) -> Self {
+        match error {
+            ViewError::Pruned(_) => Self::pruned(error),
+            ViewError::Storage(error) => error.into(),
+            // The view is being rebuilt.
+            ViewError::Store(_) | ViewError::Decode(_) => Self::catching_up(error),
+            _ => Self::internal(error),
+        }
+    }
+}
+
+impl From<StoreError> for ApiError {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::MissingCheckpoint { .. } => Self::pruned(error),
+            _ => Self::internal(error),
+        }
+    }
+}
+
+impl From<QueryError> for ApiError {
+    fn from(error: QueryError) -> Self {
+        match error {
+            QueryError::InvalidCursor(_) => Self::bad_request(error),
+            QueryError::View(error) => error.into(),
+        }
+    }
+}
+
+impl From<ParseError> for ApiError {
+    fn from(error: ParseError) -> Self {
+        if error.is_too_large {
+            Self::too_large(error)
+        } else {
+            Self::bad_request(error)
+        }
+    }
+}
+
+impl From<BundleError> for ApiError {
+    fn from(error: BundleError) -> Self {
+        match error {
+            BundleError::Node(error) => error.into(),
+            _ => Self::new(StatusCode::BAD_REQUEST, "invalid_bundle", error),
+        }
+    }
+}

@@ -1,0 +1,287 @@
+//! Server-sent events, resumable across disconnections and restarts.
+
+use std::convert::Infallible;
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::response::sse::{self, KeepAlive, Sse};
+use futures_util::{StreamExt, stream};
+use kumo_log::EntryId;
+use kumo_view::{Event, ViewKind, ViewReader};
+use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
+use utoipa::ToSchema;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::history::HistoryItem;
+use super::operations::{OutcomeName, get_reason_name};
+use super::read::{Cost, Lengths};
+use super::request::{Parameters, serialize_as_text};
+
+/// The most events that one step reads.
+const MAX_STEP_EVENT_COUNT: usize = 64;
+/// An `entries` event for more entries has only their range.
+const MAX_INLINE_ENTRY_COUNT: u64 = 100;
+
+/// The data of an event. `type` is also the event's name.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum EventData {
+    /// The first event of a stream that resumes nothing.
+    Start { confirmed_length: u64, length: u64 },
+    /// The order has new entries at the positions from `start` up to `end`.
+    Entries {
+        start: u64,
+        end: u64,
+        /// The entries now at those positions, if they are at most 100. Otherwise read the history.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        items: Option<Vec<HistoryItem>>,
+    },
+    /// The positions from `start` up to `end` are confirmed.
+    Confirmed { start: u64, end: u64 },
+    /// The entries and outcomes from `position` on may have changed.
+    Reorder {
+        position: u64,
+        /// Whether an `outcome` event follows for every changed outcome.
+        outcomes_listed: bool,
+    },
+    /// A reorder changed the outcome of an entry.
+    Outcome {
+        #[serde(serialize_with = "serialize_as_text")]
+        #[schema(value_type = String)]
+        id: EntryId,
+        outcome: OutcomeName,
+        #[schema(required)]
+        reason: Option<&'static str>,
+    },
+}
+
+impl EventData {
+    fn from_entries(positions: Range<u64>, reader: &ViewReader) -> Self {
+        let Range { start, end } = positions;
+        let items = (end - start <= MAX_INLINE_ENTRY_COUNT)
+            .then(|| reader.read_history(start, (end - start) as usize).ok());
+        let items = items
+            .flatten()
+            .filter(|items| items.len() as u64 == end - start);
+        let items = items.map(|items| {
+            items
+                .iter()
+                .map(|item| HistoryItem::new(item, reader))
+                .collect()
+        });
+        Self::Entries { start, end, items }
+    }
+
+    fn encode(&self, cursor: Cursor) -> sse::Event {
+        let name = match self {
+            Self::Start { .. } => "start",
+            Self::Entries { .. } => "entries",
+            Self::Confirmed { .. } => "confirmed",
+            Self::Reorder { .. } => "reorder",
+            Self::Outcome { .. } => "outcome",
+        };
+        let event = sse::Event::default().id(cursor.to_string()).event(name);
+        event
+            .json_data(self)
+            .expect("event data has only string keys")
+    }
+}
+
+/// What a client has received. The sequence number is valid in one process; the confirmed length is
+/// valid everywhere.
+#[derive(Clone, Copy)]
+struct Cursor {
+    process_nonce: u32,
+    next_sequence: u64,
+    confirmed_length: u64,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{}-{}-{}",
+            self.process_nonce, self.next_sequence, self.confirmed_length
+        )
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ApiError;
+
+    fn from_str(text: &str) -> ApiResult<Self> {
+        let parse = || {
+            let mut parts = text.splitn(3, '-');
+            Some(Self {
+                process_nonce: parts.next()?.parse().ok()?,
+                next_sequence: parts.next()?.parse().ok()?,
+                confirmed_length: parts.next()?.parse().ok()?,
+            })
+        };
+        parse().ok_or_else(|| {
+            ApiError::bad_request(format!(
+                "Last-Event-ID or `after` is {text:?}; expected the id of an event"
+            ))
+        })
+    }
+}
+
+struct Subscription {
+    state: ApiState,
+    cursor: Cursor,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Subscription {
+    /// Waits for the next events. Returns `None` once the node stops.
+    async fn wait_for_events(mut self) -> Option<(Vec<sse::Event>, Self)> {
+        let node = self.state.node.clone();
+        let is_own_cursor = self.cursor.process_nonce == self.state.process_nonce;
+        let probe = || {
+            // Reading the sequence number before the view can repeat a change, but never skip one.
+            let end_sequence = node.view().next_event_sequence();
+            let has_news = !is_own_cursor || end_sequence != self.cursor.next_sequence;
+            has_news
+                .then(|| Some((end_sequence, node.read_view(ViewKind::Latest).ok()?)))
+                .flatten()
+        };
+        let (end_sequence, reader) = node.wait_until(Duration::MAX, probe).await?;
+        let step = move || {
+            let limit = end_sequence
+                .saturating_sub(self.cursor.next_sequence)
+                .min(MAX_STEP_EVENT_COUNT as u64);
+            let page = node
+                .view()
+                .read_events(self.cursor.next_sequence, limit as usize);
+            let events = match is_own_cursor && page.first_sequence == self.cursor.next_sequence {
+                true => page
+                    .events
+                    .into_iter()
+                    .filter_map(|event| self.convert_event(event, &reader))
+                    .collect(),
+                false => self.summarize_gap(end_sequence, &reader),
+            };
+            Ok((events, self))
+        };
+        Cost::Heavy.run(step).await.ok()
+    }
+
+    fn convert_event(&mut self, event: Event, reader: &ViewReader) -> Option<sse::Event> {
+        self.cursor.next_sequence += 1;
+        let data = match event {
+            Event::Appended { start, end } => EventData::from_entries(start..end, reader),
+            Event::Confirmed { end, .. } if end <= self.cursor.confirmed_length => return None,
+            Event::Confirmed { end, .. } => {
+                let start = std::mem::replace(&mut self.cursor.confirmed_length, end);
+                EventData::Confirmed { start, end }
+            }
+            Event::Reordered {
+                position,
+                are_changes_listed,
+            } => EventData::Reorder {
+                position,
+                outcomes_listed: are_changes_listed,
+            },
+            Event::OutcomeChanged { id, outcome } => EventData::Outcome {
+                id,
+                outcome: OutcomeName::new(outcome.is_applied()),
+                reason: get_reason_name(outcome),
+            },
+        };
+        Some(data.encode(self.cursor))
+    }
+
+    /// Replaces events that this process does not have by ones that cover all that the client may
+    /// lack: everything after its confirmed length. Only the last one advances the cursor.
+    fn summarize_gap(&mut self, end_sequence: u64, reader: &ViewReader) -> Vec<sse::Event> {
+        let (old_cursor, start) = (self.cursor, self.cursor.confirmed_length);
+        let mut events = vec![EventData::Reorder {
+            position: start,
+            outcomes_listed: false,
+        }];
+        if reader.length() > start {
+            events.push(EventData::from_entries(start..reader.length(), reader));
+        }
+        if reader.confirmed_length() > start {
+            events.push(EventData::Confirmed {
+                start,
+                end: reader.confirmed_length(),
+            });
+        }
+        self.cursor = Cursor {
+            process_nonce: self.state.process_nonce,
+            next_sequence: end_sequence,
+            confirmed_length: reader.confirmed_length().max(start),
+        };
+        let select_cursor = |index| {
+            if index + 1 == events.len() {
+                self.cursor
+            } else {
+                old_cursor
+            }
+        };
+        events
+            .iter()
+            .enumerate()
+            .map(|(index, data)| data.encode(select_cursor(index)))
+            .collect()
+    }
+}
+
+/// Streams changes to the latest view.
+///
+/// To resume, also after a restart or on another node, pass the id of the last event received. A
+/// change may then be repeated or summarized, and is never skipped.
+#[utoipa::path(get, path = "/v1/events",
+    params(("Last-Event-ID" = Option<String>, Header, nullable = false, description = "The id of the last event received."),
+        ("after" = Option<String>, Query, description = "The same, for a client that cannot set the header.")),
+    responses((status = 200, description = "An endless stream; this is the data of each event", body = EventData, content_type = "text/event-stream")))]
+pub async fn stream_events(
+    State(state): State<ApiState>,
+    headers: HeaderMap,
+    parameters: Parameters,
+) -> ApiResult {
+    let header = headers
+        .get("last-event-id")
+        .map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+    let resumed: Option<Cursor> = header
+        .filter(|text| !text.is_empty())
+        .or(parameters.page.after)
+        .map(|text| text.parse())
+        .transpose()?;
+    let next_sequence = state.node.view().next_event_sequence();
+    let lengths = Lengths::from(&parameters.read.open_view(&state.node).await?);
+    let Lengths {
+        confirmed_length,
+        length,
+    } = lengths;
+    let cursor = resumed.unwrap_or(Cursor {
+        process_nonce: state.process_nonce,
+        next_sequence,
+        confirmed_length,
+    });
+    let first_event = match resumed {
+        Some(_) => sse::Event::default().comment("resumed"),
+        None => EventData::Start {
+            confirmed_length,
+            length,
+        }
+        .encode(cursor),
+    };
+    let subscription = Subscription {
+        _permit: state.acquire_permit()?,
+        state,
+        cursor,
+    };
+    let events = stream::unfold(subscription, Subscription::wait_for_events).flat_map(stream::iter);
+    let events = stream::iter([first_event])
+        .chain(events)
+        .map(Ok::<_, Infallible>);
+    Ok(lengths.attach(Sse::new(events).keep_alive(KeepAlive::default())))
+}

@@ -1,0 +1,229 @@
+//! Reads of the ledger's rows.
+
+use axum::extract::State;
+use kumo_ledger::query::{
+    self, ConflictItem, HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem,
+    SiteItem, StockItem, TaskItem, ValueItem,
+};
+use kumo_view::ViewReader;
+use serde::{Deserialize, Serialize};
+use utoipa::IntoParams;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::limits::DEFAULT_PAGE_LIMIT;
+use super::read::{Cost, List, WithLengths, respond_from_view};
+use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct StockFilter {
+    /// Only this site.
+    site: Option<String>,
+    /// Only this item.
+    item: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct TaskFilter {
+    /// Only tasks at this site.
+    site: Option<String>,
+    /// Only tasks that the member with this name owns.
+    owner: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ConflictFilter {
+    /// Only operations that the member with this name wrote.
+    writer: Option<String>,
+    /// Only operations that name this site.
+    site: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct KeyFilter {
+    /// Only keys that start with this text.
+    prefix: Option<String>,
+}
+
+/// Returns an empty filter, as a form sends it, as no filter. No name is empty.
+fn get_filter(text: &Option<String>) -> Option<&str> {
+    text.as_deref().filter(|text| !text.is_empty())
+}
+
+/// Answers with the page that `list` reads. `is_scan` says that it may read far more than it returns.
+pub async fn respond_with_page<F: Send + 'static, T: Serialize + 'static>(
+    state: &ApiState,
+    Parameters { read, page, route }: Parameters<F>,
+    is_scan: bool,
+    list: fn(&ViewReader, &F, PageRequest<'_>) -> Result<Page<T>, QueryError>,
+) -> ApiResult {
+    let cost = Cost::heavy_if(is_scan || page.limit() > DEFAULT_PAGE_LIMIT);
+    respond_from_view(read.open_view(&state.node).await?, cost, move |reader| {
+        let request = PageRequest {
+            after: page.after.as_deref(),
+            limit: page.limit(),
+        };
+        Ok(list(reader, &route, request)?)
+    })
+    .await
+}
+
+/// Lists stock by site, item and lot.
+#[utoipa::path(get, path = "/v1/stock", params(StockFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<StockItem>))))]
+pub async fn list_stock(
+    State(state): State<ApiState>,
+    parameters: Parameters<StockFilter>,
+) -> ApiResult {
+    let is_scan = parameters.route.site.is_none() && parameters.route.item.is_some();
+    respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
+        query::list_stock(
+            rows,
+            get_filter(&filter.site),
+            get_filter(&filter.item),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists the sites that have stock.
+#[utoipa::path(get, path = "/v1/sites", params(ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<SiteItem>))))]
+pub async fn list_sites(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, _, request| {
+        query::list_sites(rows, request)
+    })
+    .await
+}
+
+/// Lists what handoffs lost in transit, by destination, item and lot.
+#[utoipa::path(get, path = "/v1/losses", params(StockFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<LossItem>))))]
+pub async fn list_losses(
+    State(state): State<ApiState>,
+    parameters: Parameters<StockFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::list_losses(
+            rows,
+            get_filter(&filter.site),
+            get_filter(&filter.item),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists open tasks by name.
+#[utoipa::path(get, path = "/v1/tasks", params(TaskFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<TaskItem>))))]
+pub async fn list_tasks(
+    State(state): State<ApiState>,
+    parameters: Parameters<TaskFilter>,
+) -> ApiResult {
+    let is_scan = parameters.route.site.is_some() || parameters.route.owner.is_some();
+    respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
+        query::list_tasks(
+            rows,
+            get_filter(&filter.site),
+            get_filter(&filter.owner),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists open handoffs by name.
+#[utoipa::path(get, path = "/v1/handoffs", params(StockFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<HandoffItem>))))]
+pub async fn list_handoffs(
+    State(state): State<ApiState>,
+    parameters: Parameters<StockFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::filter_handoffs(
+            rows,
+            get_filter(&filter.site),
+            get_filter(&filter.item),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists open reservations by name.
+#[utoipa::path(get, path = "/v1/reservations", params(StockFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<ReservationItem>))))]
+pub async fn list_reservations(
+    State(state): State<ApiState>,
+    parameters: Parameters<StockFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::filter_reservations(
+            rows,
+            get_filter(&filter.site),
+            get_filter(&filter.item),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists unresolved conflicts: operations that their writer saw applied and that the view rejects.
+#[utoipa::path(get, path = "/v1/conflicts", params(ConflictFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<ConflictItem>))))]
+pub async fn list_conflicts(
+    State(state): State<ApiState>,
+    parameters: Parameters<ConflictFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::list_conflicts(
+            rows,
+            get_filter(&filter.writer),
+            get_filter(&filter.site),
+            request,
+        )
+    })
+    .await
+}
+
+/// Lists keys and their values.
+#[utoipa::path(get, path = "/v1/kv", params(KeyFilter, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<ValueItem>))))]
+pub async fn list_values(
+    State(state): State<ApiState>,
+    parameters: Parameters<KeyFilter>,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, filter, request| {
+        query::list_values(rows, filter.prefix.as_deref().unwrap_or_default(), request)
+    })
+    .await
+}
+
+/// Returns the value of one key.
+#[utoipa::path(get, path = "/v1/kv/{key}", params(("key" = String, Path), ReadQuery),
+    responses((status = 200, description = "The key and its value", body = inline(WithLengths<ValueItem>))))]
+pub async fn get_value(
+    State(state): State<ApiState>,
+    PathParameter(key): PathParameter,
+    parameters: Parameters,
+) -> ApiResult {
+    respond_from_view(
+        parameters.read.open_view(&state.node).await?,
+        Cost::Light,
+        move |reader| {
+            query::get_value(reader, &key)?
+                .ok_or_else(|| ApiError::not_found(format!("key {key:?} has no value")))
+        },
+    )
+    .await
+}

@@ -1,0 +1,28 @@
+//! Limits of the HTTP API. `docs/api.md` lists them.
+
+use std::time::Duration;
+
+/// The most items in one page of a list.
+pub const MAX_PAGE_LIMIT: usize = 10_000;
+/// The number of items in a page when the request has no `limit`.
+pub const DEFAULT_PAGE_LIMIT: usize = 1_000;
+/// A page of checkpoints ends early once its cuts have this many lengths.
+pub const MAX_PAGE_CUT_LENGTHS: usize = 200_000;
+/// The search for a conflict's competitors covers this many entries before it.
+pub const MAX_COMPETITOR_DISTANCE: u64 = 200_000;
+/// The most operations in one NDJSON body.
+pub const MAX_LINE_COUNT: usize = 10_000;
+/// The largest NDJSON body.
+pub const MAX_NDJSON_BYTES: usize = 64 << 20;
+/// The largest JSON body.
+pub const MAX_JSON_BYTES: usize = 4 << 20;
+/// The longest `Idempotency-Key`.
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1_024;
+/// The most requests in progress, waits and event streams included. More get a 429.
+pub const MAX_CONCURRENT_REQUESTS: usize = 4_096;
+/// How long a request waits when it has no `timeout_ms`.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a membership change waits for its confirmation before it is `pending`.
+pub const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(8);
+/// A body is refused after this long without data.
+pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);

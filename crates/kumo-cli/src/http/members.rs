@@ -1,0 +1,183 @@
+//! Membership.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use kumo_chain::{Change, MAX_CHANGES, Member, Role};
+use kumo_ledger::query::Page;
+use kumo_log::PublicKey;
+use kumo_view::ViewKind;
+use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
+use utoipa::{IntoParams, ToSchema};
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
+use super::operations::{Receipt, ReceiptStatus, Wait, read_receipt, wait_for_saved_entry};
+use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
+use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json, read_body};
+
+/// A member of the database.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MemberItem {
+    /// 1 to 128 bytes.
+    name: String,
+    /// 64 hex digits. A request may leave it out to replace the roles of an existing member.
+    #[schema(value_type = Option<String>)]
+    public_key: Option<PublicKey>,
+    /// Any of `admin`, `confirmer`, `writer` and `reader`.
+    #[schema(value_type = Vec<String>, min_items = 1)]
+    roles: Vec<Role>,
+}
+
+#[derive(ToSchema)]
+#[serde(untagged)]
+#[expect(
+    dead_code,
+    reason = "it only describes the request in the OpenAPI document"
+)]
+enum MemberRequest {
+    Single(MemberItem),
+    Several(Vec<MemberItem>),
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChangeQuery {
+    /// Accepted as for a write. A change always waits for confirmation, up to `timeout_ms` (8,000 by default).
+    #[param(inline)]
+    #[serde(rename = "wait")]
+    _wait: Option<Wait>,
+}
+
+/// Lists the members by name.
+#[utoipa::path(get, path = "/v1/members", params(ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<MemberItem>))))]
+pub async fn list_members(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
+    let (last_name, limit) = (
+        parameters.page.parse_key_cursor()?.unwrap_or_default(),
+        parameters.page.limit(),
+    );
+    respond_from_view(
+        parameters.read.open_view(&state.node).await?,
+        Cost::Heavy,
+        move |reader| {
+            let mut members = reader
+                .chain()
+                .membership()
+                .members()
+                .filter(|member| member.name.as_bytes() > &last_name[..]);
+            let describe_member = |member: &Member| MemberItem {
+                name: member.name.clone(),
+                public_key: Some(member.key),
+                roles: member.roles.iter().collect(),
+            };
+            let items: Vec<_> = members.by_ref().take(limit).map(describe_member).collect();
+            let next = members
+                .next()
+                .and(items.last())
+                .map(|member| hex::encode(&member.name));
+            Ok(Page { items, next })
+        },
+    )
+    .await
+}
+
+/// Adds members, or replaces their roles.
+///
+/// An array is one entry, which applies whole or not at all. It needs an admin's node and a reachable
+/// majority of confirmers. A 409 means that a new confirmer has not caught up yet: retry.
+#[utoipa::path(post, path = "/v1/members", params(ChangeQuery), request_body = inline(MemberRequest),
+    responses((status = 200, description = "The change is confirmed", body = inline(WithLengths<Receipt>)),
+        (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<Receipt>))))]
+pub async fn post_members(
+    State(state): State<ApiState>,
+    parameters: Parameters<ChangeQuery>,
+    body: Body,
+) -> ApiResult {
+    let body = read_body(body, MAX_JSON_BYTES).await?;
+    let items: Vec<MemberItem> = match body.trim_ascii_start() {
+        [b'[', ..] => parse_json(&body)?,
+        _ => vec![parse_json(&body)?],
+    };
+    if !(1..=MAX_CHANGES).contains(&items.len()) {
+        return Err(ApiError::bad_request(format!(
+            "the body has {} members; expected 1 to {MAX_CHANGES}",
+            items.len()
+        )));
+    }
+    let convert_item = |item: MemberItem| {
+        let name: String = item.name.nfc().collect();
+        let find_key = || {
+            Some(
+                state
+                    .node
+                    .read_view(ViewKind::Latest)
+                    .ok()?
+                    .chain()
+                    .membership()
+                    .find_member(&name)?
+                    .key,
+            )
+        };
+        let key = (item.public_key.or_else(find_key)).ok_or_else(|| {
+            ApiError::bad_request(format!(
+                "field `public_key` is missing, and {name:?} is not a member yet"
+            ))
+        })?;
+        Ok(Change::Put(Member {
+            name,
+            key,
+            roles: item.roles.into_iter().collect(),
+        }))
+    };
+    let changes = items
+        .into_iter()
+        .map(convert_item)
+        .collect::<ApiResult<_>>()?;
+    apply_changes(&state, changes, &parameters.read).await
+}
+
+/// Removes a member.
+#[utoipa::path(delete, path = "/v1/members/{name}", params(("name" = String, Path), ChangeQuery),
+    responses((status = 200, description = "The change is confirmed", body = inline(WithLengths<Receipt>)),
+        (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<Receipt>))))]
+pub async fn delete_member(
+    State(state): State<ApiState>,
+    PathParameter(name): PathParameter,
+    parameters: Parameters<ChangeQuery>,
+) -> ApiResult {
+    apply_changes(&state, vec![Change::Remove(name)], &parameters.read).await
+}
+
+pub async fn apply_changes(state: &ApiState, changes: Vec<Change>, query: &ReadQuery) -> ApiResult {
+    let id = state.node.change_membership(changes).await?;
+    let timeout = if query.timeout_ms.is_some() {
+        query.timeout()
+    } else {
+        MEMBERSHIP_TIMEOUT
+    };
+    let reader = wait_for_saved_entry(&state.node, id, Some(timeout)).await?;
+    let (receipt, lengths) = (read_receipt(&reader, id)?, Lengths::from(&reader));
+    if !receipt.is_confirmed {
+        let mut receipt = Receipt::from(receipt);
+        receipt.status = ReceiptStatus::Pending;
+        let mut response = lengths.respond(receipt)?;
+        *response.status_mut() = StatusCode::ACCEPTED;
+        return Ok(response);
+    }
+    if let Some(reason) = receipt.outcome.reason() {
+        let message = format!(
+            "entry {id} changed nothing, because a concurrent membership change was confirmed first"
+        );
+        return Err(ApiError::new(
+            StatusCode::UNPROCESSABLE_ENTITY,
+            reason.name(),
+            message,
+        ));
+    }
+    lengths.respond(Receipt::from(receipt))
+}

@@ -1,0 +1,168 @@
+//! Prometheus metrics.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use kumo_view::ViewKind;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::read::Lengths;
+use super::status::{NodeState, Status, collect_status};
+
+const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+
+/// Counts and times the authenticated requests.
+pub struct RequestMetrics {
+    responses: Family<[(&'static str, u16); 1], Counter>,
+    durations: Family<[(&'static str, &'static str); 1], Histogram>,
+}
+
+impl Default for RequestMetrics {
+    fn default() -> Self {
+        Self {
+            responses: Family::default(),
+            durations: Family::new_with_constructor(|| {
+                Histogram::new(exponential_buckets(0.000_25, 4.0, 9))
+            }),
+        }
+    }
+}
+
+impl RequestMetrics {
+    pub fn record_request(&self, is_read: bool, status: StatusCode, duration: Duration) {
+        self.responses
+            .get_or_create(&[("status", status.as_u16())])
+            .inc();
+        let kind = if is_read { "read" } else { "write" };
+        self.durations
+            .get_or_create(&[("kind", kind)])
+            .observe(duration.as_secs_f64());
+    }
+}
+
+fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) -> Registry {
+    let mut registry = Registry::with_prefix("kumo");
+    let is_recovering = status.confirmer_state.as_deref() == Some("recovering");
+    for (name, help, value) in [
+        (
+            "confirmed_length",
+            "Entries in the confirmed prefix",
+            lengths.confirmed_length,
+        ),
+        ("length", "Entries in the order", lengths.length),
+        (
+            "ready",
+            "1 unless the node is catching up",
+            (status.state == NodeState::Ready).into(),
+        ),
+        (
+            "quorum",
+            "1 if a majority of confirmers is reachable",
+            status.quorum.into(),
+        ),
+        (
+            "leader",
+            "1 on the leader",
+            (status.leader.is_some() && status.leader == status.name).into(),
+        ),
+        (
+            "recovering",
+            "1 on a confirmer that may not vote yet",
+            is_recovering.into(),
+        ),
+        (
+            "problems",
+            "Problems that the status lists",
+            status.problems.len() as u64,
+        ),
+        (
+            "checkpoints",
+            "Checkpoints that the node holds",
+            status.checkpoint_count,
+        ),
+        (
+            "known_checkpoints",
+            "Highest checkpoint count among the peers",
+            status.known_checkpoint_count,
+        ),
+        (
+            "own_unconfirmed_entries",
+            "Unconfirmed entries that this node wrote",
+            status.own_unconfirmed_count,
+        ),
+        (
+            "staged_entries",
+            "Entries that wait for their dependencies",
+            status.staged_entry_count,
+        ),
+        (
+            "heads",
+            "Heads of the latest view",
+            status.head_count as u64,
+        ),
+        ("peers", "Links to other nodes", status.peers.len() as u64),
+        (
+            "resident_memory_bytes",
+            "Resident memory",
+            status.usage.rss_bytes,
+        ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    for (name, help, value) in [
+        ("sent_bytes", "Bytes sent to peers", status.bytes_sent),
+        (
+            "received_bytes",
+            "Bytes received from peers",
+            status.bytes_received,
+        ),
+        (
+            "entries_applied",
+            "Executions of entries, repeated ones included",
+            status.entries_applied,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    if let Some(seconds) = status.seconds_since_hub_contact {
+        registry.register(
+            "hub_contact_age_seconds",
+            "Time since a hub was last reached",
+            ConstGauge::new(seconds),
+        );
+    }
+    registry.register(
+        "cpu_seconds",
+        "CPU time of the process",
+        ConstCounter::new(status.usage.cpu_seconds),
+    );
+    registry.register(
+        "http_responses",
+        "Responses of the API",
+        requests.responses.clone(),
+    );
+    registry.register(
+        "http_request_seconds",
+        "Duration of requests, waits included",
+        requests.durations.clone(),
+    );
+    registry
+}
+
+/// Returns Prometheus metrics, also while the node is catching up.
+#[utoipa::path(get, path = "/metrics",
+    responses((status = 200, description = "Prometheus text", body = String, content_type = "text/plain")))]
+pub async fn get_metrics(State(state): State<ApiState>) -> ApiResult {
+    let (status, lengths) = collect_status(&state.node, ViewKind::Latest).await?;
+    let mut text = String::new();
+    let registry = build_registry(&status, lengths, &state.request_metrics);
+    prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::internal)?;
+    Ok(lengths.attach(([(header::CONTENT_TYPE, MEDIA_TYPE)], text)))
+}

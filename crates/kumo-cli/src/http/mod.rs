@@ -1,0 +1,127 @@
+//! The HTTP API and the console. `docs/api.md` describes the routes.
+
+mod access;
+mod audit;
+mod bundle;
+mod console;
+mod error;
+mod error_codes;
+mod events;
+mod history;
+mod ledger;
+pub mod limits;
+mod members;
+mod metrics;
+mod openapi;
+mod operations;
+mod read;
+mod request;
+pub mod status;
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::get;
+use axum::{Json, Router, middleware};
+use kumo_node::Node;
+use tokio::sync::Semaphore;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use self::error::ApiError;
+use self::metrics::RequestMetrics;
+pub use self::read::{Lengths, WithLengths};
+
+/// The media type of a body with one operation per line.
+pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
+/// Present on the response to a write that an earlier request with the same key saved.
+pub const REPLAY_HEADER: &str = "idempotent-replayed";
+
+/// What every handler shares.
+#[derive(Clone)]
+pub struct ApiState(Arc<Shared>);
+
+pub struct Shared {
+    node: Node,
+    token: String,
+    /// Distinguishes this process's event cursors from those of earlier ones.
+    process_nonce: u32,
+    request_permits: Arc<Semaphore>,
+    request_metrics: RequestMetrics,
+}
+
+impl Deref for ApiState {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+fn list_routes() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::new()
+        .routes(routes!(operations::post_operations))
+        .routes(routes!(operations::get_receipt))
+        .routes(routes!(ledger::list_stock))
+        .routes(routes!(ledger::list_sites))
+        .routes(routes!(audit::list_card_lines))
+        .routes(routes!(audit::list_competitors))
+        .routes(routes!(ledger::list_losses))
+        .routes(routes!(ledger::list_tasks))
+        .routes(routes!(ledger::list_handoffs))
+        .routes(routes!(ledger::list_reservations))
+        .routes(routes!(ledger::list_conflicts))
+        .routes(routes!(ledger::list_values))
+        .routes(routes!(ledger::get_value))
+        .routes(routes!(history::list_history))
+        .routes(routes!(history::list_checkpoints))
+        .routes(routes!(history::get_digest))
+        .routes(routes!(events::stream_events))
+        .routes(routes!(members::list_members, members::post_members))
+        .routes(routes!(members::delete_member))
+        .routes(routes!(status::get_status))
+        .routes(routes!(status::put_clock))
+        .routes(routes!(status::trust_disk))
+        .routes(routes!(bundle::export_bundle, bundle::import_bundle))
+        .routes(routes!(metrics::get_metrics))
+}
+
+/// Returns the OpenAPI document of the API.
+pub fn build_openapi_document() -> serde_json::Value {
+    openapi::complete_document(list_routes().into_openapi())
+}
+
+/// Returns the API of `node`. Only the console's static files and the OpenAPI document are served
+/// without `token`.
+pub fn build_router(node: Node, token: String) -> Router {
+    let state = ApiState(Arc::new(Shared {
+        node,
+        token,
+        process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()),
+        request_permits: Arc::new(Semaphore::new(limits::MAX_CONCURRENT_REQUESTS)),
+        request_metrics: RequestMetrics::default(),
+    }));
+    Router::from(list_routes())
+        // A key may contain slashes, which an OpenAPI path cannot express.
+        .route("/v1/kv/{key}/{*rest}", get(ledger::get_value))
+        .fallback(async |uri: Uri| ApiError::not_found(format!("there is no route {}", uri.path())))
+        .method_not_allowed_fallback(async |method: Method, uri: Uri| {
+            let message = format!("route {} does not take the method {method}", uri.path());
+            ApiError::new(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "method_not_allowed",
+                message,
+            )
+        })
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            access::admit_request,
+        ))
+        .route(
+            "/v1/openapi.json",
+            get(async || Json(build_openapi_document())),
+        )
+        .merge(console::build_router())
+        .with_state(state)
+}

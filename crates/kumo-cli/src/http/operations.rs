@@ -1,0 +1,375 @@
+//! Writes and their receipts.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::{HeaderMap, HeaderValue, header};
+use bytes::Bytes;
+use kumo_log::{EntryId, Hash};
+use kumo_node::{Node, NodeError, SavedEntries, WriteOptions, is_confirmed};
+use kumo_replica::{Idempotency, RequestError};
+use kumo_view::{Outcome, ViewKind, ViewReader};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::{ApiError, ApiResult};
+use super::limits::{
+    DEFAULT_TIMEOUT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES, MAX_LINE_COUNT, MAX_NDJSON_BYTES,
+};
+use super::read::{Cost, Lengths, WithLengths, respond_from_view};
+use super::request::{Parameters, PathParameter, ReadQuery, read_body, serialize_as_text};
+use super::{ApiState, NDJSON_MEDIA_TYPE, REPLAY_HEADER};
+
+/// A larger body is parsed off the network thread.
+const MAX_LIGHT_BODY_BYTES: usize = 64 << 10;
+/// More receipts are formatted off the network thread.
+const MAX_LIGHT_RECEIPT_COUNT: u64 = 500;
+
+/// What a request waits for.
+#[derive(Clone, Copy, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Wait {
+    Confirmed,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WriteQuery {
+    /// With `false`, an operation is saved even if the latest view rejects it.
+    precheck: Option<bool>,
+    /// Also waits for confirmation. After `timeout_ms` the receipt is still a 200, and `tentative`.
+    #[param(inline)]
+    wait: Option<Wait>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReceiptQuery {
+    /// Waits up to `timeout_ms` for the entry to arrive and be confirmed.
+    #[param(inline)]
+    wait: Option<Wait>,
+}
+
+/// Whether an entry's position and outcome are final. A membership change is `pending` until then.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ReceiptStatus {
+    Tentative,
+    Confirmed,
+    Pending,
+}
+
+impl ReceiptStatus {
+    pub fn new(is_confirmed: bool) -> Self {
+        if is_confirmed {
+            Self::Confirmed
+        } else {
+            Self::Tentative
+        }
+    }
+}
+
+/// What a view did with an entry.
+#[derive(Clone, Copy, Serialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum OutcomeName {
+    Applied,
+    Rejected,
+}
+
+impl OutcomeName {
+    pub fn new(is_applied: bool) -> Self {
+        if is_applied {
+            Self::Applied
+        } else {
+            Self::Rejected
+        }
+    }
+}
+
+/// The name of the reason for which `outcome` is a rejection.
+pub fn get_reason_name(outcome: Outcome) -> Option<&'static str> {
+    outcome.reason().map(|reason| reason.name())
+}
+
+/// The current state of an entry.
+#[derive(Serialize, ToSchema)]
+pub struct Receipt {
+    /// The entry's id, as `LOG:INDEX`.
+    #[serde(serialize_with = "serialize_as_text")]
+    #[schema(value_type = String)]
+    id: EntryId,
+    pub status: ReceiptStatus,
+    outcome: OutcomeName,
+    /// Why the entry is rejected.
+    #[schema(required)]
+    reason: Option<&'static str>,
+    /// Whether the entry draws on a confirmed reservation, so that no merge can reject it.
+    guaranteed: bool,
+    /// The entry's position in the order, from 0.
+    position: u64,
+}
+
+impl From<kumo_view::Receipt> for Receipt {
+    fn from(receipt: kumo_view::Receipt) -> Self {
+        Self {
+            id: receipt.id,
+            status: ReceiptStatus::new(receipt.is_confirmed),
+            outcome: OutcomeName::new(receipt.outcome.is_applied()),
+            reason: get_reason_name(receipt.outcome),
+            guaranteed: receipt.is_guaranteed,
+            position: receipt.position,
+        }
+    }
+}
+
+/// The receipts of an NDJSON body.
+#[derive(Serialize, ToSchema)]
+pub struct Receipts {
+    /// One receipt per line.
+    #[schema(inline)]
+    items: Vec<WithLengths<Receipt>>,
+}
+
+#[derive(ToSchema)]
+#[serde(untagged)]
+#[expect(
+    dead_code,
+    reason = "it only describes the response in the OpenAPI document"
+)]
+enum WriteResponse {
+    Single(Receipt),
+    Lines(Receipts),
+}
+
+/// The operations of a body.
+#[derive(Default)]
+struct ParsedBody {
+    operations: Vec<Vec<u8>>,
+    /// The line of each operation, if the body is NDJSON.
+    lines: Vec<usize>,
+}
+
+impl ParsedBody {
+    fn parse(body: &Bytes, is_ndjson: bool) -> ApiResult<Self> {
+        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+        if !is_ndjson {
+            return Ok(Self {
+                operations: vec![kumo_ledger::parse_operation(body)?],
+                lines: Vec::new(),
+            });
+        }
+        let mut start = 0;
+        let lines = memchr::memchr_iter(b'\n', body).chain([body.len()]);
+        let lines = lines.map(|end| body[std::mem::replace(&mut start, end + 1)..end].trim_ascii());
+        let lines: Vec<_> = (1..)
+            .zip(lines)
+            .filter(|(_, line)| !line.is_empty())
+            .take(MAX_LINE_COUNT + 1)
+            .collect();
+        if lines.len() > MAX_LINE_COUNT {
+            return Err(ApiError::too_large(format!(
+                "the body has more than {MAX_LINE_COUNT} lines"
+            )));
+        }
+        let mut parsed = Self::default();
+        for (number, line) in lines {
+            let operation = kumo_ledger::parse_operation(line);
+            parsed
+                .operations
+                .push(operation.map_err(|error| ApiError::from(error).with_line(Some(number)))?);
+            parsed.lines.push(number);
+        }
+        Ok(parsed)
+    }
+
+    /// Hashes the parsed operations, so that a retry may format its JSON differently.
+    fn compute_hash(&self) -> Hash {
+        Hash::compute(
+            "kumo idempotency body 1",
+            &[&kumo_log::codec::encode(&self.operations)],
+        )
+    }
+}
+
+fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
+    let Some(key) = headers.get("idempotency-key") else {
+        return Ok(None);
+    };
+    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
+        let length = key.len();
+        return Err(ApiError::bad_request(format!(
+            "header Idempotency-Key has {length} bytes; expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}"
+        )));
+    }
+    Ok(Some(Hash::compute(
+        "kumo idempotency key 1",
+        &[key.as_bytes()],
+    )))
+}
+
+fn has_ndjson_body(headers: &HeaderMap) -> bool {
+    let value = headers
+        .get(header::CONTENT_TYPE)
+        .and_then(|value| value.to_str().ok());
+    value
+        .and_then(|value| value.split(';').next())
+        .is_some_and(|name| name.trim().eq_ignore_ascii_case(NDJSON_MEDIA_TYPE))
+}
+
+/// Saves operations.
+///
+/// A JSON body is one operation. An NDJSON body has up to 10,000, one entry each, and is saved whole
+/// or not at all. A 200 means that the entries are durable on this node.
+#[utoipa::path(post, path = "/v1/operations",
+    params(WriteQuery,
+        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipt and saves nothing.")),
+    request_body(content((ref("#/components/schemas/Operation") = "application/json"), (String = "application/x-ndjson"))),
+    responses((status = 200, description = "One receipt, or one per line", body = inline(WithLengths<WriteResponse>))))]
+pub async fn post_operations(
+    State(state): State<ApiState>,
+    headers: HeaderMap,
+    parameters: ApiResult<Parameters<WriteQuery>>,
+    body: Body,
+) -> ApiResult {
+    let is_ndjson = has_ndjson_body(&headers);
+    let body = read_body(
+        body,
+        if is_ndjson {
+            MAX_NDJSON_BYTES
+        } else {
+            MAX_JSON_BYTES
+        },
+    )
+    .await?;
+    let Parameters { read, route, .. } = parameters?;
+    let key = hash_idempotency_key(&headers)?;
+    let parse_cost = Cost::heavy_if(body.len() > MAX_LIGHT_BODY_BYTES);
+    let (ParsedBody { operations, lines }, idempotency) = parse_cost
+        .run(move || {
+            let parsed = ParsedBody::parse(&body, is_ndjson)?;
+            let idempotency = key.map(|key| Idempotency {
+                key,
+                body: parsed.compute_hash(),
+            });
+            Ok((parsed, idempotency))
+        })
+        .await?;
+    if operations.is_empty() {
+        return Lengths::from(&state.node.read_view(ViewKind::Latest)?)
+            .respond(Receipts { items: Vec::new() });
+    }
+    let options = WriteOptions {
+        precheck: route.precheck.unwrap_or(true),
+        idempotency,
+    };
+    let saved = state
+        .node
+        .write_operations(operations, options)
+        .await
+        .map_err(|error| {
+            let line = match &error {
+                NodeError::Request(
+                    RequestError::Rejected { index, .. }
+                    | RequestError::EntryTooLarge { index, .. },
+                ) => lines.get(*index),
+                _ => None,
+            };
+            ApiError::from(error).with_line(line.copied())
+        })?;
+    let reader = wait_for_saved_entry(
+        &state.node,
+        saved.last(),
+        route.wait.map(|_| read.timeout()),
+    )
+    .await?;
+    let cost = Cost::heavy_if(saved.entry_count > MAX_LIGHT_RECEIPT_COUNT);
+    let mut response = match is_ndjson {
+        true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await?,
+        false => {
+            respond_from_view(reader, cost, move |reader| {
+                read_receipt(reader, saved.first).map(Receipt::from)
+            })
+            .await?
+        }
+    };
+    if saved.is_retry {
+        response
+            .headers_mut()
+            .insert(REPLAY_HEADER, HeaderValue::from_static("true"));
+    }
+    Ok(response)
+}
+
+/// Returns a view with this node's durable entry `id`, after waiting up to `confirmation_timeout`.
+///
+/// Unlike a read, this also uses the view of a node that is catching up, since it accepts writes.
+pub async fn wait_for_saved_entry(
+    node: &Node,
+    id: EntryId,
+    confirmation_timeout: Option<Duration>,
+) -> ApiResult<ViewReader> {
+    let read_latest = || node.view().read(ViewKind::Latest);
+    if let Some(timeout) = confirmation_timeout {
+        node.wait_until(timeout, || {
+            read_latest().filter(|reader| is_confirmed(reader, id))
+        })
+        .await;
+    }
+    // After a restart, a retry can precede the view that has the first attempt's entry.
+    let reader = node.wait_until(DEFAULT_TIMEOUT, || {
+        read_latest().filter(|reader| reader.get_log_length(&id.log) > id.index)
+    });
+    reader.await.ok_or_else(|| {
+        ApiError::catching_up(format!(
+            "entry {id} is saved, but the view does not have it yet"
+        ))
+    })
+}
+
+pub fn read_receipt(reader: &ViewReader, id: EntryId) -> ApiResult<kumo_view::Receipt> {
+    Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?)
+}
+
+fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {
+    let receipts =
+        reader.get_receipts(saved.first.log, saved.first.index..saved.last().index + 1)?;
+    let lengths = Lengths::from(reader);
+    let items = receipts.into_iter().map(|receipt| WithLengths {
+        body: receipt.into(),
+        lengths,
+    });
+    Ok(Receipts {
+        items: items.collect(),
+    })
+}
+
+/// Returns the current receipt of any member's entry.
+#[utoipa::path(get, path = "/v1/operations/{id}", params(("id" = String, Path, description = "`LOG:INDEX`"), ReceiptQuery, ReadQuery),
+    responses((status = 200, description = "The receipt", body = inline(WithLengths<Receipt>))))]
+pub async fn get_receipt(
+    State(state): State<ApiState>,
+    PathParameter(id): PathParameter,
+    parameters: Parameters<ReceiptQuery>,
+) -> ApiResult {
+    let id: EntryId = id.parse().map_err(ApiError::not_found)?;
+    let Parameters { read, route, .. } = parameters;
+    let mut reader = read.open_view(&state.node).await?;
+    if route.wait.is_some() && !is_confirmed(&reader, id) {
+        drop(reader);
+        reader = state
+            .node
+            .wait_for_view(read.view_kind(), read.timeout(), |reader| {
+                is_confirmed(reader, id)
+            })
+            .await?;
+    }
+    respond_from_view(reader, Cost::Light, move |reader| {
+        read_receipt(reader, id).map(Receipt::from)
+    })
+    .await
+}

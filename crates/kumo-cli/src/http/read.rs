@@ -1,0 +1,157 @@
+//! What all reads share: waiting for a view, and reporting its lengths.
+
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use kumo_node::Node;
+use kumo_view::{ViewKind, ViewReader};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::error::{ApiError, ApiResult};
+use super::request::{ReadQuery, ViewName};
+
+/// The lengths of the view that a response was read from.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Lengths {
+    /// The number of entries in the confirmed prefix.
+    pub confirmed_length: u64,
+    /// The number of entries in the view's order.
+    pub length: u64,
+}
+
+impl From<&ViewReader> for Lengths {
+    fn from(reader: &ViewReader) -> Self {
+        Self {
+            confirmed_length: reader.confirmed_length(),
+            length: reader.length(),
+        }
+    }
+}
+
+impl Lengths {
+    pub fn insert_headers(self, headers: &mut HeaderMap) {
+        headers.insert("kumo-confirmed-length", self.confirmed_length.into());
+        headers.insert("kumo-length", self.length.into());
+    }
+
+    /// Returns `body` with the lengths in its headers.
+    pub fn attach(self, body: impl IntoResponse) -> Response {
+        let mut response = body.into_response();
+        self.insert_headers(response.headers_mut());
+        response
+    }
+
+    /// Returns the object `body` as JSON, with the lengths in it and in the headers.
+    pub fn respond(self, body: impl Serialize) -> ApiResult {
+        let json = serde_json::to_vec(&WithLengths {
+            body,
+            lengths: self,
+        })
+        .map_err(ApiError::internal)?;
+        Ok(self.attach((
+            [(
+                header::CONTENT_TYPE,
+                HeaderValue::from_static("application/json"),
+            )],
+            json,
+        )))
+    }
+}
+
+/// A response object, with the lengths of its view.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct WithLengths<T> {
+    #[serde(flatten)]
+    pub body: T,
+    #[serde(flatten)]
+    pub lengths: Lengths,
+}
+
+/// One page of a list.
+#[derive(ToSchema)]
+#[expect(
+    dead_code,
+    reason = "it only describes the response in the OpenAPI document"
+)]
+pub struct List<T> {
+    items: Vec<T>,
+    /// Pass it as `after` to get the next page. It is null on the last page.
+    #[schema(required)]
+    next: Option<String>,
+    /// The number of entries in the confirmed prefix.
+    confirmed_length: u64,
+    /// The number of entries in the view's order.
+    length: u64,
+}
+
+impl ReadQuery {
+    pub fn view_kind(&self) -> ViewKind {
+        match self.view {
+            ViewName::Latest => ViewKind::Latest,
+            ViewName::Confirmed => ViewKind::Confirmed,
+        }
+    }
+
+    /// Returns the selected view, after waiting for `min_confirmed_length`.
+    pub async fn open_view(&self, node: &Node) -> ApiResult<ViewReader> {
+        let Some(minimum) = self.min_confirmed_length else {
+            return Ok(node.read_view(self.view_kind())?);
+        };
+        let is_long_enough = |reader: &ViewReader| reader.confirmed_length() >= minimum;
+        let reader = node
+            .wait_for_view(self.view_kind(), self.timeout(), is_long_enough)
+            .await?;
+        if is_long_enough(&reader) {
+            return Ok(reader);
+        }
+        let message = format!(
+            "confirmed_length is {} after {} ms, below min_confirmed_length {minimum}",
+            reader.confirmed_length(),
+            self.timeout().as_millis()
+        );
+        Err(
+            ApiError::new(StatusCode::GATEWAY_TIMEOUT, "timeout", message)
+                .with_lengths((&reader).into()),
+        )
+    }
+}
+
+/// Where work runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Cost {
+    /// On the network thread, which saves two context switches. It must take under a millisecond.
+    Light,
+    /// On the blocking pool, so that it delays neither peers nor other requests.
+    Heavy,
+}
+
+impl Cost {
+    pub fn heavy_if(is_heavy: bool) -> Self {
+        if is_heavy { Self::Heavy } else { Self::Light }
+    }
+
+    pub async fn run<T: Send + 'static>(
+        self,
+        work: impl FnOnce() -> ApiResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        match self {
+            Self::Light => work(),
+            Self::Heavy => tokio::task::spawn_blocking(work)
+                .await
+                .map_err(ApiError::internal)?,
+        }
+    }
+}
+
+/// Answers with the object that `read` computes from `reader`.
+pub async fn respond_from_view<T: Serialize>(
+    reader: ViewReader,
+    cost: Cost,
+    read: impl FnOnce(&ViewReader) -> ApiResult<T> + Send + 'static,
+) -> ApiResult {
+    cost.run(move || {
+        let lengths = Lengths::from(&reader);
+        lengths.respond(read(&reader).map_err(|error| error.with_lengths(lengths))?)
+    })
+    .await
+}

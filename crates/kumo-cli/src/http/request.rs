@@ -1,0 +1,223 @@
+//! Parses query strings, path parameters and bodies, with errors that name the field.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{FromRequestParts, Path};
+use axum::http::request::Parts;
+use bytes::Bytes;
+use futures_util::StreamExt;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use unicode_normalization::UnicodeNormalization;
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::{ApiError, ApiResult};
+use super::limits::{BODY_IDLE_TIMEOUT, DEFAULT_PAGE_LIMIT, DEFAULT_TIMEOUT, MAX_PAGE_LIMIT};
+
+/// Which view a read uses.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ViewName {
+    /// Every entry that the node has applied, confirmed or not.
+    #[default]
+    Latest,
+    /// The confirmed prefix, which never changes.
+    Confirmed,
+}
+
+/// Parameters of every read.
+#[derive(Debug, Clone, Copy, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct ReadQuery {
+    /// The view to read.
+    #[serde(default)]
+    #[param(inline)]
+    pub view: ViewName,
+    /// Waits until the view's confirmed length is at least this; 504 `timeout` otherwise.
+    pub min_confirmed_length: Option<u64>,
+    /// How long to wait, in milliseconds. The default is 30,000.
+    pub timeout_ms: Option<u64>,
+}
+
+impl ReadQuery {
+    pub fn timeout(&self) -> Duration {
+        self.timeout_ms
+            .map_or(DEFAULT_TIMEOUT, Duration::from_millis)
+    }
+}
+
+/// Parameters of every list.
+#[derive(Debug, Clone, Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PageQuery {
+    /// Maximum number of items. The default is 1,000.
+    #[param(minimum = 1, maximum = 10_000)]
+    limit: Option<usize>,
+    /// The `next` cursor of the previous page.
+    pub after: Option<String>,
+}
+
+impl PageQuery {
+    pub fn limit(&self) -> usize {
+        self.limit.unwrap_or(DEFAULT_PAGE_LIMIT)
+    }
+
+    /// Parses a cursor that is the number of the last item returned.
+    pub fn parse_numeric_cursor(&self) -> ApiResult<Option<u64>> {
+        let cursor = self.after.as_deref();
+        cursor
+            .map(|text| text.parse().map_err(|_| self.create_cursor_error()))
+            .transpose()
+    }
+
+    /// Parses a cursor that is the hex encoding of the last key returned.
+    pub fn parse_key_cursor(&self) -> ApiResult<Option<Vec<u8>>> {
+        let cursor = self.after.as_deref();
+        cursor
+            .map(|text| hex::decode(text).map_err(|_| self.create_cursor_error()))
+            .transpose()
+    }
+
+    pub fn create_cursor_error(&self) -> ApiError {
+        ApiError::bad_request(format!(
+            "query parameter `after` is {:?}; expected the `next` cursor of this list",
+            self.after.as_deref().unwrap_or_default()
+        ))
+    }
+}
+
+/// The parameter set of a route that has none of its own.
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NoParameters {}
+
+const SHARED_PARAMETERS: [&str; 5] = [
+    "view",
+    "min_confirmed_length",
+    "timeout_ms",
+    "limit",
+    "after",
+];
+
+/// A parsed query string. `T` holds the route's own parameters and denies unknown ones, so that a
+/// misspelled filter is an error instead of a wrong answer.
+pub struct Parameters<T = NoParameters> {
+    pub read: ReadQuery,
+    pub page: PageQuery,
+    pub route: T,
+}
+
+impl<T: DeserializeOwned> Parameters<T> {
+    fn parse(query: &str) -> ApiResult<Self> {
+        let mut shared = form_urlencoded::Serializer::new(String::new());
+        let mut route = form_urlencoded::Serializer::new(String::new());
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            if SHARED_PARAMETERS.contains(&&*name) {
+                shared.append_pair(&name, &value);
+            } else {
+                route.append_pair(&name, &value.nfc().collect::<String>());
+            }
+        }
+        let shared = shared.finish();
+        let page: PageQuery = deserialize_query(&shared)?;
+        if !(1..=MAX_PAGE_LIMIT).contains(&page.limit()) {
+            return Err(ApiError::bad_request(format!(
+                "query parameter `limit` is {}; expected 1 to {MAX_PAGE_LIMIT}",
+                page.limit()
+            )));
+        }
+        Ok(Self {
+            read: deserialize_query(&shared)?,
+            page,
+            route: deserialize_query(&route.finish())?,
+        })
+    }
+}
+
+fn deserialize_query<T: DeserializeOwned>(query: &str) -> ApiResult<T> {
+    let pairs = form_urlencoded::parse(query.as_bytes());
+    serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map_err(|error| {
+        let name = error.path().to_string();
+        let cause = error.inner();
+        ApiError::bad_request(match pairs.into_iter().find(|(key, _)| *key == name) {
+            Some((_, value)) => format!("query parameter `{name}` is {value:?}: {cause}"),
+            None => format!("invalid query: {cause}"),
+        })
+    })
+}
+
+impl<S: Sync, T: DeserializeOwned> FromRequestParts<S> for Parameters<T> {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> ApiResult<Self> {
+        Self::parse(parts.uri.query().unwrap_or_default())
+    }
+}
+
+/// A route's path parameters, joined by slashes, percent-decoded and normalized to NFC.
+pub struct PathParameter(pub String);
+
+impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> ApiResult<Self> {
+        match Path::<Vec<String>>::from_request_parts(parts, state).await {
+            Ok(Path(segments)) => Ok(Self(segments.join("/").nfc().collect())),
+            Err(rejection) => Err(ApiError::bad_request(rejection.body_text())),
+        }
+    }
+}
+
+/// Reads a body of at most `max_bytes`.
+///
+/// A larger body is read on, up to twice that, and discarded: closing a socket with unread data
+/// resets it, and a client that is still sending would never see the 413.
+pub async fn read_body(body: Body, max_bytes: usize) -> ApiResult<Bytes> {
+    let mut stream = body.into_data_stream();
+    let mut buffer = Vec::new();
+    let mut byte_count = 0;
+    while byte_count <= max_bytes.saturating_mul(2) {
+        let chunk = tokio::time::timeout(BODY_IDLE_TIMEOUT, stream.next())
+            .await
+            .map_err(|_| {
+                ApiError::bad_request(format!(
+                    "no part of the body arrived for {BODY_IDLE_TIMEOUT:?}"
+                ))
+            })?;
+        let Some(chunk) = chunk else { break };
+        let chunk = chunk
+            .map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
+        byte_count += chunk.len();
+        if byte_count <= max_bytes {
+            buffer.extend_from_slice(&chunk);
+        } else {
+            buffer = Vec::new();
+        }
+    }
+    if byte_count > max_bytes {
+        return Err(ApiError::too_large(format!(
+            "the body exceeds the limit of {max_bytes} bytes"
+        )));
+    }
+    Ok(buffer.into())
+}
+
+/// Serializes `value` as its text.
+pub fn serialize_as_text<S: serde::Serializer>(
+    value: &impl std::fmt::Display,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_str(value)
+}
+
+/// Parses a JSON body.
+pub fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {
+    let create_error =
+        |cause: &dyn std::fmt::Display| ApiError::bad_request(format!("invalid body: {cause}"));
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let value = serde_path_to_error::deserialize(&mut deserializer)
+        .map_err(|error| create_error(&error))?;
+    deserializer.end().map_err(|error| create_error(&error))?;
+    Ok(value)
+}

@@ -1,0 +1,209 @@
+//! The node's status, and the operator's controls.
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use kumo_chain::Role;
+use kumo_log::{DatabaseId, PublicKey};
+use kumo_node::Node;
+use kumo_replica::ConfirmerState;
+use kumo_view::ViewKind;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use utoipa::ToSchema;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::limits::MAX_JSON_BYTES;
+use super::read::{Lengths, WithLengths};
+use super::request::{Parameters, ReadQuery, parse_json, read_body};
+use crate::process::ResourceUsage;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    Ready,
+    CatchingUp,
+}
+
+/// A link to another node.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Peer {
+    /// Its member name, if it has one.
+    pub name: Option<String>,
+    #[schema(value_type = String)]
+    pub public_key: PublicKey,
+    /// `upstream`, `downstream`, `mesh` or `lateral`.
+    pub kind: String,
+    /// The number of checkpoints that it is known to have.
+    pub checkpoint_count: u64,
+}
+
+/// The state of the node. Counters run from the start of the process.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    /// The node's member name, once it has learned that it is a member.
+    pub name: Option<String>,
+    #[schema(value_type = Vec<String>)]
+    pub roles: Vec<Role>,
+    pub site: Option<String>,
+    #[schema(value_type = String)]
+    pub public_key: PublicKey,
+    #[schema(value_type = String)]
+    pub database_id: DatabaseId,
+    /// The address for peers.
+    pub listen: String,
+    /// The version of the program.
+    pub version: String,
+    pub state: NodeState,
+    /// Whether a majority of confirmers is reachable.
+    pub quorum: bool,
+    /// The member name of the confirmer that proposes checkpoints.
+    pub leader: Option<String>,
+    /// `current` or `recovering` on a confirmer.
+    pub confirmer_state: Option<String>,
+    /// Why confirmation is waiting and what to do, in plain terms.
+    pub confirmation_wait: Option<String>,
+    /// What else needs an operator's attention.
+    pub problems: Vec<String>,
+    pub checkpoint_count: u64,
+    /// The highest checkpoint count among the peers.
+    pub known_checkpoint_count: u64,
+    /// The unconfirmed entries that this node wrote.
+    pub own_unconfirmed_count: u64,
+    /// The entries that wait for their dependencies.
+    pub staged_entry_count: u64,
+    /// Null if the node has reached no hub since it started.
+    pub seconds_since_hub_contact: Option<f64>,
+    pub head_count: usize,
+    pub peers: Vec<Peer>,
+    pub bytes_sent: u64,
+    pub bytes_received: u64,
+    /// Executions of entries, repeated ones included.
+    pub entries_applied: u64,
+    #[serde(flatten)]
+    pub usage: ResourceUsage,
+    /// Internal counters, for diagnosis. Their names may change.
+    pub counters: std::collections::BTreeMap<String, u64>,
+}
+
+/// Returns the status, with the lengths of the view of `kind`; they are 0 without a view.
+pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, Lengths)> {
+    let replica = node.get_status().await?;
+    let view_status = node.view().get_status();
+    let readable_view = node.read_view(kind).ok();
+    let state = if readable_view.is_some() {
+        NodeState::Ready
+    } else {
+        NodeState::CatchingUp
+    };
+    let reader = readable_view.or_else(|| node.view().read(kind));
+    let describe_peer = |peer: kumo_replica::PeerStatus| Peer {
+        name: peer.name,
+        public_key: peer.key,
+        kind: format!("{:?}", peer.kind).to_lowercase(),
+        checkpoint_count: peer.checkpoint_count,
+    };
+    let describe_confirmer = |state| match state {
+        ConfirmerState::Current => "current".to_owned(),
+        ConfirmerState::Recovering => "recovering".to_owned(),
+    };
+    let status = Status {
+        name: replica.name,
+        roles: replica.roles.iter().collect(),
+        site: node.settings().site.clone(),
+        public_key: node.public_key(),
+        database_id: node.database(),
+        listen: node.listen_address().to_string(),
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        state,
+        quorum: replica.has_quorum,
+        leader: replica.leader,
+        confirmer_state: replica.confirmer_state.map(describe_confirmer),
+        confirmation_wait: replica.confirmation_wait,
+        problems: replica.problems,
+        checkpoint_count: replica.checkpoint_count,
+        known_checkpoint_count: replica.known_checkpoint_count,
+        own_unconfirmed_count: replica.own_unconfirmed_count,
+        staged_entry_count: replica.staged_entry_count,
+        seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {
+            node.read_wall_clock_ms().saturating_sub(contact_ms).max(0) as f64 / 1000.0
+        }),
+        head_count: reader.as_ref().map_or(0, |reader| reader.count_heads()),
+        peers: replica.peers.into_iter().map(describe_peer).collect(),
+        bytes_sent: node.transport().bytes_sent(),
+        bytes_received: node.transport().bytes_received(),
+        entries_applied: view_status.entries_applied,
+        usage: ResourceUsage::measure(),
+        counters: replica
+            .counters
+            .into_iter()
+            .map(|(name, value)| (name.to_owned(), value))
+            .collect(),
+    };
+    Ok((
+        status,
+        reader.as_ref().map(Lengths::from).unwrap_or_default(),
+    ))
+}
+
+/// Returns the node's status, also while it is catching up.
+#[utoipa::path(get, path = "/v1/status", params(ReadQuery),
+    responses((status = 200, description = "The status", body = inline(WithLengths<Status>))))]
+pub async fn get_status(
+    State(state): State<ApiState>,
+    Parameters { read, .. }: Parameters,
+) -> ApiResult {
+    if read.min_confirmed_length.is_some() {
+        read.open_view(&state.node).await?;
+    }
+    let (status, lengths) = collect_status(&state.node, read.view_kind()).await?;
+    lengths.respond(status)
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClockOffset {
+    /// Added to the system's clock. It may be negative.
+    offset_seconds: f64,
+}
+
+/// Shifts the wall clock that the node stamps on entries, until it restarts. It is for tests.
+#[utoipa::path(put, path = "/v1/clock", request_body = ClockOffset,
+    responses((status = 200, description = "The offset in effect", body = ClockOffset)))]
+pub async fn put_clock(State(state): State<ApiState>, body: Body) -> ApiResult<Json<ClockOffset>> {
+    let offset: ClockOffset = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+    state.node.set_clock_offset_ms(
+        convert_clock_offset(offset.offset_seconds).map_err(ApiError::bad_request)?,
+    );
+    Ok(Json(offset))
+}
+
+/// Converts an offset to milliseconds. The limit keeps timestamps exact in JavaScript.
+pub fn convert_clock_offset(offset_seconds: f64) -> Result<i64, String> {
+    const MAX_OFFSET_SECONDS: f64 = 1e12;
+    match offset_seconds.abs() <= MAX_OFFSET_SECONDS {
+        true => Ok((offset_seconds * 1000.0).round() as i64),
+        false => Err(format!(
+            "offset_seconds is {offset_seconds}; expected at most {MAX_OFFSET_SECONDS} either way"
+        )),
+    }
+}
+
+/// Declares that this confirmer's disk is not an old copy.
+///
+/// It then votes again after a reboot, without waiting for the other confirmers. If the disk was
+/// restored from a backup, confirmed entries can be lost.
+#[utoipa::path(post, path = "/v1/confirmer/trust-disk",
+    responses((status = 200, description = "The confirmer is current", body = Object)))]
+pub async fn trust_disk(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
+    if state.node.get_status().await?.confirmer_state.is_none() {
+        return Err(ApiError::new(
+            axum::http::StatusCode::FORBIDDEN,
+            "not_confirmer",
+            "this node is not a confirmer",
+        ));
+    }
+    state.node.trust_disk().await?;
+    Ok(Json(json!({"trusted": true})))
+}

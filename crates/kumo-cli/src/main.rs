@@ -1,0 +1,5 @@
+//! The `kumo` binary.
+
+fn main() -> std::process::ExitCode {
+    kumo_cli::run()
+}

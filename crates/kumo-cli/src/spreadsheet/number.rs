@@ -1,0 +1,101 @@
+//! Whole numbers as spreadsheets format them.
+
+use anyhow::{Result, bail, ensure};
+
+/// Digit group separators that are never a decimal separator.
+const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
+
+/// Parses a non-negative whole number such as `1200`, `1 200`, `1200.00` or `1.200,0`.
+///
+/// `1,200` and `1.200` mean different numbers in different locales, so they need `decimal_separator`.
+pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64> {
+    let digits = text.strip_prefix('+').unwrap_or(text);
+    let separators = decimal_separator.map_or(vec!['.', ','], |separator| vec![separator]);
+    let mut readings: Vec<Reading> = (separators.into_iter())
+        .filter_map(|separator| read_number(digits, separator))
+        .collect();
+    readings.dedup();
+    match readings[..] {
+        [
+            Reading {
+                whole_part,
+                has_fraction,
+            },
+        ] => {
+            ensure!(
+                !has_fraction,
+                "quantity {text:?} is not a whole number; use a smaller unit"
+            );
+            Ok(whole_part)
+        }
+        [] => bail!("quantity {text:?} is not a whole number of 0 or more"),
+        _ => bail!(
+            "quantity {text:?} is ambiguous; write it without separators, or pass --decimal-separator"
+        ),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+struct Reading {
+    whole_part: u64,
+    has_fraction: bool,
+}
+
+fn read_number(text: &str, decimal_separator: char) -> Option<Reading> {
+    let (whole_part, fraction) = text.split_once(decimal_separator).unwrap_or((text, ""));
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    let groups: Vec<&str> = whole_part
+        .split(|character| GROUP_SEPARATORS.contains(&character) || ".,".contains(character))
+        .collect();
+    let has_valid_groups = match groups[..] {
+        [_] => true,
+        [first, ref middle @ .., last] => {
+            // Indian grouping has two digits between the first and the last group.
+            (1..=3).contains(&first.len())
+                && !first.starts_with('0')
+                && middle.iter().all(|group| (2..=3).contains(&group.len()))
+                && last.len() == 3
+        }
+        [] => false,
+    };
+    let digits = groups.concat();
+    if !(has_valid_groups && is_digits(&digits) && is_digits(fraction)) {
+        return None;
+    }
+    Some(Reading {
+        whole_part: digits.parse().ok()?,
+        has_fraction: fraction.bytes().any(|byte| byte != b'0'),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unambiguous_formats_are_accepted() {
+        for text in [
+            "1200", "+1200", "1200.0", "1200,00", "1 200", "1'200", "1,200.00", "1.200,0",
+        ] {
+            assert_eq!(parse_quantity(text, None).unwrap(), 1200, "{text}");
+        }
+        assert_eq!(parse_quantity("1,200,000", None).unwrap(), 1_200_000);
+        assert_eq!(parse_quantity("1,000", Some('.')).unwrap(), 1000);
+        assert_eq!(parse_quantity("1,000", Some(',')).unwrap(), 1);
+    }
+
+    #[test]
+    fn ambiguous_and_fractional_values_are_refused() {
+        for (text, cause) in [
+            ("1,000", "ambiguous"),
+            ("1.200", "ambiguous"),
+            ("1.5", "whole"),
+            ("-3", "whole"),
+            ("12 kg", "whole"),
+            ("", "whole"),
+        ] {
+            let message = parse_quantity(text, None).unwrap_err().to_string();
+            assert!(message.contains(cause), "{message}");
+        }
+    }
+}

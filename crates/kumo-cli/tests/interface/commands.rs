@@ -1,0 +1,176 @@
+//! The client commands, `init` and `serve`.
+
+use serde_json::json;
+
+use crate::support::{TestNode, build_issue, build_receive, format_lines};
+
+#[test]
+fn setup_errors_name_their_cause() {
+    let mut node = TestNode::start_founder();
+    node.assert_command_fails(&["init", "--name", "again"], b"", "already initialized");
+    node.assert_command_fails(&["init", "--database", "xyz"], b"", "database id");
+    node.assert_command_fails(
+        &["serve", "--no-discovery", "--api", "127.0.0.1:0"],
+        b"",
+        "locked",
+    );
+    let other = node.initialize_peer();
+    let address = node.api_url.trim_start_matches("http://");
+    other.assert_command_fails(
+        &[
+            "serve",
+            "--no-discovery",
+            "--listen",
+            "127.0.0.1:0",
+            "--api",
+            address,
+        ],
+        b"",
+        address,
+    );
+    other.assert_command_fails(
+        &["serve", "--no-discovery", "--peer", "nowhere"],
+        b"",
+        "nowhere",
+    );
+    assert!(node.terminate());
+    node.assert_command_fails(&["status"], b"", "kumo serve");
+    std::fs::remove_file(node.data_directory().join("identity.json")).unwrap();
+    node.assert_command_fails(&["serve"], b"", "kumo init");
+}
+
+#[test]
+fn clean_shutdown_keeps_writes_and_only_the_specified_files() {
+    let mut node = TestNode::start_founder();
+    node.write(build_receive("a", "rice", 5));
+    let _events = crate::reads::open_events(&node, None);
+    assert!(node.terminate());
+    let mut names: Vec<_> = std::fs::read_dir(node.data_directory())
+        .unwrap()
+        .map(|entry| entry.unwrap().file_name())
+        .collect();
+    names.sort();
+    assert_eq!(names, ["api-token", "data", "identity.json", "kumo.toml"]);
+    std::fs::write(
+        node.data_directory().join("kumo.toml"),
+        "site = \"from-file\"",
+    )
+    .unwrap();
+    node.start(&[]);
+    node.wait_until_ready();
+    assert_eq!(node.get_items("/v1/stock")[0]["quantity"], 5);
+    assert_eq!(node.get("/v1/status").expect_ok()["site"], "from-file");
+}
+
+#[test]
+fn client_commands_match_the_api() {
+    let node = TestNode::start_founder();
+    let task = json!({"type": "task.create", "task": "t", "site": "a", "title": "Unload"});
+    let lines = format_lines(&[
+        build_receive("a", "rice", 5),
+        build_receive("b", "salt", 1),
+        task,
+    ]);
+    assert_eq!(
+        node.run_text(&["write"], lines.as_bytes())
+            .matches("applied")
+            .count(),
+        3
+    );
+    let receipt = node.run_json(&[
+        "write",
+        &build_issue("a", "rice", 1).to_string(),
+        "--wait",
+        "confirmed",
+    ]);
+    assert_eq!(receipt["status"], "confirmed");
+    node.assert_command_fails(
+        &["write", &build_issue("a", "rice", 9).to_string()],
+        b"",
+        "insufficient_stock",
+    );
+    for list in [
+        "stock",
+        "tasks",
+        "history",
+        "conflicts",
+        "handoffs",
+        "reservations",
+        "kv",
+    ] {
+        assert_eq!(
+            node.run_json(&[list]),
+            node.get(&format!("/v1/{list}")).expect_ok(),
+            "{list}"
+        );
+    }
+    let table = node.run_text(&["stock", "--site", "a"], b"");
+    assert!(table.contains("rice") && !table.contains("salt"), "{table}");
+    assert_eq!(node.run_json(&["status"])["name"], "hub");
+    assert!(
+        node.run_text(&["status"], b"")
+            .contains("Confirmation is working")
+    );
+}
+
+#[test]
+fn stock_import_is_all_or_nothing_and_round_trips() {
+    let node = TestNode::start_founder();
+    let arguments = ["import", "stock", "-"];
+    node.assert_command_fails(
+        &arguments,
+        b"site,item,quantity\na,rice,5\n\na,salt,x\n",
+        "row 4",
+    );
+    node.assert_command_fails(
+        &arguments,
+        b"site,item,quantity\na,rice,9007199254740991\na,rice,1\n",
+        "row 3",
+    );
+    assert_eq!(node.count_operations(), 0);
+    let file =
+        "\u{feff}Opening stock;;\r\nSite;Item;Quantity\r\na;=rice;1 200\r\n;;\r\nb;thé;3\r\n";
+    assert!(
+        node.run_text(&arguments, file.as_bytes())
+            .contains("Imported 2 rows")
+    );
+    assert!(
+        node.run_text(&arguments, file.as_bytes())
+            .contains("already imported")
+    );
+    let export = node.run_text(&["stock", "--csv"], b"");
+    assert!(export.contains("\"a\",\"'=rice\",\"\",1200,0"), "{export}");
+    let other = TestNode::start_founder();
+    other.run_text(&arguments, export.as_bytes());
+    assert_eq!(other.get_items("/v1/stock"), node.get_items("/v1/stock"));
+}
+
+#[test]
+fn member_import_is_all_or_nothing() {
+    let node = TestNode::start_founder();
+    let keys = [(); 2].map(|()| {
+        node.initialize_peer().identity["public_key"]
+            .as_str()
+            .unwrap()
+            .to_owned()
+    });
+    let build_file = |name| {
+        format!(
+            "Name,Public key,Roles\na,{},Writer\n{name},{},\"writer, admin\"\n",
+            keys[0], keys[1]
+        )
+    };
+    let arguments = ["import", "members", "-"];
+    node.assert_command_fails(
+        &arguments,
+        build_file("a").as_bytes(),
+        "row 3: name \"a\" is also in row 2",
+    );
+    node.assert_command_fails(&arguments, build_file("hub").as_bytes(), "row 3");
+    assert_eq!(node.get_items("/v1/members").as_array().unwrap().len(), 1);
+    node.run_text(&arguments, build_file("b").as_bytes());
+    assert_eq!(
+        node.get_items("/v1/members")[1]["roles"],
+        json!(["admin", "writer"])
+    );
+}

@@ -1,0 +1,9 @@
+//! Checks the commands and the HTTP API on real `kumo serve` processes.
+
+mod access;
+mod commands;
+mod members;
+mod operations;
+mod reads;
+mod replication;
+mod support;

@@ -1,0 +1,161 @@
+//! What the API shows across outages, merges, wipes and restores.
+
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, build_issue, build_receive, copy_directory, wait_until};
+
+/// A hub and a device that have both issued the last pallet, the device while the hub was down.
+/// Returns the device's receipt too. The device is stopped.
+pub fn contest_last_pallet() -> (TestNode, TestNode, Value) {
+    let mut hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("north", "pallet", 1)]);
+    let mut device = hub.start_member("truck", &["writer"]);
+    hub.kill();
+    let receipt = device
+        .post(
+            "/v1/operations?wait=confirmed&timeout_ms=50",
+            &build_issue("north", "pallet", 1),
+        )
+        .expect_ok();
+    assert_eq!(
+        (&receipt["status"], &receipt["outcome"]),
+        (&json!("tentative"), &json!("applied"))
+    );
+    assert_eq!(device.get_items("/v1/stock"), json!([]));
+    assert_eq!(
+        device.get_items("/v1/stock?view=confirmed")[0]["quantity"],
+        1
+    );
+    let confirmed = device.get("/v1/history?view=confirmed").expect_ok();
+    assert_eq!(
+        confirmed["items"].as_array().unwrap().len(),
+        confirmed["confirmed_length"]
+    );
+    wait_until("the device has no quorum", || {
+        device.get("/v1/status").body["quorum"] == false
+    });
+    device.kill();
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    hub.write_confirmed(&[build_issue("north", "pallet", 1)]);
+    (hub, device, receipt)
+}
+
+#[test]
+fn contested_pallet_becomes_a_conflict_on_both_nodes() {
+    let (hub, mut device, receipt) = contest_last_pallet();
+    device.start(&["--site", "truck", "--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    let id = receipt["id"].as_str().unwrap();
+    let receipt = device
+        .get(&format!(
+            "/v1/operations/{id}?wait=confirmed&timeout_ms=80000"
+        ))
+        .expect_ok();
+    assert_eq!(
+        (&receipt["status"], &receipt["reason"]),
+        (&json!("confirmed"), &json!("insufficient_stock"))
+    );
+    device.wait_for_same_view(&hub);
+    let conflict = json!({"id": id, "writer": "truck", "operation": build_issue("north", "pallet", 1), "reason": "insufficient_stock"});
+    for node in [&hub, &device] {
+        assert_eq!(
+            node.get_items("/v1/conflicts?writer=truck&site=north"),
+            json!([conflict])
+        );
+        assert_eq!(node.get_items("/v1/conflicts?writer=hub"), json!([]));
+        assert_eq!(node.get_items("/v1/conflicts?site=south"), json!([]));
+    }
+    device.write_confirmed(&[json!({"type": "conflict.resolve", "id": id})]);
+    hub.wait_for_same_view(&device);
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}
+
+#[test]
+fn issue_against_a_confirmed_reservation_is_guaranteed_offline() {
+    let mut hub = TestNode::start_founder();
+    let reserve = json!({"type": "stock.reserve", "reservation": "r", "holder": "truck", "site": "a", "item": "rice", "quantity": 2});
+    hub.write_confirmed(&[build_receive("a", "rice", 5), reserve]);
+    let device = hub.start_member("truck", &["writer"]);
+    hub.kill();
+    let mut operation = build_issue("a", "rice", 1);
+    assert_eq!(device.write(operation.clone())["guaranteed"], false);
+    operation["reservation"] = json!("r");
+    let receipt = device.write(operation);
+    assert_eq!(
+        (&receipt["status"], &receipt["guaranteed"]),
+        (&json!("tentative"), &json!(true))
+    );
+}
+
+#[test]
+fn wiped_and_restored_devices_catch_up() {
+    let hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer"]);
+    let arguments = ["--site", "tablet", "--peer", &hub.listen_address];
+    device.write_confirmed(&[build_receive("a", "rice", 1)]);
+    device.kill();
+    copy_directory(&device.data_directory(), &device.get_path("backup"));
+    for (is_wipe, expected_quantity) in [(true, 2), (false, 3)] {
+        if is_wipe {
+            std::fs::remove_dir_all(device.data_directory().join("data")).unwrap();
+        } else {
+            std::fs::remove_dir_all(device.data_directory()).unwrap();
+            copy_directory(&device.get_path("backup"), &device.data_directory());
+        }
+        device.start(&arguments);
+        device.wait_for_same_view(&hub);
+        device.write_confirmed(&[build_receive("a", "rice", 1)]);
+        assert_eq!(
+            device.get_items("/v1/stock")[0]["quantity"],
+            expected_quantity
+        );
+        device.kill();
+    }
+}
+
+#[test]
+fn bundles_carry_writes_both_ways_and_import_twice() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("a", "rice", 5)]);
+    let mut device = hub.initialize_peer();
+    hub.run_json(&[
+        "member",
+        "add",
+        device.identity["public_key"].as_str().unwrap(),
+        "--name",
+        "truck",
+        "--role",
+        "writer",
+    ]);
+    device.start(&[]);
+    let path = hub.get_path("stick.kumo");
+    let file = path.to_str().unwrap();
+    let carry_bundle = |source: &TestNode, target: &TestNode| {
+        source.run_json(&["bundle", "export", file]);
+        for _ in 0..2 {
+            target.run_json(&["bundle", "import", file]);
+        }
+    };
+    carry_bundle(&hub, &device);
+    device.wait_for_same_view(&hub);
+    let id = device.write(build_issue("a", "rice", 2))["id"].take();
+    carry_bundle(&device, &hub);
+    let path_of_receipt = format!("/v1/operations/{}", id.as_str().unwrap());
+    wait_until("the hub confirms the write", || {
+        hub.get(&path_of_receipt).body["status"] == "confirmed"
+    });
+    carry_bundle(&hub, &device);
+    device.wait_for_same_view(&hub);
+    assert_eq!(device.get_items("/v1/stock")[0]["quantity"], 3);
+
+    let bytes = std::fs::read(&path).unwrap();
+    TestNode::start_founder().assert_command_fails(&["bundle", "import", file], b"", "database");
+    std::fs::write(&path, &bytes[..bytes.len() - 3]).unwrap();
+    device.assert_command_fails(&["bundle", "import", file], b"", "truncated");
+    let mut damaged = bytes.clone();
+    damaged[bytes.len() / 2] ^= 1;
+    std::fs::write(&path, damaged).unwrap();
+    device.assert_command_fails(&["bundle", "import", file], b"", "bundle");
+    device.wait_for_same_view(&hub);
+}
