@@ -47,7 +47,9 @@ function showStatus(status) {
   getElement("connection").textContent =
     `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`;
   const catchUpText = status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.";
-  const waitText = status.confirmation_wait && `Writes are saved here, and their confirmation is waiting: ${status.confirmation_wait}.`;
+  const waitText =
+    status.confirmation_wait &&
+    `Writes are saved here, and their confirmation is waiting: ${status.confirmation_wait}.`;
   showNotice([catchUpText, waitText, ...status.problems].filter(Boolean).join(" "));
 }
 
