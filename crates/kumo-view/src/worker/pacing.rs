@@ -1,7 +1,8 @@
 //! Decides when a deep reorder runs, so that a stream of late entries costs amortized linear time.
 //!
-//! Each new entry earns [`APPLIES_PER_ENTRY`] applies. A reorder that those do not cover waits until late
-//! entries stop arriving, and then runs once for all of them.
+//! An isolated reorder runs at once. In a stream of them, each new entry earns [`APPLIES_PER_ENTRY`]
+//! applies, and a reorder that those do not cover waits until late entries stop arriving. It then runs
+//! once for all of them.
 
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ pub(super) const SHALLOW_ENTRY_COUNT: u64 = 1024;
 const APPLIES_PER_ENTRY: u64 = 3;
 /// Reusing this many entries is charged as one apply.
 const REUSES_PER_APPLY: u64 = 4;
+/// A deep reorder is isolated if the previous one started this long ago.
+const ISOLATION_INTERVAL: Duration = Duration::from_secs(5);
 /// The first wait for more late entries. It doubles with each reorder that had to wait.
 const MIN_QUIET_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_QUIET_INTERVAL: Duration = Duration::from_millis(1600);
@@ -29,6 +32,7 @@ pub(super) struct ReorderPacing {
     wait: Option<Wait>,
     quiet_interval: Duration,
     last_wait_end: Duration,
+    last_deep_reorder: Option<Duration>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,12 +67,25 @@ impl ReorderPacing {
 
     /// Whether to apply the last `entry_count` entries of an order of `length` now.
     pub fn is_due(&mut self, now: Duration, entry_count: u64, length: u64) -> bool {
-        let is_covered = entry_count <= SHALLOW_ENTRY_COUNT.max(self.compute_credit(length));
+        let new_count = length.saturating_sub(self.published_length);
+        let is_due = self.is_deep_reorder_due(now, entry_count, length);
+        if is_due && entry_count > SHALLOW_ENTRY_COUNT + new_count {
+            self.last_deep_reorder = Some(now);
+        }
+        is_due
+    }
+
+    fn is_deep_reorder_due(&mut self, now: Duration, entry_count: u64, length: u64) -> bool {
+        // Half of the credit is kept for the reorder that ends the stream.
+        let is_covered = entry_count <= SHALLOW_ENTRY_COUNT.max(self.compute_credit(length) / 2);
         let Some(wait) = self.wait else {
-            if !is_covered {
+            let is_isolated = self
+                .last_deep_reorder
+                .is_none_or(|last| now >= last + ISOLATION_INTERVAL);
+            if !is_covered && !is_isolated {
                 self.start_wait(now);
             }
-            return is_covered;
+            return self.wait.is_none();
         };
         let max_delay = MAX_DELAY + Duration::from_micros(entry_count * MAX_DELAY_MICROS_PER_ENTRY);
         let is_quiet = now >= wait.deadline && !wait.has_late_entries;
