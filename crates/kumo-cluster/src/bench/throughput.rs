@@ -15,7 +15,7 @@ use crate::client::{NodeClient, Status};
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
-use crate::tasks::{map_concurrently, run_command, run_with_timeout};
+use crate::tasks::{map_concurrently, run_command};
 use crate::verify::{SavedOperations, read_batch, verify_cluster};
 use crate::workload::{OperationLines, StandardWorkload, Workload, WorkloadArgs};
 
@@ -89,7 +89,7 @@ impl ThroughputArgs {
             })?;
             let timeout = Duration::from_secs(self.timeout_seconds.into());
             cluster
-                .supervise(run_with_timeout(
+                .supervise(cluster.run_stage(
                     timeout,
                     "the benchmark",
                     self.measure(&cluster, &workload),

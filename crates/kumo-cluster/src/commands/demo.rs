@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Receipt};
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
-use crate::tasks::{run_command, run_with_timeout};
+use crate::tasks::run_command;
 use crate::verify::{SavedOperations, read_batch, verify_cluster};
 use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
 
@@ -76,7 +76,7 @@ impl DemoArguments {
                 saved: SavedOperations::default(),
             };
             demo.cluster
-                .supervise(run_with_timeout(TIMEOUT, "the demo", demo.run()))
+                .supervise(demo.cluster.run_stage(TIMEOUT, "the demo", demo.run()))
                 .await
         })?;
         print_result(is_json, &report, &report)

@@ -17,7 +17,7 @@ const CHUNK_DURATION: Duration = Duration::from_millis(4);
 /// The transmission time of the bytes that a socket buffers in front of a bottleneck.
 const BUFFER_DURATION: Duration = Duration::from_millis(100);
 const MIN_BUFFER_SIZE: usize = 8 << 10;
-const MAX_BUFFER_SIZE: usize = 1 << 20;
+const MAX_BUFFER_SIZE: usize = 64 << 10;
 
 /// One direction of a link. All connections that cross it share its rate.
 pub(super) struct Bottleneck {

@@ -18,6 +18,21 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// In a reused directory a node may have been removed, and then it never reconnects.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_DESCRIBED_GROUPS: usize = 40;
+const DESCRIBED_FIELDS: [&str; 11] = [
+    "state",
+    "quorum",
+    "leader",
+    "confirmer_state",
+    "checkpoint_count",
+    "known_checkpoint_count",
+    "confirmed_length",
+    "length",
+    "staged_entry_count",
+    "confirmation_wait",
+    "problems",
+];
 const MAX_CONCURRENT_STARTS: usize = 64;
 const MAX_MEMBERS_PER_REQUEST: usize = 5_000;
 
@@ -63,7 +78,8 @@ impl Cluster {
             .await
         };
         if !is_reused {
-            return run_with_timeout(STARTUP_TIMEOUT, "every node to connect", wait_for_all)
+            return self
+                .run_stage(STARTUP_TIMEOUT, "every node to connect", wait_for_all)
                 .await
                 .map(drop);
         }
@@ -208,5 +224,51 @@ impl Cluster {
             .wait_for_status(|status| status.leader.is_some())
             .await?;
         self.find_node(&status.leader.unwrap_or_default())
+    }
+
+    /// Like [`run_with_timeout`], but any error also says which state each node is in.
+    pub async fn run_stage<T>(
+        &self,
+        timeout: Duration,
+        description: &str,
+        task: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        match run_with_timeout(timeout, description, task).await {
+            Ok(value) => Ok(value),
+            Err(error) => Err(anyhow::anyhow!(
+                "{error:#}\n{}",
+                self.describe_nodes().await
+            )),
+        }
+    }
+
+    /// Returns one line per distinct status, with the first node that has it.
+    async fn describe_nodes(&self) -> String {
+        let describe = |client: NodeClient| async move {
+            let Ok(Ok(status)) =
+                timeout(STATUS_TIMEOUT, client.get_json::<Value>("/v1/status")).await
+            else {
+                return Ok("no answer".to_owned());
+            };
+            Ok(DESCRIBED_FIELDS
+                .map(|field| format!("{field}={}", status[field]))
+                .join(" "))
+        };
+        let descriptions = self
+            .map_clients(self.list_nodes(), describe)
+            .await
+            .unwrap_or_default();
+        let mut groups: Vec<(&String, &str, usize)> = Vec::new();
+        for (description, node) in descriptions.iter().zip(&self.nodes) {
+            match groups.iter_mut().find(|group| group.0 == description) {
+                Some((_, _, other_count)) => *other_count += 1,
+                None => groups.push((description, &node.name, 0)),
+            }
+        }
+        let lines = groups.iter().take(MAX_DESCRIBED_GROUPS);
+        let lines = lines.map(|(description, name, other_count)| {
+            format!("  {name} and {other_count} more: {description}")
+        });
+        lines.collect::<Vec<_>>().join("\n")
     }
 }

@@ -263,6 +263,9 @@ impl Workload for StandardWorkload {
 
 #[cfg(test)]
 mod tests {
+    use kumo_ledger::{Ledger, parse_operation};
+    use kumo_log::{EntryId, LogId, PublicKey};
+    use kumo_view::{Context, Writer, reference::Replay};
     use serde_json::Value;
 
     use super::*;
@@ -312,6 +315,49 @@ mod tests {
         let has_note = |operation: &&Value| operation.get("note").is_some();
         assert!((5_400..5_800).contains(&operations.iter().filter(is_stock).count()));
         assert!((700..900).contains(&operations.iter().filter(has_note).count()));
+    }
+
+    #[test]
+    fn about_three_percent_of_the_backlog_are_rejected_after_the_missed_work() {
+        let args = WorkloadArgs {
+            scale: 0.1,
+            devices: Some(40),
+            ..WorkloadArgs::default()
+        };
+        let workload = StandardWorkload::new(&args).unwrap();
+        let mut replay = Replay::new(&Ledger);
+        let mut count_rejected = |name: String, lines: OperationLines| {
+            let writer = Writer {
+                key: PublicKey([0; 32]),
+                name,
+                is_admin: false,
+                is_revoked: false,
+            };
+            let context = Context {
+                id: EntryId {
+                    log: LogId([0; 16]),
+                    index: 0,
+                },
+                writer: &writer,
+            };
+            let operations = lines.map(|line| parse_operation(line.unwrap().as_bytes()).unwrap());
+            operations
+                .filter(|bytes| !replay.apply_operation(&context, bytes, false).is_applied())
+                .count()
+        };
+        assert_eq!(
+            count_rejected("hub-00".into(), workload.open_setup().unwrap()),
+            0
+        );
+        let names = workload.list_writers().into_iter();
+        let counts: Vec<usize> = names
+            .map(|name| count_rejected(name.clone(), workload.open_device(&name).unwrap()))
+            .collect();
+        let rejected_count: usize = counts[10..].iter().sum();
+        assert!(
+            (600..900).contains(&rejected_count),
+            "{rejected_count} of 24,000"
+        );
     }
 
     #[test]

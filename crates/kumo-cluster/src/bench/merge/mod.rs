@@ -20,7 +20,7 @@ use crate::emulator::{LinkArgs, LinkProfile};
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement};
 use crate::names::{SiteKind, parse_device_index};
 use crate::output::{print_result, print_step};
-use crate::tasks::{run_command, run_with_timeout};
+use crate::tasks::run_command;
 use crate::verify::{SavedOperations, verify_cluster};
 use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory};
 
@@ -205,19 +205,26 @@ impl Benchmark {
 
     async fn run(&self) -> anyhow::Result<MergeReport> {
         let timeout = Duration::from_secs(self.args.timeout_seconds.into());
-        let setup = run_with_timeout(timeout, "the setup", self.run_setup()).await?;
+        let setup = self
+            .cluster
+            .run_stage(timeout, "the setup", self.run_setup())
+            .await?;
         self.wait_for_operator("start the merge").await?;
-        let measurement =
-            run_with_timeout(timeout, "the merge", self.measure_merge(&setup)).await?;
+        let measurement = self
+            .cluster
+            .run_stage(timeout, "the merge", self.measure_merge(&setup))
+            .await?;
         self.cluster.get_emulator().set_shaping(false);
         self.wait_for_operator("verify").await?;
         print_step("verifying every saved operation, all digests, and a plain replay");
-        let verification = run_with_timeout(
-            timeout,
-            "the verification",
-            verify_cluster(&self.cluster, &self.saved),
-        )
-        .await;
+        let verification = self
+            .cluster
+            .run_stage(
+                timeout,
+                "the verification",
+                verify_cluster(&self.cluster, &self.saved),
+            )
+            .await;
         print_step("stopping the cluster");
         Ok(self.build_report(&setup, &measurement, verification))
     }

@@ -38,15 +38,15 @@ pub(super) struct Progress {
 impl Progress {
     fn new(
         backlog_lengths: &HashMap<LogId, u64>,
-        last_checkpoint: Option<&Checkpoint>,
+        checkpoint_count: u64,
+        confirmed_length: u64,
     ) -> Progress {
-        let confirmed_length = last_checkpoint.map_or(0, |checkpoint| checkpoint.confirmed_length);
         Progress {
             log_lengths: backlog_lengths
                 .iter()
                 .map(|(log, &length)| (log.to_string(), (0, length)))
                 .collect(),
-            checkpoint_count: last_checkpoint.map_or(0, |checkpoint| checkpoint.index + 1),
+            checkpoint_count,
             confirmed_length,
             advances: Vec::new(),
             target_length: backlog_lengths.is_empty().then_some(confirmed_length),
@@ -113,12 +113,13 @@ pub(super) struct Observer {
 
 impl Observer {
     pub(super) async fn start(cluster: &Cluster, setup: &Setup) -> anyhow::Result<Observer> {
-        let checkpoints: Vec<Checkpoint> =
-            cluster.get_client(0).list_items("/v1/checkpoints").await?;
-        let progress = Arc::new(watch::Sender::new(Progress::new(
+        let checkpoint_count = cluster.get_client(0).get_status().await?.checkpoint_count;
+        let progress = Progress::new(
             &setup.backlog_lengths,
-            checkpoints.last(),
-        )));
+            checkpoint_count,
+            setup.confirmed_length,
+        );
+        let progress = Arc::new(watch::Sender::new(progress));
         let hubs = cluster.list_hubs().rev().take(OBSERVED_HUB_COUNT);
         let tasks = hubs
             .map(|hub| follow_checkpoints(cluster.get_client(hub).clone(), progress.clone()))
@@ -214,7 +215,7 @@ mod tests {
     fn target_is_the_first_checkpoint_with_the_whole_backlog() {
         let (log, start) = (LogId([7; 16]), Instant::now());
         let at = |second| start + Duration::from_secs(second);
-        let mut progress = Progress::new(&HashMap::from([(log, 5)]), None);
+        let mut progress = Progress::new(&HashMap::from([(log, 5)]), 0, 0);
         for (index, confirmed_length, log_length, second) in
             [(0, 10, 2, 1), (0, 10, 2, 2), (1, 20, 5, 4), (2, 30, 6, 5)]
         {
