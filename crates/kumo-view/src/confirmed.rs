@@ -182,7 +182,8 @@ impl ConfirmedView {
             .push(receipt_index::index_batch(batch, outcomes));
     }
 
-    /// Commits the layers and the point to the store, atomically. A failure changes nothing.
+    /// Commits the layers and the point to the store, atomically and durably. After a failure, the layers
+    /// still override whatever the store has.
     pub fn flush(&mut self) -> Result<(), ViewError> {
         let layer = self.layers.merge_all();
         let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
@@ -191,6 +192,7 @@ impl ConfirmedView {
         }
         ingestion.write(METADATA_KEY, Some(&self.point.encode()))?;
         ingestion.commit()?;
+        self.store.sync()?;
         self.layers = LayerList::default();
         self.flushed_length = self.point.digest.length;
         Ok(())

@@ -17,7 +17,7 @@ use kumo_log::{
 };
 
 use super::window::{Version, Window};
-use crate::{AdditiveHash, execution::RowChanges};
+use crate::{AdditiveHash, execution::RowChanges, rows::Layer};
 
 /// A decoded segment, which can be confirmed piece by piece or undone without running a rule.
 pub(super) struct Segment {
@@ -29,13 +29,19 @@ pub(super) struct Segment {
 
 impl Segment {
     /// Removes the first `count` entries of `window`. Returns their encoding and their changes.
+    ///
+    /// The changes have every written row, even if it ends with its first value: confirming part of the
+    /// segment changes the row below it.
     pub fn encode_prefix(window: &mut Window, count: usize) -> (Vec<u8>, RowChanges) {
         let mut output = Vec::new();
         write_order(&mut output, window.iter_logs().take(count));
         let mut writes = Vec::with_capacity(count);
-        let changes = window.take_prefix(count, |offset, version| {
-            writes.push((offset as u32, *version));
-        });
+        let hash_change = window
+            .take_prefix(count, |offset, version| {
+                writes.push((offset as u32, *version));
+            })
+            .hash_change;
+        let mut layer = Layer::default();
         let table = window.table();
         let (mut slots, first_writes, next_writes) = link_writes(&writes, table.slot_count());
         table.sort_slots(&mut slots);
@@ -50,12 +56,15 @@ impl Segment {
                 write_value(&mut output, table.read_value(&version.before));
             }
             write_varint(&mut output, chain.clone().count() as u64);
+            let mut after = None;
             for (offset, version) in chain {
+                after = table.read_value(&version.after);
                 write_varint(&mut output, u64::from(*offset));
-                write_value(&mut output, table.read_value(&version.after));
+                write_value(&mut output, after);
             }
+            layer.push(key, after);
         }
-        (output, changes)
+        (output, RowChanges { layer, hash_change })
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {

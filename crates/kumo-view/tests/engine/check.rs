@@ -83,7 +83,10 @@ pub fn check_replay(reader: &ViewReader, history: &History) -> Vec<HistoryItem> 
         let index = receipts.len() as u64;
         assert_eq!(reader.get_receipt(EntryId { log, index }).unwrap(), None);
     }
-    assert_eq!(&read_all_rows(reader), replay.rows());
+    let rows = read_all_rows(reader);
+    for key in rows.keys().chain(replay.rows().keys()) {
+        assert_eq!(rows.get(key), replay.rows().get(key), "row {key:02x?}");
+    }
     for key in replay
         .rows()
         .keys()

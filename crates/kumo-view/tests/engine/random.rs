@@ -228,9 +228,11 @@ impl Run {
 
 #[test]
 fn every_published_view_equals_a_plain_replay() {
-    let seed_count = std::env::var("KUMO_VIEW_SEEDS").map_or(60, |text| text.parse().unwrap());
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let seeds = read_variable("KUMO_VIEW_FIRST_SEED", 0)..read_variable("KUMO_VIEW_END_SEED", 80);
     let (mut spilled_count, mut reused_count) = (0, 0);
-    for seed in 0..seed_count {
+    for seed in seeds {
         println!("seed {seed}");
         let mut run = Run::new(seed);
         let checkpoint_weight = [1, 5, 25][seed as usize % 3];
