@@ -25,7 +25,7 @@ const LINGER_TIME: Duration = Duration::from_millis(200);
 const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(3);
 /// A link that ends sooner than this counts as a failed dial.
 const MIN_USEFUL_LIFETIME: Duration = Duration::from_secs(1);
-/// The most links that a confirmer with no majority keeps to devices of better groups.
+/// The most links that a confirmer with no majority keeps to the devices of one better group.
 const MAX_BRIDGE_LINKS: usize = 2;
 
 /// One authenticated connection.
@@ -51,15 +51,15 @@ impl Link {
         route.filter(|_| members.members.contains(&self.peer))
     }
 
-    /// Whether this link joins a confirmer with `route` to a device of a better group.
-    pub fn joins_better_group(&self, route: &Route, members: &MemberSet) -> bool {
-        matches!(route.group, Group::Minority(_))
+    /// The peer's group, if this link joins a confirmer with `route` to a device of a better one.
+    fn find_better_group(&self, route: &Route, members: &MemberSet) -> Option<Group> {
+        let other = self.get_route(members)?;
+        let is_bridge = matches!(route.group, Group::Minority(_))
             && route.path.len() == 1
-            && self.get_route(members).is_some_and(|other| {
-                other.group < route.group
-                    && other.path.len() > 1
-                    && !other.contains(&route.path[0].key)
-            })
+            && other.group < route.group
+            && other.path.len() > 1
+            && !other.contains(&route.path[0].key);
+        is_bridge.then_some(other.group)
     }
 
     pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
@@ -182,12 +182,12 @@ impl Topology {
         while let Some(link) = self.links.find_excess_unknown(now, &self.members) {
             self.close_link(now, link);
         }
-        let mut bridge_count = 0;
+        let mut bridge_counts = BTreeMap::new();
         let mut links = self.links.list_ids();
         // The old upstream link is demoted before the new one is reported.
         links.sort_by_key(|link| self.upstream == Some(*link));
         for link in links {
-            let (status, kind) = self.evaluate_link(link, &mut bridge_count);
+            let (status, kind) = self.evaluate_link(link, &mut bridge_counts);
             match self.apply_evaluation(now, link, status, kind) {
                 Some(close_time) if close_time <= now => self.close_link(now, link),
                 Some(close_time) => self.schedule_update_at(close_time),
@@ -197,23 +197,27 @@ impl Topology {
     }
 
     /// Returns the status to send on `link`, and its kind if either end needs it.
-    fn evaluate_link(&self, link: LinkId, bridge_count: &mut usize) -> (Status, Option<LinkKind>) {
+    fn evaluate_link(
+        &self,
+        link: LinkId,
+        bridge_counts: &mut BTreeMap<Group, usize>,
+    ) -> (Status, Option<LinkKind>) {
         let state = &self.links.by_id[&link];
         let is_member = self.members.members.contains(&state.peer);
         let is_mesh = self.is_confirmer() && self.members.confirmers.contains(&state.peer);
+        let better_group = state.find_better_group(&self.route, &self.members);
+        let is_bridge = better_group.is_some_and(|group| {
+            let count = bridge_counts.entry(group).or_default();
+            *count += 1;
+            *count <= MAX_BRIDGE_LINKS
+        });
         let need = match &state.received {
             None => Need::Undecided,
             Some(_) if self.upstream == Some(link) => Need::Upstream,
             Some(_) if is_mesh => Need::Other,
             // A peer that knows this node as a member may have the checkpoints that enrol itself.
             Some(status) if !is_member && status.route.is_some() => Need::Other,
-            Some(_)
-                if *bridge_count < MAX_BRIDGE_LINKS
-                    && state.joins_better_group(&self.route, &self.members) =>
-            {
-                *bridge_count += 1;
-                Need::Other
-            }
+            Some(_) if is_bridge => Need::Other,
             Some(_) => Need::None,
         };
         let peer_need = state.received.as_ref().map(|status| status.need);

@@ -201,11 +201,16 @@ impl Topology {
 
     /// Reports that the connection of `link` has ended.
     pub fn handle_closed(&mut self, now: Duration, link: LinkId) {
+        let is_mutual = self.is_mutual(link);
         let Some(state) = self.links.remove(link) else {
             return;
         };
         if state.kind.is_some() {
             self.actions.push_back(Action::LinkDown(link));
+        }
+        if self.is_confirmer() && state.kind == Some(LinkKind::Lateral) && is_mutual {
+            // The link may have been the only one to a better group.
+            self.restart_probing();
         }
         if let Some(address) = &state.dialed {
             let result = match self.links.by_peer.contains_key(&state.peer) {
@@ -288,6 +293,11 @@ impl Topology {
         hubs.first().cloned()
     }
 
+    fn restart_probing(&mut self) {
+        self.targets.forget_results(DialResult::Redundant);
+        self.dialer.reset_probe_debt();
+    }
+
     fn select_route(&mut self, now: Duration) {
         let (upstream, route) = match self.is_confirmer() {
             true => (None, self.build_confirmer_route()),
@@ -295,8 +305,7 @@ impl Topology {
         };
         if route.group != self.route.group {
             // Peers that were in this node's group may not be in the new one.
-            self.targets.forget_results(DialResult::Redundant);
-            self.dialer.reset_probe_debt();
+            self.restart_probing();
         }
         if upstream != self.upstream {
             self.search.postpone_rebalance(now);

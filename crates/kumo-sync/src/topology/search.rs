@@ -109,7 +109,7 @@ impl Topology {
     fn list_purposes(&self) -> BTreeMap<Purpose, Duration> {
         let mut purposes = BTreeMap::new();
         let is_searching = self.is_searching();
-        if is_searching && !self.has_link_to_better_group() {
+        if is_searching {
             purposes.insert(Purpose::Probe, PROBE_DELAY);
         }
         if self.is_confirmer() {
@@ -133,11 +133,6 @@ impl Topology {
             purposes.insert(Purpose::Hub, delay);
         }
         purposes
-    }
-
-    fn has_link_to_better_group(&self) -> bool {
-        let mut links = self.links.iter();
-        links.any(|(_, link)| link.joins_better_group(&self.route, &self.members))
     }
 
     /// The address of a node that would be a better upstream peer than the current one.

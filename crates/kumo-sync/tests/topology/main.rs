@@ -24,7 +24,7 @@ fn find_upstream(network: &Network, index: usize) -> Option<usize> {
         .map(|(peer, _)| *peer)
 }
 
-/// The relay of `devices`, if all the running ones are linked to it and to nothing else.
+/// The relay of `devices`, if all the running ones are linked to it.
 fn find_relay(network: &Network, devices: Range<usize>) -> Option<usize> {
     let mut running = devices
         .clone()
@@ -32,9 +32,7 @@ fn find_relay(network: &Network, devices: Range<usize>) -> Option<usize> {
     let is_relay =
         |index: &usize| find_upstream(network, *index).is_none_or(|peer| !devices.contains(&peer));
     let relay = running.clone().find(is_relay)?;
-    let is_leaf = |index| {
-        find_upstream(network, index) == Some(relay) && network.nodes[index].links.len() == 1
-    };
+    let is_leaf = |index| find_upstream(network, index) == Some(relay);
     running
         .all(|index| index == relay || is_leaf(index))
         .then_some(relay)
@@ -211,7 +209,7 @@ fn any_graph_of_reachable_pairs_connects_and_stops_changing() {
         network.run_for(30 * MINUTE);
         let link_up_count = network.link_up_count;
         network.run_for(10 * MINUTE);
-        assert!(network.is_connected());
+        network.run_until(0.0, Network::is_connected);
         assert_eq!(network.link_up_count, link_up_count);
     }
 }
