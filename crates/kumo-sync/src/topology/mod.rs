@@ -259,7 +259,7 @@ impl Topology {
         self.members.confirmers.contains(&self.node.key)
     }
 
-    /// Whether this node is the first of its site on its route.
+    /// Whether this node has no upstream peer in its own site.
     fn is_relay(&self) -> bool {
         self.route.find_relay(self.node.site) == Some(self.route.path.len() - 1)
     }

@@ -10,13 +10,15 @@ pub const MAX_PATH_LENGTH: usize = 32;
 
 /// A hash of a site's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SiteId(pub(super) [u8; 8]);
+pub struct SiteId(pub u64);
 
 impl SiteId {
     /// Derives the id of the site named `name`.
     pub fn from_name(name: &str) -> Self {
         let hash = Hash::compute("kumo site 1", &[name.as_bytes()]);
-        Self(std::array::from_fn(|index| hash.0[index]))
+        Self(u64::from_le_bytes(std::array::from_fn(|index| {
+            hash.0[index]
+        })))
     }
 }
 
@@ -52,7 +54,7 @@ pub(super) struct Route {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Rank {
     group: Group,
-    /// The index in the path of the first node of the device's site.
+    /// The index in the path of the relay of the device's site.
     relay_index: usize,
     /// Set if the route would make the device a relay, which it becomes only for a real gain.
     is_new_relay: bool,
@@ -82,9 +84,10 @@ impl Route {
         self.path.iter().any(|hop| hop.key == *key)
     }
 
-    /// The index of the first node of `site`, which is that site's relay.
+    /// If the path ends inside `site`, the index at which it last enters it: that site's relay.
     pub fn find_relay(&self, site: SiteId) -> Option<usize> {
-        self.path.iter().position(|hop| hop.site == site)
+        let local_hops = self.path.iter().rev().take_while(|hop| hop.site == site);
+        Some(self.path.len() - local_hops.count()).filter(|index| *index < self.path.len())
     }
 
     /// Whether the last node is linked directly to a confirmer.

@@ -213,7 +213,7 @@ impl Targets {
             }
         }
         let site_number = match sites.is_empty() {
-            true => u64::from_le_bytes(site.0),
+            true => site.0,
             false => sites.range(..site).count() as u64,
         };
         let device_number = u64::from(self.own_key.0[30]);
