@@ -16,6 +16,8 @@ mod segment;
 mod snapshot;
 mod stored_batch;
 mod tail;
+#[cfg(test)]
+mod tests;
 mod window;
 
 pub use graph::{

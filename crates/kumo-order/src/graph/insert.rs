@@ -38,18 +38,6 @@ pub struct Insertion {
     pub forks: Vec<Run>,
 }
 
-pub(super) fn describe_run(run: &Run) -> RunInfo {
-    RunInfo {
-        header: run.header,
-        log: run.slice.log,
-        start: run.slice.start,
-        end: run.slice.end(),
-        previous_hash: run.previous_hash,
-        end_hash: run.end_hash,
-        signature: run.signature,
-    }
-}
-
 impl Graph {
     /// Classifies a run from a batch's directory, before the batch is decoded or verified.
     ///
@@ -67,7 +55,7 @@ impl Graph {
         let runs: Vec<_> = batch
             .runs()
             .iter()
-            .map(|run| (describe_run(run), run.slice.entries.byte_count() as u32))
+            .map(|run| (RunInfo::from(run), run.slice.entries.byte_count() as u32))
             .collect();
         let insertion = self.store_runs(id, BatchContent::Memory(batch), &runs)?;
         self.hold_ready_entries()?;

@@ -6,7 +6,7 @@ use hashbrown::HashMap;
 use kumo_log::{EntryId, Head, LogId, Run, batch::RunInfo};
 use serde::{Deserialize, Serialize};
 
-use super::{Graph, Insertion, insert::describe_run};
+use super::{Graph, Insertion};
 use crate::{
     BatchId, BatchLoader, LoadError, anchor::decode_weight, log_tail::COVERING_WRITER_COUNT,
     stored_batch::BatchContent,
@@ -54,7 +54,7 @@ impl BlockSummary {
     }
 
     pub(super) fn new(runs: &[Run], held_anchors: Option<&[EntryId]>) -> Self {
-        let describe = |run: &Run| (describe_run(run), run.slice.entries.byte_count() as u32);
+        let describe = |run: &Run| (RunInfo::from(run), run.slice.entries.byte_count() as u32);
         Self {
             runs: runs.iter().map(describe).collect(),
             dependencies: held_anchors.map(|anchors| Dependencies::new(runs, anchors)),

@@ -1,0 +1,8 @@
+//! Tests of the crate against the reference. They are unit tests so that chunk and cache thresholds
+//! are small, and short histories cross them.
+
+mod check;
+mod counterexamples;
+mod fleet;
+mod graph;
+mod random_histories;
