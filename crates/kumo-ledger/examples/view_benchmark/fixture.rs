@@ -1,0 +1,167 @@
+//! Signed logs, a graph and a history in memory, built without a replica.
+
+use std::sync::{Arc, RwLock};
+
+use anyhow::{Context as _, Result, ensure};
+use kumo_chain::{ChainState, Checkpoint, Genesis, Member, Role};
+use kumo_ledger::Ledger;
+use kumo_log::{
+    EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, Slice,
+    batch::{Batch, split_runs},
+    pack,
+};
+use kumo_order::{BatchId, Graph, ProposalLimits};
+use kumo_view::{Application, CheckpointSource, ViewError, ViewReader, Writer, reference::Replay};
+
+/// The most entries in one append, so that a batch stays within its limits.
+const MAX_APPEND_ENTRIES: usize = 50_000;
+
+/// Checkpoints with their encoded packs.
+#[derive(Clone, Default)]
+pub struct History(pub Arc<RwLock<Vec<(Checkpoint, Vec<u8>)>>>);
+
+impl CheckpointSource for History {
+    fn load_checkpoint(&self, index: u64) -> Result<(Checkpoint, Vec<Slice>), ViewError> {
+        let (checkpoint, bytes) = &self.0.read().unwrap()[index as usize];
+        Ok((checkpoint.clone(), pack::decode(bytes)?))
+    }
+
+    fn find_checkpoint(&self, position: u64) -> Result<Option<u64>, ViewError> {
+        let records = self.0.read().unwrap();
+        let index =
+            records.partition_point(|(checkpoint, _)| checkpoint.confirmed_length <= position);
+        Ok(Some(index as u64))
+    }
+
+    fn load_chain(&self, checkpoint_count: u64) -> Result<ChainState, ViewError> {
+        Err(ViewError::Pruned(format!("state {checkpoint_count}")))
+    }
+
+    fn first_index(&self) -> u64 {
+        0
+    }
+
+    fn durable_count(&self) -> u64 {
+        u64::MAX
+    }
+}
+
+pub struct Fixture {
+    pub graph: Graph,
+    pub history: History,
+    writers: Vec<LogWriter>,
+    batch_count: u64,
+}
+
+impl Fixture {
+    pub fn new(writer_count: u8) -> Result<Self> {
+        let keypairs: Vec<_> = (0..writer_count)
+            .map(|index| Keypair::from_seed([index; 32]))
+            .collect();
+        let members = keypairs.iter().enumerate().map(|(index, keypair)| Member {
+            name: format!("device-{:04}", 1169 + index),
+            key: keypair.public_key(),
+            roles: match index {
+                0 => Role::ALL.into(),
+                _ => [Role::Writer].into(),
+            },
+        });
+        let chain = ChainState::new(Genesis {
+            nonce: [0; 16],
+            application: Ledger.name().into(),
+            rules_version: Ledger.rules_version(),
+            members: members.collect(),
+        })?;
+        let open_log = |keypair| LogWriter::new(keypair, *chain.database(), [0; 16]);
+        Ok(Self {
+            graph: Graph::new(&chain),
+            history: History::default(),
+            writers: keypairs.into_iter().map(open_log).collect(),
+            batch_count: 0,
+        })
+    }
+
+    /// Appends JSON operations with their timestamps. They depend on the confirmed entries only.
+    pub fn append_operations(&mut self, writer: usize, operations: &[(i64, String)]) -> Result<()> {
+        for chunk in operations.chunks(MAX_APPEND_ENTRIES) {
+            let mut builder = EntriesBuilder::default();
+            for (timestamp_ms, json) in chunk {
+                builder.push(&EntryFields {
+                    timestamp_ms: *timestamp_ms,
+                    checkpoint_count: self.graph.chain().checkpoint_count(),
+                    heads: &[],
+                    payload: Payload::Operation {
+                        bytes: &kumo_ledger::parse_operation(json.as_bytes())?,
+                        writer_applied: true,
+                    },
+                });
+            }
+            for runs in split_runs(&self.writers[writer].append(&builder.finish())) {
+                self.batch_count += 1;
+                self.graph
+                    .insert(Batch::encode(runs), BatchId(self.batch_count))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Confirms the next `max_entries` of the order, and returns whether there were any.
+    pub fn confirm_entries(&mut self, max_entries: usize) -> Result<bool> {
+        let limits = ProposalLimits {
+            max_entries,
+            ..ProposalLimits::default()
+        };
+        let chain = self.graph.chain().clone();
+        let Some(proposal) = self.graph.propose(&chain, &limits)? else {
+            return Ok(false);
+        };
+        let (checkpoint, bytes) = (proposal.checkpoint, proposal.pack.bytes);
+        self.graph
+            .apply_checkpoint(&checkpoint, &bytes, &chain.apply(&checkpoint)?)?;
+        self.history
+            .0
+            .write()
+            .unwrap()
+            .push((checkpoint, bytes.to_vec()));
+        Ok(true)
+    }
+}
+
+/// Checks every outcome and the digest of `reader` against a plain replay. Returns the rejected count.
+pub fn verify_view(reader: &ViewReader) -> Result<u64> {
+    let (mut replay, mut position, mut rejected_count) = (Replay::new(&Ledger), 0, 0);
+    while position < reader.length() {
+        for item in reader.read_history(position, 100_000)? {
+            let writer = Writer::from_membership(reader.chain().membership(), item.writer, 0);
+            let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
+            ensure!(
+                item.outcome == expected,
+                "outcome at position {position} is wrong"
+            );
+            rejected_count += u64::from(!expected.is_applied());
+            position += 1;
+        }
+    }
+    ensure!(
+        reader.digest() == replay.compute_digest(),
+        "the digest is wrong"
+    );
+    Ok(rejected_count)
+}
+
+/// The CPU time of this thread in milliseconds, kernel time included.
+pub fn read_cpu_ms() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 * 1e3 + time.tv_nsec as f64 / 1e6
+}
+
+/// The value in MiB of a memory field of `/proc/self/status`, such as `VmHWM`.
+pub fn read_memory_mib(field: &str) -> Result<f64> {
+    let status = std::fs::read_to_string("/proc/self/status")?;
+    let line = status.lines().find(|line| line.starts_with(field));
+    let kib = line.and_then(|line| line.split_whitespace().nth(1));
+    Ok(kib
+        .with_context(|| format!("{field} is missing"))?
+        .parse::<f64>()?
+        / 1024.0)
+}

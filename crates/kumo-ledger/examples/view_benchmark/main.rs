@@ -1,0 +1,51 @@
+//! Times the view engine with the ledger on one thread, without a network. Linux only.
+//!
+//! Every run is checked against a plain replay. `journal/views.md` and `journal/rebase.md` have results.
+
+mod fixture;
+mod merge;
+mod rebase;
+
+use std::{path::Path, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use clap::Parser;
+use kumo_store::{DiskFileSystem, view_store::DiskViewStore};
+use kumo_view::{Step, ViewConfig, ViewHandle, ViewStores, ViewWorker};
+
+#[derive(Parser)]
+enum Command {
+    PrepareMerge(merge::PrepareArguments),
+    Merge(merge::MergeArguments),
+    Rebase(rebase::RebaseArguments),
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
+        Command::Merge(arguments) => merge::run_merge(&arguments),
+        Command::Rebase(arguments) => rebase::run_rebase(&arguments),
+    }
+}
+
+fn open_disk_view(
+    directory: &Path,
+    config: ViewConfig,
+    history: &fixture::History,
+) -> Result<(ViewHandle, ViewWorker)> {
+    let stores = ViewStores {
+        confirmed: Box::new(DiskViewStore::open(&directory.join("confirmed"))?),
+        overlay: Box::new(DiskViewStore::open(&directory.join("overlay"))?),
+        file_system: Arc::new(DiskFileSystem::open(directory)?),
+    };
+    Ok(kumo_view::open_view(
+        config,
+        Arc::new(kumo_ledger::Ledger),
+        stores,
+        history.clone(),
+    ))
+}
+
+fn run_until_idle(worker: &mut ViewWorker, now: Duration) {
+    while worker.step(now) == Step::Busy {}
+}

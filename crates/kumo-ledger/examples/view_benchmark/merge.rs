@@ -1,0 +1,184 @@
+//! A device that stayed: it applies the truck's confirmed operations to the view of the setup.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Result, ensure};
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_log::codec;
+use kumo_order::{Graph, TailSnapshot};
+use kumo_view::{Digest, ViewConfig, ViewKind};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    fixture::{Fixture, History, read_cpu_ms, read_memory_mib, verify_view},
+    open_disk_view, run_until_idle,
+};
+
+const TRUCK_DEVICE_COUNT: usize = 30;
+const SCENARIO_FILE: &str = "scenario";
+
+/// Writes the flushed view of a workload's setup, and the checkpoints of its last 30 devices.
+#[derive(clap::Args)]
+pub struct PrepareArguments {
+    /// A workload directory, such as the one that kumo-cluster's example `write_workload` writes.
+    workload_directory: PathBuf,
+    output_directory: PathBuf,
+    /// Entries per checkpoint.
+    #[arg(long, default_value_t = 131_072)]
+    checkpoint_entries: usize,
+}
+
+/// Applies the checkpoints that `prepare-merge` wrote, in a fresh process.
+#[derive(clap::Args)]
+pub struct MergeArguments {
+    input_directory: PathBuf,
+    /// Checkpoints that arrive between two runs of the worker.
+    #[arg(long, default_value_t = 1)]
+    checkpoints_per_target: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Scenario {
+    chain: ChainState,
+    checkpoints: Vec<(Checkpoint, Vec<u8>)>,
+    /// From a plain replay.
+    expected: Digest,
+}
+
+fn read_operations(
+    path: &Path,
+    mut next_timestamp: impl FnMut() -> i64,
+) -> Result<Vec<(i64, String)>> {
+    let text = fs::read_to_string(path)?;
+    Ok(text
+        .lines()
+        .map(|line| (next_timestamp(), line.to_owned()))
+        .collect())
+}
+
+pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
+    let mut fixture = Fixture::new(TRUCK_DEVICE_COUNT as u8 + 1)?;
+    fixture.append_operations(
+        0,
+        &read_operations(&arguments.workload_directory.join("setup.jsonl"), || 0)?,
+    )?;
+    while fixture.confirm_entries(131_072)? {}
+    let (handle, mut worker) = open_disk_view(
+        &arguments.output_directory,
+        ViewConfig::default(),
+        &fixture.history,
+    )?;
+    handle.set_target(fixture.graph.snapshot());
+    run_until_idle(&mut worker, Duration::ZERO);
+    run_until_idle(&mut worker, Duration::from_secs(1000));
+    let chain = fixture.graph.chain().clone();
+
+    let files = fs::read_dir(arguments.workload_directory.join("devices"))?;
+    let mut paths = files
+        .map(|file| Ok(file?.path()))
+        .collect::<Result<Vec<_>>>()?;
+    paths.sort();
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    for (path, writer) in paths[paths.len().saturating_sub(TRUCK_DEVICE_COUNT)..]
+        .iter()
+        .zip(1..)
+    {
+        let mut timestamp_ms = 1_800_000_000_000;
+        let operations = read_operations(path, || {
+            timestamp_ms += random.random_range(0..86_000);
+            timestamp_ms
+        })?;
+        fixture.append_operations(writer, &operations)?;
+    }
+    while fixture.confirm_entries(arguments.checkpoint_entries)? {}
+    let stores = kumo_view::ViewStores::in_memory();
+    let application = std::sync::Arc::new(kumo_ledger::Ledger);
+    let (handle, mut worker) = kumo_view::open_view(
+        ViewConfig::default(),
+        application,
+        stores,
+        fixture.history.clone(),
+    );
+    handle.set_target(fixture.graph.snapshot());
+    run_until_idle(&mut worker, Duration::ZERO);
+    let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
+    println!(
+        "verified; {} operations are rejected",
+        verify_view(&reader)?
+    );
+    let checkpoints =
+        fixture.history.0.read().unwrap()[chain.checkpoint_count() as usize..].to_vec();
+    let scenario = Scenario {
+        chain,
+        checkpoints,
+        expected: reader.digest(),
+    };
+    Ok(fs::write(
+        arguments.output_directory.join(SCENARIO_FILE),
+        codec::encode(&scenario),
+    )?)
+}
+
+pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
+    let Scenario {
+        mut chain,
+        checkpoints,
+        expected,
+    } = codec::decode(
+        "scenario",
+        &fs::read(arguments.input_directory.join(SCENARIO_FILE))?,
+    )?;
+    let directory = tempfile::tempdir()?;
+    fs::create_dir(directory.path().join("confirmed"))?;
+    for file in fs::read_dir(arguments.input_directory.join("confirmed"))? {
+        let file = file?;
+        fs::copy(
+            file.path(),
+            directory.path().join("confirmed").join(file.file_name()),
+        )?;
+    }
+    let (history, first_index) = (History::default(), chain.checkpoint_count() as usize);
+    // The setup's checkpoints are never read, so any record can stand for them.
+    let placeholder = (checkpoints[0].0.clone(), Vec::new());
+    *history.0.write().unwrap() = std::iter::repeat_n(placeholder, first_index)
+        .chain(checkpoints)
+        .collect();
+    let (handle, mut worker) = open_disk_view(directory.path(), ViewConfig::default(), &history)?;
+    let mut graph = Graph::new(&chain);
+    let mut apply_target = |target: TailSnapshot, now| {
+        let start_ms = read_cpu_ms();
+        handle.set_target(target);
+        run_until_idle(&mut worker, now);
+        read_cpu_ms() - start_ms
+    };
+    apply_target(graph.snapshot(), Duration::ZERO);
+    let (initial_mib, mut apply_ms, mut target_count) = (read_memory_mib("VmRSS")?, 0.0, 0);
+    for records in history.0.read().unwrap()[first_index..].chunks(arguments.checkpoints_per_target)
+    {
+        for (checkpoint, pack) in records {
+            chain = chain.apply(checkpoint)?;
+            graph.apply_checkpoint(checkpoint, pack, &chain)?;
+        }
+        apply_ms += apply_target(graph.snapshot(), Duration::from_secs(1));
+        target_count += 1;
+    }
+    let flush_ms = apply_target(graph.snapshot(), Duration::from_secs(1000));
+    let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
+    ensure!(
+        reader.digest() == expected,
+        "the digest is not that of the plain replay"
+    );
+    println!(
+        "apply {apply_ms:.1} ms in {target_count} targets, flush {flush_ms:.1} ms; RSS {initial_mib:.1} MiB before, \
+         {:.1} peak, {:.1} after",
+        read_memory_mib("VmHWM")?,
+        read_memory_mib("VmRSS")?,
+    );
+    Ok(())
+}
