@@ -53,6 +53,8 @@ pub(crate) struct StoredRecord {
     /// The link that supplied the record.
     pub source: Option<LinkId>,
     pub is_member: bool,
+    /// Whether the key was a confirmer's at the last change of members.
+    was_confirmer: bool,
 }
 
 /// The newest known record of each key.
@@ -95,6 +97,7 @@ impl AddressBook {
             sequence,
             source,
             is_member,
+            was_confirmer: false,
         };
         self.records.insert(stored.record.key, stored);
     }
@@ -143,16 +146,17 @@ impl AddressBook {
         }
     }
 
-    /// Marks the records of new members as changed, so that they are used and sent.
+    /// Marks the records of new members and confirmers as changed, so that they are used and sent.
     pub fn update_members(&mut self, members: &MemberSet) {
         let own_key = self.keypair.public_key();
         for (key, stored) in &mut self.records {
             let is_member = *key == own_key || members.members.contains(key);
-            if is_member && !stored.is_member {
+            let is_confirmer = members.confirmers.contains(key);
+            if (is_member && !stored.is_member) || (is_confirmer && !stored.was_confirmer) {
                 self.sequence += 1;
                 stored.sequence = self.sequence;
             }
-            stored.is_member = is_member;
+            (stored.is_member, stored.was_confirmer) = (is_member, is_confirmer);
         }
     }
 

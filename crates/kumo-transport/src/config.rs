@@ -27,7 +27,8 @@ pub struct TransportConfig {
     pub peers: Vec<PeerHint>,
     /// The file in which learned addresses are remembered. Its loss or damage is harmless.
     pub address_file: Option<PathBuf>,
-    /// Whether to announce this node and find its peers on the LAN with mDNS.
+    /// Whether to announce this node and find its peers on the LAN with mDNS. It has no effect if
+    /// `listen` is a loopback address.
     pub lan_discovery: bool,
 }
 

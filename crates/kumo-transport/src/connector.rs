@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     engine::Input,
+    enrolment::{EnrolmentRequest, serve_enrolment},
     socket::{self, ByteCounters, Socket},
     tls::{Session, Tls},
 };
@@ -45,6 +46,7 @@ pub(crate) struct Connector {
     pub source_ip: IpAddr,
     pub counters: Arc<ByteCounters>,
     pub inputs: mpsc::UnboundedSender<Input>,
+    pub enrolment_requests: mpsc::Sender<EnrolmentRequest>,
 }
 
 impl Connector {
@@ -73,6 +75,11 @@ impl Connector {
             timeout(HANDSHAKE_TIMEOUT, self.tls.accept(socket)).await?
         };
         match handshake.await {
+            Ok(session) if session.is_enrolment() => {
+                if let Err(error) = serve_enrolment(session, &self.enrolment_requests).await {
+                    tracing::debug!(%error, "enrolment connection failed");
+                }
+            }
             Ok(session) => drop(self.inputs.send(Input::Accepted(session))),
             Err(error) => tracing::debug!(%error, "inbound handshake failed"),
         }

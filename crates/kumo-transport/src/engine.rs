@@ -27,10 +27,11 @@ use crate::{
     Event, LinkInfo, MAX_MESSAGE_BYTES, Permit, TransportConfig,
     connection::{Channel, Command, Connection, LinkError, Resources, Settings},
     connector::{Connector, Dials, TaskGuard},
+    discovery::start_discovery,
     gossip::Gossip,
     handle::Statistics,
     resume::PartialMessage,
-    tls::{Session, Tls, build_protocol_name},
+    tls::Session,
 };
 
 /// The heartbeat interval within a site and between hubs.
@@ -53,6 +54,7 @@ pub(crate) enum Input {
     SetMembers(MemberSet),
     Shutdown,
     Accepted(Session),
+    Discovered(Address, SiteId),
     Message {
         link: LinkId,
         channel: Channel,
@@ -104,7 +106,7 @@ impl Engine {
     pub fn new(
         mut config: TransportConfig,
         members: MemberSet,
-        inputs: mpsc::UnboundedSender<Input>,
+        connector: Connector,
         statistics: Arc<Statistics>,
         on_event: Box<dyn FnMut(Event) + Send>,
     ) -> Self {
@@ -122,18 +124,13 @@ impl Engine {
             started_at: Instant::now(),
             gossip: Gossip::open(&config, &mut topology),
             topology,
-            connector: Connector {
-                tls: Tls::new(&config.keypair, vec![build_protocol_name(&config.database)]),
-                source_ip: config.listen.ip(),
-                counters: statistics.bytes.clone(),
-                inputs: inputs.clone(),
-            },
             dials: Dials::default(),
             resources: Resources {
-                inputs,
+                inputs: connector.inputs.clone(),
                 partial_messages: Arc::default(),
                 unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
             },
+            connector,
             links: BTreeMap::new(),
             next_link: LinkId(0),
             detected_ip: None,
@@ -156,6 +153,7 @@ impl Engine {
     pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
         let acceptor = tokio::spawn(self.connector.clone().accept_connections(listener));
         let _acceptor = TaskGuard(acceptor.abort_handle());
+        let _discovery = start_discovery(&self.config, self.resources.inputs.clone());
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
             self.perform_due_actions();
@@ -221,6 +219,10 @@ impl Engine {
                 for link in self.links.keys().copied().collect::<Vec<_>>() {
                     self.refresh_link(link);
                 }
+            }
+            Input::Discovered(address, site) => {
+                self.topology
+                    .add_address(&address, AddressSource::Discovered { site });
             }
             Input::Accepted(session) => self.add_link(session, None),
             Input::Message {

@@ -20,10 +20,10 @@ use crate::{
 /// each other through them.
 const SAMPLE_SIZE: usize = 48;
 const MAX_RECORDS_PER_MESSAGE: usize = 32;
-/// How long changes are collected before they are sent.
+/// How long changes are collected before they are sent, once there are more records than the sample.
 const SEND_DELAY: Duration = Duration::from_millis(250);
 /// How long changes are collected before the file is written.
-const SAVE_DELAY: Duration = Duration::from_secs(1);
+const SAVE_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
@@ -114,8 +114,8 @@ impl Gossip {
             peer.site = site;
             peer.synced_sequence = peer.synced_sequence.map(|_| 0);
         }
-        if peer.synced_sequence != Some(self.book.sequence()) {
-            self.send_at.get_or_insert(now + SEND_DELAY);
+        if peer.sent_digest.is_none() || peer.synced_sequence == Some(0) {
+            self.send_at = Some(now);
         }
     }
 
@@ -133,7 +133,7 @@ impl Gossip {
         match message {
             Message::Digest(digest) => {
                 peer.received_digest = Some(digest);
-                self.send_at.get_or_insert(now);
+                self.send_at = Some(now);
             }
             Message::Records(records) => {
                 for record in records {
@@ -191,7 +191,9 @@ impl Gossip {
             }
         }
         self.applied_sequence = self.book.sequence();
-        self.send_at.get_or_insert(now + SEND_DELAY);
+        let is_large = self.book.records().nth(SAMPLE_SIZE).is_some();
+        self.send_at
+            .get_or_insert(if is_large { now + SEND_DELAY } else { now });
         self.save_at.get_or_insert(now + SAVE_DELAY);
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
-use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
+use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};
 
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -21,8 +21,11 @@ use tokio::sync::mpsc;
 use crate::{
     Event, TransportConfig,
     config::MAX_SITE_BYTES,
+    connector::Connector,
     engine::{Engine, Input},
+    enrolment::{EnrolmentRequest, MAX_QUEUED_ENROLMENTS},
     socket::{self, ByteCounters},
+    tls::{ENROLMENT_PROTOCOL, LINK_PROTOCOL, Tls},
 };
 
 /// A transport could not start.
@@ -64,7 +67,9 @@ pub struct Transport(Arc<Handle>);
 struct Handle {
     inputs: mpsc::UnboundedSender<Input>,
     local_address: SocketAddr,
+    advertise: Option<Address>,
     statistics: Arc<Statistics>,
+    enrolment_receiver: Mutex<Option<mpsc::Receiver<EnrolmentRequest>>>,
 }
 
 impl Drop for Handle {
@@ -106,18 +111,27 @@ impl Transport {
         let statistics = Arc::<Statistics>::default();
         let (inputs, receiver) = mpsc::unbounded_channel();
         let on_event = Box::new(on_event);
-        let engine = Engine::new(
-            config,
-            members,
-            inputs.clone(),
-            statistics.clone(),
-            on_event,
-        );
+        let (enrolment_requests, enrolment_receiver) = mpsc::channel(MAX_QUEUED_ENROLMENTS);
+        let connector = Connector {
+            tls: Tls::new(
+                &config.keypair,
+                &config.database,
+                &[LINK_PROTOCOL, ENROLMENT_PROTOCOL],
+            ),
+            source_ip: local_address.ip(),
+            counters: statistics.bytes.clone(),
+            inputs: inputs.clone(),
+            enrolment_requests,
+        };
+        let advertise = config.advertise.clone();
+        let engine = Engine::new(config, members, connector, statistics.clone(), on_event);
         tokio::spawn(engine.run(listener, receiver));
         Ok(Self(Arc::new(Handle {
             inputs,
             local_address,
+            advertise,
             statistics,
+            enrolment_receiver: Mutex::new(Some(enrolment_receiver)),
         })))
     }
 
@@ -153,6 +167,22 @@ impl Transport {
     /// The address of the listening socket.
     pub fn local_address(&self) -> SocketAddr {
         self.0.local_address
+    }
+
+    /// The addresses at which a new peer may reach this node: the advertised one, or else the
+    /// listener's, which for a wildcard listener is one per network interface.
+    pub fn list_addresses(&self) -> Vec<Address> {
+        match &self.0.advertise {
+            Some(address) => vec![address.clone()],
+            None => socket::expand_wildcard(self.0.local_address)
+                .map(Address::from)
+                .collect(),
+        }
+    }
+
+    /// Returns the requests of [`request_enrolment`](crate::request_enrolment), to the first caller.
+    pub fn take_enrolment_requests(&self) -> Option<mpsc::Receiver<EnrolmentRequest>> {
+        self.0.enrolment_receiver.lock().take()
     }
 
     /// The bytes written to all sockets since the start, TLS included.

@@ -7,7 +7,9 @@ mod address_book;
 mod config;
 mod connection;
 mod connector;
+mod discovery;
 mod engine;
+mod enrolment;
 mod event;
 mod gossip;
 mod handle;
@@ -16,6 +18,7 @@ mod socket;
 mod tls;
 
 pub use config::{ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file};
+pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};
 pub use handle::{LinkInfo, StartError, Transport};
 pub use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};

@@ -2,7 +2,7 @@
 
 use std::{
     io::{self, IoSlice},
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     pin::Pin,
     sync::{
         Arc,
@@ -86,6 +86,27 @@ pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Replaces a wildcard IP with the IP of each interface that other machines can use, if there is
+/// one, and otherwise with the loopback IP.
+pub(crate) fn expand_wildcard(address: SocketAddr) -> impl Iterator<Item = SocketAddr> {
+    let mut ips = vec![address.ip()];
+    if address.ip().is_unspecified() {
+        let interfaces = if_addrs::get_if_addrs().unwrap_or_default().into_iter();
+        ips = interfaces.map(|interface| interface.ip()).collect();
+        ips.retain(|ip| is_remotely_usable(*ip) && (ip.is_ipv4() || address.is_ipv6()));
+    }
+    if ips.is_empty() {
+        ips.push(Ipv4Addr::LOCALHOST.into());
+    }
+    ips.into_iter().map(move |ip| (ip, address.port()).into())
+}
+
+/// Whether `ip` names one machine to another, without an interface scope.
+pub(crate) fn is_remotely_usable(ip: IpAddr) -> bool {
+    let needs_scope = matches!(ip, IpAddr::V6(ip) if ip.is_unicast_link_local());
+    !(ip.is_loopback() || ip.is_unspecified() || ip.is_multicast() || needs_scope)
 }
 
 /// Connects to `address`, from `source` if that is a specific IP that can reach it. The caller

@@ -47,17 +47,28 @@ pub(crate) struct Tls {
     acceptor: TlsAcceptor,
 }
 
-/// The ALPN name of the link protocol. It holds the protocol's version and a hash of `database`,
-/// so a peer that differs in either is refused before it learns this node's key.
-pub(crate) fn build_protocol_name(database: &DatabaseId) -> Vec<u8> {
-    let hash = Hash::compute("kumo protocol 1", &[&database.0]);
-    format!("kumo/1/{hash:.32}").into_bytes()
+/// The name and version of the protocol of links.
+pub(crate) const LINK_PROTOCOL: &str = "kumo/1";
+/// The name and version of the protocol that redeems an invitation.
+pub(crate) const ENROLMENT_PROTOCOL: &str = "kumo-enrol/1";
+
+/// Names a database in cleartext, without revealing its id.
+pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
+    format!("{:.32}", Hash::compute("kumo protocol 1", &[&database.0]))
 }
 
 impl Tls {
     /// Creates handshakes that authenticate as `keypair` and agree on one of `protocols`. Outgoing
     /// connections offer only the first.
-    pub fn new(keypair: &Keypair, protocols: Vec<Vec<u8>>) -> Self {
+    ///
+    /// The ALPN names include the tag of `database`, so a peer of another database or version is
+    /// refused before it learns this node's key.
+    pub fn new(keypair: &Keypair, database: &DatabaseId, protocols: &[&str]) -> Self {
+        let tag = compute_database_tag(database);
+        let protocols: Vec<_> = protocols
+            .iter()
+            .map(|name| format!("{name}/{tag}").into_bytes())
+            .collect();
         const VERSION_ERROR: &str = "the ring provider supports TLS 1.3";
         // A post-quantum key exchange would add 2.2 KB to each handshake on a satellite link.
         #[allow(deprecated)]
@@ -121,6 +132,11 @@ impl Session {
         let peer = parse_public_key(key).map_err(io::Error::other)?;
         let stream = Box::new(stream);
         Ok(Self { stream, peer })
+    }
+
+    pub fn is_enrolment(&self) -> bool {
+        let protocol = self.stream.get_ref().1.alpn_protocol();
+        protocol.is_some_and(|name| name.starts_with(ENROLMENT_PROTOCOL.as_bytes()))
     }
 
     pub fn socket(&self) -> &Socket {
