@@ -351,7 +351,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     ) -> Result<&'a [u8], Malformed> {
         let text = self.read_string(tag)?;
         let is_valid = (min_bytes..=max_bytes).contains(&text.len())
-            && (!CHECK_TEXT || text.is_ascii() || str::from_utf8(text).is_ok());
+            && (!CHECK_TEXT || is_ascii(text) || str::from_utf8(text).is_ok());
         is_valid.then_some(text).ok_or(Malformed)
     }
 
@@ -408,6 +408,24 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     pub fn has_next(&self, tag: u8) -> bool {
         self.input.first() == Some(&tag)
     }
+}
+
+/// Like `<[u8]>::is_ascii`, with no loop for the lengths of most names.
+#[inline(always)]
+fn is_ascii(text: &[u8]) -> bool {
+    let bits = match (
+        text.first_chunk().zip(text.last_chunk()),
+        text.first_chunk().zip(text.last_chunk()),
+    ) {
+        (Some((first, last)), _) if text.len() <= 16 => {
+            u64::from_ne_bytes(*first) | u64::from_ne_bytes(*last)
+        }
+        (None, Some((first, last))) => {
+            (u32::from_ne_bytes(*first) | u32::from_ne_bytes(*last)).into()
+        }
+        _ => return text.is_ascii(),
+    };
+    bits & 0x8080_8080_8080_8080 == 0
 }
 
 pub(crate) fn write_entry_id(output: &mut Vec<u8>, id: EntryId) {

@@ -33,6 +33,7 @@ pub(crate) enum Table {
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;
+const MAX_VARINT_BYTES: usize = 10;
 
 impl Table {
     #[inline(always)]
@@ -40,9 +41,20 @@ impl Table {
         let mut separator = self as u8;
         for name in names {
             output.push(separator);
-            output.extend(name.iter().map(|byte| byte.wrapping_add(1)));
+            write_name(output, name);
             separator = NAME_SEPARATOR;
         }
+    }
+
+    /// Like [`Self::write_key`], unrolled for the three names of `stock`.
+    #[inline(always)]
+    pub fn write_stock_key(self, output: &mut Vec<u8>, stock: &StockKey<'_>) {
+        output.push(self as u8);
+        write_name(output, stock.site);
+        output.push(NAME_SEPARATOR);
+        write_name(output, stock.item);
+        output.push(NAME_SEPARATOR);
+        write_name(output, stock.lot);
     }
 
     pub fn encode_key(self, names: &[&[u8]]) -> Vec<u8> {
@@ -50,6 +62,34 @@ impl Table {
         self.write_key(&mut key, names);
         key
     }
+}
+
+/// Appends each byte of `name` plus 1.
+///
+/// A name of 4 to 16 bytes is written as two overlapping words, which needs no loop. Only the byte
+/// 0xff would carry into the next one, and UTF-8 has none.
+#[inline(always)]
+fn write_name(output: &mut Vec<u8>, name: &[u8]) {
+    macro_rules! write_words {
+        ($word:ty) => {
+            if let Some((first, last)) = name.first_chunk().zip(name.last_chunk()) {
+                let [first, last] = [first, last].map(|bytes| {
+                    <$word>::from_le_bytes(*bytes)
+                        .wrapping_add(<$word>::MAX / 0xff)
+                        .to_le_bytes()
+                });
+                let last_start = output.len() + name.len() - last.len();
+                output.extend_from_slice(&first);
+                output.truncate(last_start);
+                return output.extend_from_slice(&last);
+            }
+        };
+    }
+    if name.len() <= 16 {
+        write_words!(u64);
+        write_words!(u32);
+    }
+    output.extend(name.iter().map(|byte| byte.wrapping_add(1)));
 }
 
 /// Returns the `N` names of `key`.
@@ -85,14 +125,18 @@ pub(crate) struct Balance {
 }
 
 impl Balance {
-    #[inline]
-    pub fn encode(self) -> RowBuffer {
-        let mut value = RowBuffer::new();
-        push_varint(&mut value, self.quantity);
+    #[inline(always)]
+    pub fn encode(self, buffer: &mut [u8; 2 * MAX_VARINT_BYTES]) -> &[u8] {
+        let mut length = 0;
+        let mut push = |byte| {
+            buffer[length] = byte;
+            length += 1;
+        };
+        emit_varint(self.quantity, &mut push);
         if self.reserved > 0 {
-            push_varint(&mut value, self.reserved);
+            emit_varint(self.reserved, &mut push);
         }
-        value
+        &buffer[..length]
     }
 
     #[inline]
@@ -181,10 +225,10 @@ fn decode_stock_record(value: &[u8]) -> Result<(u64, StockKey<'_>, &[u8]), Decod
 #[inline]
 fn encode_record<const N: usize>(integer: u64, strings: [&[u8]; N]) -> RowBuffer {
     let mut value = RowBuffer::new();
-    push_varint(&mut value, integer);
+    emit_varint(integer, |byte| value.push(byte));
     for (index, string) in strings.iter().enumerate() {
         if index + 1 < N {
-            push_varint(&mut value, string.len() as u64);
+            emit_varint(string.len() as u64, |byte| value.push(byte));
         }
         value.extend_from_slice(string);
     }
@@ -203,11 +247,11 @@ fn decode_record<const N: usize>(mut value: &[u8]) -> Result<(u64, [&[u8]; N]), 
     Ok((integer, strings))
 }
 
-#[inline]
-fn push_varint(output: &mut RowBuffer, mut value: u64) {
+#[inline(always)]
+fn emit_varint(mut value: u64, mut push: impl FnMut(u8)) {
     while value >= 0x80 {
-        output.push(value as u8 | 0x80);
+        push(value as u8 | 0x80);
         value >>= 7;
     }
-    output.push(value as u8);
+    push(value as u8);
 }

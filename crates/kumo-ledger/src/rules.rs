@@ -76,7 +76,7 @@ fn declare_withdrawal(keys: &mut KeyList, withdrawal: &Withdrawal<'_>) {
 }
 
 fn declare_stock(keys: &mut KeyList, table: Table, stock: &StockKey<'_>) {
-    keys.push_with(|output| table.write_key(output, &stock.names()));
+    keys.push_with(|output| table.write_stock_key(output, stock));
 }
 
 fn declare_name(keys: &mut KeyList, table: Table, name: &[u8]) {
@@ -190,7 +190,7 @@ impl Executor<'_> {
         ensure(balance.quantity <= MAX_QUANTITY, OVERFLOW)?;
         match balance.quantity {
             0 => self.transaction.delete(slot),
-            _ => self.transaction.put(slot, &balance.encode()),
+            _ => self.transaction.put(slot, balance.encode(&mut [0; _])),
         }
         Ok(())
     }

@@ -115,6 +115,11 @@ impl EntriesBuilder {
         }
     }
 
+    /// Wraps valid entries: `ends` has the offset in `bytes` after each.
+    pub(crate) fn from_parts(bytes: Vec<u8>, ends: Vec<u32>) -> Self {
+        Self { bytes, ends }
+    }
+
     /// The number of entries so far.
     pub fn entry_count(&self) -> usize {
         self.ends.len()

@@ -10,10 +10,11 @@ use hashbrown::HashMap;
 use super::SliceBounds;
 use super::chunks::{Compression, Content, read_stream};
 use super::integers::{IntegerReader, IntegerWriter};
+use super::output::{BLOCK_BYTES, Output};
 use super::values::{ValueReader, ValueWriter};
 use crate::{
     DecodeError, EntriesBuilder, Entry, LogId, MAX_HEADS, Payload, Slice,
-    codec::{check_limit, encode_zigzag, write_varint},
+    codec::{check_limit, encode_zigzag},
     field::{self, FIRST_BYTES_TAG, Value},
 };
 
@@ -48,15 +49,20 @@ pub(super) fn read_columns(
 ) -> Result<EntriesBuilder, DecodeError> {
     let mut headers = HeaderReader::parse(input, bounds)?;
     let mut bodies = BodyReader::parse(input, byte_count)?;
-    // The slack keeps a constant-length copy of the last value from growing the buffer.
-    let mut builder = EntriesBuilder::with_capacity(entry_count, byte_count + 64);
-    for _ in 0..entry_count {
-        builder.push_with(|output| {
-            headers.copy_next(output)?;
-            bodies.copy_next(output, byte_count)
-        })?;
+    let mut bytes = vec![0; byte_count + BLOCK_BYTES];
+    let mut output = Output {
+        buffer: &mut bytes,
+        length: 0,
+    };
+    let mut ends = vec![0; entry_count];
+    for end in &mut ends {
+        headers.copy_next(&mut output)?;
+        bodies.copy_next(&mut output)?;
+        *end = output.length as u32;
     }
-    Ok(builder)
+    let length = output.length;
+    bytes.truncate(length);
+    Ok(EntriesBuilder::from_parts(bytes, ends))
 }
 
 #[derive(Default)]
@@ -144,22 +150,22 @@ impl<'a> HeaderReader<'a> {
 
     /// Appends the next entry's bytes up to its kind.
     #[inline(always)]
-    fn copy_next(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+    fn copy_next(&mut self, output: &mut Output<'_>) -> Result<(), DecodeError> {
         let previous = &mut self.previous;
         let timestamp_ms = self.timestamps.read_delta(&mut previous.timestamp_ms)?;
-        write_varint(output, encode_zigzag(timestamp_ms as i64));
+        output.write_varint(encode_zigzag(timestamp_ms as i64))?;
         let checkpoint_count = self
             .checkpoint_counts
             .read_delta(&mut previous.checkpoint_count)?;
-        write_varint(output, checkpoint_count);
+        output.write_varint(checkpoint_count)?;
         let head_count = check_limit("head_count", self.head_counts.read()?, MAX_HEADS)?;
-        write_varint(output, head_count as u64);
+        output.write_varint(head_count as u64)?;
         for _ in 0..head_count {
             let index = usize::try_from(self.head_logs.read()?).unwrap_or(usize::MAX);
             let (log, previous_length) =
                 (self.logs.get_mut(index)).ok_or(DecodeError::Invalid("head log index"))?;
-            output.extend_from_slice(&log.0);
-            write_varint(output, self.head_lengths.read_delta(previous_length)?);
+            output.write_block(&log.0, log.0.len())?;
+            output.write_varint(self.head_lengths.read_delta(previous_length)?)?;
         }
         Ok(())
     }
@@ -282,13 +288,13 @@ impl<'a> BodyReader<'a> {
         })
     }
 
-    /// Appends the next entry's kind and body, and fails once `output` exceeds `byte_count`.
+    /// Appends the next entry's kind and body.
     #[inline(always)]
-    fn copy_next(&mut self, output: &mut Vec<u8>, byte_count: usize) -> Result<(), DecodeError> {
+    fn copy_next(&mut self, output: &mut Output<'_>) -> Result<(), DecodeError> {
         let shape = self.shapes.read()?;
         let (&kind, tags) = shape.split_first().ok_or(DecodeError::Invalid("shape"))?;
-        output.push(kind & !OPAQUE_FLAG);
-        let body_start = output.len();
+        output.write_byte(kind & !OPAQUE_FLAG)?;
+        let body_start = output.length;
         if kind & OPAQUE_FLAG != 0 {
             self.opaque_bodies.copy_next(output)?;
         }
@@ -296,13 +302,16 @@ impl<'a> BodyReader<'a> {
             match self.columns[usize::from(tag)].as_deref_mut() {
                 Some(FieldReader::Bytes(column)) => column.copy_next(output)?,
                 Some(FieldReader::Integer(column)) => {
-                    field::write_integer(output, tag, column.read()?)
+                    output.write_byte(tag)?;
+                    output.write_varint(column.read()?)?;
                 }
                 None => return Err(DecodeError::Invalid("field tag")),
             }
-            check_limit("entry_bytes", output.len() as u64, byte_count)?;
         }
-        check_limit("entry_bytes", output.len() as u64, byte_count)?;
-        Payload::from_parts(kind & !OPAQUE_FLAG, &output[body_start..]).map(drop)
+        Payload::from_parts(
+            kind & !OPAQUE_FLAG,
+            &output.buffer[body_start..output.length],
+        )
+        .map(drop)
     }
 }

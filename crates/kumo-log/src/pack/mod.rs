@@ -9,6 +9,7 @@ mod chunks;
 mod columns;
 mod integers;
 mod literals;
+mod output;
 mod values;
 
 use bytes::Bytes;

@@ -11,6 +11,7 @@ use hashbrown::HashMap;
 use super::chunks::Content;
 use super::integers::{IntegerReader, IntegerWriter};
 use super::literals::{LiteralWriter, read_literals};
+use super::output::{BLOCK_BYTES, Output};
 use crate::{
     DecodeError,
     codec::{check_limit, read_varint, write_varint},
@@ -23,8 +24,6 @@ const FIRST_USE_CODE: u64 = 0;
 /// The code of a later use of an infrequent value; its distance is in a separate column.
 const REPETITION_CODE: u64 = 1;
 const FIRST_FREQUENT_CODE: u64 = 2;
-/// Values up to this size are copied with a constant length, which needs no call to `memcpy`.
-const SHORT_COPY_BYTES: usize = 48;
 
 #[derive(Default)]
 pub(super) struct ValueWriter<'a> {
@@ -94,7 +93,7 @@ pub(super) struct ValueReader<'a> {
     distances: IntegerReader<'a>,
     /// The number of literals that are frequent or have been used.
     literal_count: u64,
-    /// The literals, followed by [`SHORT_COPY_BYTES`] of padding.
+    /// The literals, followed by [`BLOCK_BYTES`] of padding.
     dictionary: Vec<u8>,
     /// Literal `n` is `dictionary[offsets[n]..offsets[n + 1]]`.
     offsets: Vec<u32>,
@@ -125,7 +124,7 @@ impl<'a> ValueReader<'a> {
             Ok(())
         })?;
         *byte_budget -= dictionary.len();
-        dictionary.extend_from_slice(&[0; SHORT_COPY_BYTES]);
+        dictionary.extend_from_slice(&[0; BLOCK_BYTES]);
         check_limit("frequent_count", frequent_count, offsets.len() - 1)?;
         Ok(Self {
             codes,
@@ -166,15 +165,12 @@ impl<'a> ValueReader<'a> {
 
     /// Appends the next value to `output`.
     #[inline(always)]
-    pub fn copy_next(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+    pub fn copy_next(&mut self, output: &mut Output<'_>) -> Result<(), DecodeError> {
         let (start, length) = self.read_span()?;
-        let end = output.len() + length;
-        if length <= SHORT_COPY_BYTES {
-            output.extend_from_slice(&self.dictionary[start..start + SHORT_COPY_BYTES]);
-            output.truncate(end);
-        } else {
-            output.extend_from_slice(&self.dictionary[start..start + length]);
+        let bytes = &self.dictionary[start..];
+        match bytes.first_chunk::<BLOCK_BYTES>() {
+            Some(block) if length <= BLOCK_BYTES => output.write_block(block, length),
+            _ => output.write_slice(&bytes[..length]),
         }
-        Ok(())
     }
 }

@@ -1,7 +1,5 @@
 //! A block: consecutive rows whose keys omit the prefix shared with the previous key.
 
-use std::cmp::Ordering;
-
 use super::ViewStoreError;
 
 /// A value, or `None` for a tombstone.
@@ -46,29 +44,59 @@ impl<'a> EncodedRow<'a> {
     }
 }
 
-/// Finds `key` in `block` without reconstructing any other key.
-pub(super) fn find_row<'a>(
-    mut block: &'a [u8],
-    key: &[u8],
-) -> Result<Option<StoredValue<'a>>, ViewStoreError> {
-    // The previous row sorts before `key` and has `matched_length` bytes in common with it.
-    let mut matched_length = 0;
-    while !block.is_empty() {
-        let row = EncodedRow::read(&mut block)?;
-        match row.shared_length.cmp(&matched_length) {
-            Ordering::Greater => continue,
-            Ordering::Less => break,
-            Ordering::Equal => {}
-        }
-        let remainder = &key[matched_length..];
-        let common_length = count_common_prefix(row.suffix, remainder);
-        match (row.suffix.get(common_length)).cmp(&remainder.get(common_length)) {
-            Ordering::Less => matched_length += common_length,
-            Ordering::Equal => return Ok(Some(row.value)),
-            Ordering::Greater => break,
+/// Finds ascending keys in one pass over a block, without reconstructing any other key.
+pub(super) struct BlockSearch<'a> {
+    /// The rows that do not sort before `previous_key`.
+    rows: &'a [u8],
+    previous_key: &'a [u8],
+    /// The common prefix length of `previous_key` and the row before `rows`.
+    matched_length: usize,
+}
+
+impl<'a> BlockSearch<'a> {
+    pub fn new(block: &'a [u8]) -> Self {
+        Self {
+            rows: block,
+            previous_key: &[],
+            matched_length: 0,
         }
     }
-    Ok(None)
+
+    /// `key` must not sort before the key of the previous call.
+    #[inline]
+    pub fn find_row(&mut self, key: &'a [u8]) -> Result<Option<StoredValue<'a>>, ViewStoreError> {
+        let mut matched_length =
+            count_common_prefix(&self.previous_key[..self.matched_length], key);
+        let (mut rows, mut result) = (self.rows, None);
+        while !rows.is_empty() {
+            let mut later_rows = rows;
+            let row = EncodedRow::read(&mut later_rows)?;
+            if row.shared_length < matched_length {
+                break;
+            }
+            // A row that shares more with its predecessor than `key` does also sorts before `key`.
+            if row.shared_length == matched_length {
+                let remainder = &key[matched_length..];
+                let common_length = count_common_prefix(row.suffix, remainder);
+                let order = row
+                    .suffix
+                    .get(common_length)
+                    .cmp(&remainder.get(common_length));
+                if order.is_ge() {
+                    result = order.is_eq().then_some(row.value);
+                    break;
+                }
+                matched_length += common_length;
+            }
+            rows = later_rows;
+        }
+        *self = Self {
+            rows,
+            previous_key: key,
+            matched_length,
+        };
+        Ok(result)
+    }
 }
 
 #[inline]

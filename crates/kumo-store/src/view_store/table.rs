@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::ViewStoreError;
-use super::block::{EncodedRow, StoredValue, count_common_prefix, find_row};
+use super::block::{BlockSearch, EncodedRow, StoredValue, count_common_prefix};
 use super::filter::{Filter, hash_key};
 
 /// A point read copies, hashes and scans one block, and the index keeps one key per block.
@@ -196,8 +196,9 @@ impl Table {
             self.read_blocks(first_block..end_block, buffer)?;
             for same_block in group.chunk_by(|left, right| left.0 == right.0) {
                 let bytes = &buffer.bytes[self.verify_block(same_block[0].0, buffer)?];
+                let mut search = BlockSearch::new(bytes);
                 for &(_, index) in same_block {
-                    if let Some(value) = find_row(bytes, keys[index])? {
+                    if let Some(value) = search.find_row(keys[index])? {
                         visit(index, value);
                     }
                 }
