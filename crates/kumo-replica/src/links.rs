@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use kumo_chain::{ChainState, Genesis};
-use kumo_log::PublicKey;
+use kumo_log::{PublicKey, codec};
 use kumo_sync::{
     replication::{Access, Message, Status},
     topology::{LinkId, LinkKind},
 };
 
-use crate::{Output, Replica, local_logs::StoredLogs};
+use crate::{Output, Replica, local_logs::StoredLogs, records::RecordKind};
 
 /// How long a peer that is not known as a member may stay without supplying a checkpoint.
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The error of the stored time of the last hub contact after a crash.
+const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
 
 impl Replica {
     pub(crate) fn add_link(&mut self, link: LinkId, key: PublicKey, kind: LinkKind) {
@@ -119,10 +121,32 @@ impl Replica {
         if let Some(chain) = self.storage.chain() {
             self.peers.supply_genesis(chain.genesis());
         }
-        if self.peers.local_status().quorum_distance.is_some() || self.has_confirmer_link() {
-            self.counters.last_hub_contact_ms = Some(self.time.wall_clock_ms);
-        }
+        self.record_hub_contact();
         self.close_idle_unknown_links();
+    }
+
+    /// Whether this node has a route to a confirmer.
+    pub(crate) fn is_in_hub_contact(&self) -> bool {
+        self.peers.local_status().quorum_distance.is_some() || self.has_confirmer_link()
+    }
+
+    /// Stores the time when contact begins and ends, and now and then while it lasts.
+    fn record_hub_contact(&mut self) {
+        let (now, is_in_contact) = (self.now(), self.is_in_hub_contact());
+        let is_due = match self.counters.hub_contact_recorded_at {
+            Some(recorded_at) => !is_in_contact || now >= recorded_at + CONTACT_RECORD_INTERVAL,
+            None => is_in_contact,
+        };
+        if is_due {
+            self.counters.hub_contact_recorded_at = is_in_contact.then_some(now);
+            let key = RecordKind::HubContact.build_key(&[]);
+            if let Err(error) = self
+                .storage
+                .put_record(&key, codec::encode(&self.time.wall_clock_ms))
+            {
+                tracing::debug!("cannot store the time of the last hub contact: {error}");
+            }
+        }
     }
 
     pub(crate) fn has_confirmer_link(&self) -> bool {

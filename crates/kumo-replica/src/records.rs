@@ -14,6 +14,8 @@ pub(crate) enum RecordKind {
     Conflict = b'c',
     /// A batch with one branch of a forked log, by the log's id.
     ForkEvidence = b'f',
+    /// The wall-clock time at which the node last had a route to a confirmer.
+    HubContact = b'h',
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',
     /// The newest incarnation that has an operation of this node.

@@ -33,7 +33,7 @@ pub struct Status {
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
     pub staged_entry_count: u64,
-    /// The wall-clock time at which this process last had a route to a confirmer.
+    /// The wall-clock time at which this node last had a route to a confirmer.
     pub last_hub_contact_ms: Option<i64>,
     /// The linked peers.
     pub peers: Vec<PeerStatus>,
@@ -70,7 +70,8 @@ pub(crate) struct Counters {
     pub received_entry_count: u64,
     pub sync_count: u64,
     pub written_entry_count: u64,
-    pub last_hub_contact_ms: Option<i64>,
+    /// When the time of the current contact with a hub was last stored.
+    pub hub_contact_recorded_at: Option<std::time::Duration>,
 }
 
 impl Replica {
@@ -95,7 +96,7 @@ impl Replica {
             .confirmation
             .machine()
             .filter(|_| self.is_confirmer_key(&self.key));
-        let is_in_contact = has_quorum || self.has_confirmer_link();
+
         Status {
             name: self.find_name(&self.key),
             roles: self.get_own_roles(),
@@ -115,9 +116,10 @@ impl Replica {
             unconfirmed_entry_count: counts.held,
             own_unconfirmed_count: self.count_own_unconfirmed(),
             staged_entry_count: counts.staged,
-            last_hub_contact_ms: is_in_contact
+            last_hub_contact_ms: self
+                .is_in_hub_contact()
                 .then_some(self.time.wall_clock_ms)
-                .or(self.counters.last_hub_contact_ms),
+                .or_else(|| RecordKind::HubContact.read(&self.storage, &[])),
             peers,
             counters: vec![
                 ("anchors_written", self.counters.anchor_count),

@@ -23,6 +23,9 @@ const MAX_LOGS_PER_PEER: usize = 100_000;
 const MESH_DELAY: Duration = Duration::from_millis(300);
 /// How long a new link waits for a route to a majority before a backlog flows away from confirmers.
 const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
+/// The longest time for which a stream of entries is gathered on a link that leads away from the
+/// confirmers. Every receiver pays one signature check per log and push.
+const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
 /// How long a peer may deliver nothing before another is asked for the same log.
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first and the longest delay before entries that did not arrive are requested again.
@@ -59,6 +62,9 @@ struct Session {
     is_sharing: bool,
     /// Logs that grew, and are to be pushed.
     unpushed: BTreeSet<LogId>,
+    pushed_at: Duration,
+    /// Doubles while pushes follow each other closely, and is zero after a pause.
+    push_delay: Duration,
     /// Logs that grew, and are to be announced at `announce_at`.
     unannounced: BTreeSet<LogId>,
     announce_at: Duration,
@@ -403,6 +409,17 @@ impl EntryExchange {
             };
             available.start..available.end.min(limit)
         };
+        let push_at = session.pushed_at + session.push_delay;
+        if is_downward && !session.unpushed.is_empty() {
+            if now < push_at {
+                return push_at;
+            }
+            session.push_delay = match now < push_at + session.push_delay.max(MAX_PUSH_DELAY / 16) {
+                true => (session.push_delay * 2).clamp(MAX_PUSH_DELAY / 16, MAX_PUSH_DELAY),
+                false => Duration::ZERO,
+            };
+            session.pushed_at = now;
+        }
         for log in std::mem::take(&mut session.unpushed) {
             let indexes = session.get_unreported(&log, &get_shared(&log));
             if indexes.is_empty() || session.unannounced.contains(&log) {

@@ -13,7 +13,7 @@ use super::{Message, Status};
 use crate::topology::{Lane, LinkId, LinkKind};
 
 /// The bulk bytes that may wait on one link before no more are produced for it.
-const BULK_WINDOW_BYTES: usize = 256 << 10;
+const BULK_WINDOW_BYTES: usize = 1 << 20;
 /// A longer route counts as none, which ends a routing loop.
 const MAX_QUORUM_DISTANCE: u8 = 12;
 /// The shortest time between two reports of a changed checkpoint count.
