@@ -2,7 +2,7 @@
 //!
 //! `cargo run --release -p kumo-order --example long_tail [ENTRY_COUNT [LOG_COUNT]]`
 //!
-//! Entries arrive one per batch, as live traffic does. They are hashed but not signed, since a graph
+//! An `ENTRY_COUNT` of 0 skips the long tail. Entries arrive one per batch, as live traffic does. They are hashed but not signed, since a graph
 //! is given verified runs.
 
 use std::{
@@ -308,7 +308,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         .next()
         .map_or(Ok(9_600_000), |text| text.parse())?;
     let log_count = arguments.next().map_or(Ok(1200), |text| text.parse())?;
-    measure_tail(entry_count, log_count)?;
+    if entry_count > 0 {
+        measure_tail(entry_count, log_count)?;
+    }
     measure_segment(30);
     measure_segment(1200);
     Ok(measure_late_writes()?)
