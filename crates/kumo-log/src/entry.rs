@@ -58,6 +58,15 @@ impl<'a> Entry<'a> {
             payload,
         })
     }
+
+    /// Reads only the timestamp and the heads of bytes that [`Entry::parse`] accepts, in one pass.
+    #[inline(always)]
+    pub fn parse_ordering_fields(mut bytes: &'a [u8]) -> Result<(i64, Heads<'a>), DecodeError> {
+        let timestamp_ms = codec::decode_zigzag(read_varint(&mut bytes)?);
+        read_varint(&mut bytes)?;
+        let remaining = read_varint(&mut bytes)? as usize;
+        Ok((timestamp_ms, Heads { bytes, remaining }))
+    }
 }
 
 /// The parts of an entry that is about to be encoded.

@@ -93,9 +93,16 @@ pub struct DatabaseId(pub [u8; 32]);
 implement_hex!(DatabaseId, 32, "a database id (64 hex digits)");
 
 /// Identifies one incarnation of a writer's log. Ids sort as their hex text does.
-#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct LogId(pub [u8; 16]);
 implement_hex!(LogId, 16, "a log id (32 hex digits)");
+
+impl std::hash::Hash for LogId {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        state.write_u128(u128::from_le_bytes(self.0));
+    }
+}
 
 impl Ord for LogId {
     #[inline]

@@ -1,4 +1,4 @@
-//! Orders one segment: a topological sort that keeps one candidate entry per log in a heap.
+//! Orders one segment: a topological sort that keeps one candidate entry per log in a tournament.
 
 use std::{cmp::Reverse, collections::BinaryHeap};
 
@@ -69,6 +69,41 @@ impl SortKey {
     }
 }
 
+/// The minimum of one optional key per cursor. Unlike a binary heap, an update has no branch that
+/// depends on the keys, which a processor would mispredict.
+struct Tournament {
+    /// Node `i` is the minimum of nodes `2i` and `2i + 1`. The second half are the leaves.
+    nodes: Vec<u128>,
+}
+
+impl Tournament {
+    const ABSENT: u128 = u128::MAX;
+
+    fn new(leaf_count: usize) -> Self {
+        Self {
+            nodes: vec![Self::ABSENT; 2 * leaf_count.max(1)],
+        }
+    }
+
+    #[inline]
+    fn peek_min(&self) -> Option<SortKey> {
+        (self.nodes[1] != Self::ABSENT).then_some(SortKey(self.nodes[1]))
+    }
+
+    #[inline]
+    fn set_leaf(&mut self, leaf_index: usize, key: Option<SortKey>) {
+        let mut index = self.nodes.len() / 2 + leaf_index;
+        let mut min = key.map_or(Self::ABSENT, |key| key.0);
+        while index > 1 {
+            self.nodes[index] = min;
+            let sibling = self.nodes[index ^ 1];
+            min = std::hint::select_unpredictable(sibling < min, sibling, min);
+            index /= 2;
+        }
+        self.nodes[1] = min;
+    }
+}
+
 struct Cursor {
     range: LogRange,
     /// The timestamp, size and unmet dependency count of the entry at `range.emitted`.
@@ -83,7 +118,7 @@ struct Cursor {
 pub(crate) struct Merger {
     cursors: Vec<Cursor>,
     cursor_indexes: HashMap<LogId, u32>,
-    ready: BinaryHeap<Reverse<SortKey>>,
+    ready: Tournament,
     emitted_byte_count: usize,
 }
 
@@ -104,12 +139,12 @@ impl Merger {
         let mut merger = Self {
             cursors: cursors.collect(),
             cursor_indexes: ranges.iter().map(|range| range.log).zip(0..).collect(),
-            ready: BinaryHeap::with_capacity(ranges.len()),
+            ready: Tournament::new(ranges.len()),
             emitted_byte_count: 0,
         };
         for cursor_index in 0..ranges.len() {
             let key = merger.examine_next_entry(cursor_index, source)?;
-            merger.ready.extend(key.map(Reverse));
+            merger.ready.set_leaf(cursor_index, key);
         }
         Ok(merger)
     }
@@ -138,7 +173,7 @@ impl Merger {
     /// The sort key of the entry that [`Self::emit_next`] would return.
     #[inline]
     pub fn peek_key(&self) -> Option<SortKey> {
-        self.ready.peek().map(|key| key.0)
+        self.ready.peek_min()
     }
 
     /// Emits the smallest entry whose dependencies are emitted, if there is one.
@@ -156,10 +191,8 @@ impl Merger {
         };
         self.emitted_byte_count += cursor.byte_count as usize;
         cursor.range.emitted += 1;
-        match self.examine_next_entry(cursor_index, source)? {
-            Some(key) => *self.ready.peek_mut().expect("a key was peeked") = Reverse(key),
-            None => drop(self.ready.pop()),
-        }
+        let key = self.examine_next_entry(cursor_index, source)?;
+        self.ready.set_leaf(cursor_index, key);
         self.wake_waiters(cursor_index);
         Ok(Some(item))
     }
@@ -172,8 +205,9 @@ impl Merger {
         source: &mut S,
     ) -> Result<(), S::Error> {
         self.cursors[cursor_index].range.emitted += 1;
-        let key = self.examine_next_entry(cursor_index, source)?;
-        self.ready.extend(key.map(Reverse));
+        if let Some(key) = self.examine_next_entry(cursor_index, source)? {
+            self.ready.set_leaf(cursor_index, Some(key));
+        }
         self.wake_waiters(cursor_index);
         Ok(())
     }
@@ -190,11 +224,12 @@ impl Merger {
             return Ok(None);
         }
         let bytes = source.load_bytes(range.key, range.emitted)?;
-        let entry = Entry::parse(bytes).expect("`Entries` holds valid entries only");
-        let (timestamp_ms, byte_count) = (entry.timestamp_ms, bytes.len() as u32);
+        let fields = Entry::parse_ordering_fields(bytes);
+        let (timestamp_ms, heads) = fields.expect("`Entries` holds valid entries only");
+        let byte_count = bytes.len() as u32;
         let mut unmet_count = 0;
         let mut outside_heads = smallvec::SmallVec::<[Head; 4]>::new();
-        for head in entry.heads {
+        for head in heads {
             let Some(&target_index) = self.cursor_indexes.get(&head.log) else {
                 outside_heads.push(head);
                 continue;
@@ -230,7 +265,7 @@ impl Merger {
             waiter.unmet_count -= 1;
             if waiter.unmet_count == 0 {
                 let key = SortKey::new(waiter.timestamp_ms, waiter_index as usize);
-                self.ready.push(Reverse(key));
+                self.ready.set_leaf(waiter_index as usize, Some(key));
             }
         }
     }
