@@ -1,0 +1,110 @@
+//! `kumo demo` and `kumo bench`. The tests check results, never speed.
+
+use std::fs;
+
+use kumo_cluster::subnet::Subnet;
+use serde_json::json;
+
+use crate::support::Sandbox;
+
+const SMALL_MERGE: &str = "bench merge --confirmers 3 --camps 2 --devices 8 --truck-devices 4 --items 2 \
+                           --warmup-seconds 0 --timeout-seconds 200";
+
+#[test]
+fn demo_has_one_winner_and_a_guaranteed_reservation() {
+    let sandbox = Sandbox::new();
+    let report = sandbox.run_json("demo");
+    assert_eq!(report["verified"], true);
+    assert_eq!(report["winner"]["confirmed"]["outcome"], "applied");
+    assert_eq!(report["loser"]["offline"]["outcome"], "applied");
+    assert_eq!(report["conflict"]["reason"], "insufficient_stock");
+    assert_eq!(report["reserved"]["offline"]["guaranteed"], true);
+    sandbox.assert_clean();
+}
+
+#[test]
+fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
+    let sandbox = Sandbox::new();
+    // The slow uplink spreads the backlog over many checkpoints.
+    let report = sandbox.run_json(&format!(
+        "{SMALL_MERGE} --backlog 4000 --backlog-batch 10 --truck-link up_kbit=400 \
+         --kill leader --kill-at-percent 1 --restart-after-seconds 2"
+    ));
+    assert_eq!(
+        (&report["verified"], &report["merged_operations"]),
+        (&json!(true), &json!(16_000))
+    );
+    let confirmed_at_kill = report["fault"]["confirmed_at_kill"].as_u64().unwrap();
+    assert!((1..16_000).contains(&confirmed_at_kill), "{report}");
+}
+
+#[test]
+fn merge_is_verified_with_a_workload_directory() {
+    let sandbox = Sandbox::new();
+    fs::create_dir_all(sandbox.get_path("workload/devices")).unwrap();
+    let issue =
+        r#"{"type":"stock.issue","site":"北","item":"cafe\u0301","quantity":2,"note":"مرحبا"}"#;
+    let count = r#"{"type":"stock.count","site":"北","item":"café","counted":1}"#;
+    for (name, text) in [
+        (
+            "scenario.json",
+            r#"{"offline_devices":["device-0000","device-0002"],"offline_sync_groups":[],"extra":1}"#,
+        ),
+        (
+            "setup.jsonl",
+            r#"{"type":"stock.receive","site":"北","item":"café","quantity":3}"#,
+        ),
+        (
+            "devices/device-0000.jsonl",
+            &format!("{issue}\r\n\n{count}\n"),
+        ),
+        ("devices/device-0001.jsonl", issue),
+        (
+            "devices/device-0002.jsonl",
+            r#"{"type":"kv.put","key":"k","value":{"b":1.50,"a":[null]}}"#,
+        ),
+    ] {
+        fs::write(sandbox.get_path("workload").join(name), text).unwrap();
+    }
+    let report =
+        sandbox.run_json("bench merge --workload workload --confirmers 1 --warmup-seconds 0");
+    let counts = ["peer_count", "merged_operations", "missed_operations"]
+        .map(|name| report[name].as_u64().unwrap());
+    assert_eq!((&report["verified"], counts), (&json!(true), [4, 3, 1]));
+    assert!(report["rejected_fraction"].as_f64().unwrap() > 0.0);
+    sandbox.assert_command_fails(
+        "bench merge --workload workload --devices 2",
+        "--devices is 2",
+    );
+    sandbox.assert_clean();
+}
+
+#[test]
+fn merge_is_verified_across_hosts() {
+    let (sandbox, subnet) = (Sandbox::new(), Subnet::claim(None).unwrap());
+    let [first, second] = [0, 1].map(|index| subnet.get_listen_address(index).ip());
+    let hosts = format!(
+        "--hub-hosts {first},{second} --camp-hosts {second},{first} --base-port 27500 --secret test"
+    );
+    let _launchers = [first, second].map(|host| {
+        sandbox.spawn_launcher(&format!(
+            "cluster host --directory {host} --host {host} {hosts} --confirmers 3 --camps 2 --devices 8 --offline-devices 4"
+        ))
+    });
+    let report = sandbox.run_json(&format!("{SMALL_MERGE} --backlog 100 {hosts}"));
+    assert_eq!(
+        (&report["verified"], &report["peer_count"]),
+        (&json!(true), &json!(11))
+    );
+}
+
+#[test]
+fn throughput_is_verified() {
+    let report = Sandbox::new().run_json(
+        "bench throughput --confirmers 3 --devices 2 --operations 20000 --batch 1000 --items 2",
+    );
+    assert_eq!(
+        (&report["verified"], &report["operations"]),
+        (&json!(true), &json!(20_000))
+    );
+}
