@@ -1,1 +1,21 @@
-//! Deterministic simulator and promise checkers.
+//! A deterministic simulator for the production replica, storage and view code.
+//!
+//! A [`Cluster`] runs nodes over a simulated clock, network and disk, and checks the promises after
+//! every step. Tests script it directly; [`run_seed`] drives it with a random workload and random
+//! faults, then stops the faults and requires convergence. A seed reproduces a run exactly.
+
+mod checker;
+mod cluster;
+mod config;
+mod divergent_ledger;
+mod faults;
+mod run;
+mod view_disk;
+mod violation;
+mod workload;
+
+pub use checker::{WriteId, WriteState};
+pub use cluster::{Backup, Cluster, NodeId, Statistics};
+pub use config::{ClusterConfig, Defect, NetworkConfig};
+pub use run::{run_seed, run_seed_with_defect};
+pub use violation::{Property, Violation};

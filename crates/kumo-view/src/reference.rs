@@ -13,6 +13,7 @@ use crate::{
 };
 
 /// The rows that result from applying entries one by one.
+#[derive(Clone)]
 pub struct Replay<'a> {
     application: &'a dyn Application,
     rows: BTreeMap<Vec<u8>, Vec<u8>>,

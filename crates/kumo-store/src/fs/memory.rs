@@ -27,6 +27,7 @@ struct Disk {
     has_crashed: bool,
     free_bytes: Option<u64>,
     fails_next_sync: bool,
+    ignores_syncs: bool,
     call_count: u64,
 }
 
@@ -130,9 +131,14 @@ impl MemoryFileSystem {
         self.disk.lock().free_bytes = free_bytes;
     }
 
-    /// Makes the next file sync fail without making anything durable.
-    pub fn fail_next_sync(&self) {
-        self.disk.lock().fails_next_sync = true;
+    /// Sets whether the next file sync fails without making anything durable.
+    pub fn set_sync_failure(&self, fails: bool) {
+        self.disk.lock().fails_next_sync = fails;
+    }
+
+    /// Makes every file sync succeed without making anything durable, as a faulty drive does.
+    pub fn ignore_syncs(&self) {
+        self.disk.lock().ignores_syncs = true;
     }
 
     /// Returns every file's path and length, by ascending path.
@@ -379,6 +385,9 @@ impl File for MemoryFile {
         disk.count_mutating_call()?;
         if std::mem::take(&mut disk.fails_next_sync) {
             return Err(io::Error::other("simulated fsync failure"));
+        }
+        if disk.ignores_syncs {
+            return Ok(());
         }
         let inode = &mut disk.inodes[self.inode];
         for change in inode.unsynced_changes.drain(..) {

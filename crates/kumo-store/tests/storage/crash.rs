@@ -138,7 +138,7 @@ fn a_failed_fsync_stops_all_writes() {
     let (disk, mut storage) = create_storage();
     let durable_sequence = storage.durable_sequence();
     storage.put_record(b"k", vec![1]).unwrap();
-    disk.fail_next_sync();
+    disk.set_sync_failure(true);
     assert!(matches!(
         storage.sync_now(),
         Err(StoreError::Stopped { .. })

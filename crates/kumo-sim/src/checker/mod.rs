@@ -1,0 +1,290 @@
+//! Checks what nodes hold and show against one chain, one ordering rule and one replay.
+
+mod model;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use kumo_chain::{Certificate, ChainState};
+use kumo_log::{EntryId, Hash, pack};
+use kumo_order::reference::Lengths;
+use kumo_store::{HistoryRecord, Storage};
+use kumo_view::{Outcome, Rows, ViewError, ViewReader};
+
+use crate::Violation;
+use crate::violation::{ensure, violation};
+use model::{Model, ModelEntry};
+pub(crate) use writes::{Write, WriteLedger, format_tag};
+pub use writes::{WriteId, WriteState};
+
+/// A view could not be checked.
+pub(crate) enum CheckError {
+    Violation(Violation),
+    /// A read failed, which is legitimate on a damaged disk.
+    Read(ViewError),
+}
+
+impl From<Violation> for CheckError {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+impl From<ViewError> for CheckError {
+    fn from(error: ViewError) -> Self {
+        Self::Read(error)
+    }
+}
+
+pub(crate) struct Checker {
+    pub ledger: WriteLedger,
+    /// The state after each number of checkpoints, as first seen on any node.
+    models: Vec<Model>,
+    /// The confirmed order.
+    confirmed: Vec<(EntryId, Outcome)>,
+    /// The heads hash of each checkpoint count and order hash seen.
+    heads_hashes: BTreeMap<(u64, String), Hash>,
+}
+
+impl Checker {
+    pub fn new(genesis_state: ChainState) -> Self {
+        Self {
+            ledger: WriteLedger::default(),
+            models: vec![Model::new(genesis_state)],
+            confirmed: Vec::new(),
+            heads_hashes: BTreeMap::new(),
+        }
+    }
+
+    /// The longest chain that any node has held.
+    pub fn chain(&self) -> &ChainState {
+        &self.models[self.models.len() - 1].chain
+    }
+
+    pub fn iter_chains(&self) -> impl Iterator<Item = &ChainState> {
+        self.models.iter().map(|model| &model.chain)
+    }
+
+    /// P2: the chain of `storage` is a prefix of the longest one, or extends it with a certificate.
+    pub fn check_chain(&mut self, storage: &Storage) -> Result<(), Violation> {
+        let Some(chain) = storage.chain() else {
+            return Ok(());
+        };
+        let count = chain.checkpoint_count();
+        for index in self.chain().checkpoint_count()..count {
+            let record = storage.history().read_record(index);
+            let record =
+                record.map_err(|e| violation!(Robustness, "new checkpoint {index}: {e}"))?;
+            ensure!(
+                record.certificate.is_some() || index + 1 < count,
+                StablePrefix,
+                "checkpoint {index} is confirmed without a certificate"
+            );
+            self.extend_chain(&record)?;
+        }
+        ensure!(
+            chain == &self.models[count as usize].chain,
+            StablePrefix,
+            "the first {count} checkpoints differ from those confirmed earlier"
+        );
+        Ok(())
+    }
+
+    /// P2 to P4: `latest` has the confirmed prefix, then its other entries in the rule's order,
+    /// with the outcomes and rows of a plain replay. Returns the length of each log in it.
+    pub fn check_view(
+        &mut self,
+        confirmed: &ViewReader,
+        latest: &ViewReader,
+    ) -> Result<Lengths, CheckError> {
+        let mut model = self.get_model(latest)?.clone();
+        check_rows(confirmed, &model)?;
+        let mut items = Vec::new();
+        while let position = latest.confirmed_length() + items.len() as u64
+            && position < latest.length()
+        {
+            items.extend(latest.read_history(position, 10_000)?);
+        }
+        let entries = items.iter().map(|item| ModelEntry {
+            id: item.id,
+            writer: item.writer,
+            bytes: item.bytes().to_vec(),
+        });
+        let entries: Vec<_> = entries.collect();
+        let mut lengths = model.get_lengths();
+        self.ledger.record_forked_logs(&entries);
+        self.ledger.check_order(lengths.clone(), &entries)?;
+        for (item, entry) in items.iter().zip(model.order_entries(entries, &[])?) {
+            let (actual, expected) = (
+                (item.id, item.outcome),
+                (entry.id, model.apply_entry(&entry)?),
+            );
+            check_item(item.position, actual, expected)?;
+            lengths.insert(entry.id.log, entry.id.index + 1);
+        }
+        check_rows(latest, &model)?;
+        self.check_heads_hash(latest, latest.compute_heads_hash()?)?;
+        Ok(lengths)
+    }
+
+    /// P2: the history and the receipts that `view` still has agree with the confirmed order.
+    pub fn check_confirmed_history(&self, view: &ViewReader) -> Result<(), CheckError> {
+        let mut position = 0;
+        while position < view.confirmed_length() {
+            let items = match view.read_history(position, 10_000) {
+                Err(ViewError::Pruned(_)) => {
+                    position += 1;
+                    continue;
+                }
+                items => items?,
+            };
+            for item in items {
+                let expected = self.confirmed[position as usize];
+                check_item(position, (item.id, item.outcome), expected)?;
+                self.check_receipt(view, item.id)?;
+                position += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// P2: the receipt of the confirmed entry `id` has its position and outcome.
+    pub fn check_receipt(&self, view: &ViewReader, id: EntryId) -> Result<(), CheckError> {
+        let receipt = view.get_receipt(id)?.filter(|receipt| receipt.is_confirmed);
+        let receipt =
+            receipt.ok_or_else(|| violation!(ExactlyOnce, "{id} has no confirmed receipt"))?;
+        let expected = self.confirmed[receipt.position as usize];
+        Ok(check_item(
+            receipt.position,
+            (id, receipt.outcome),
+            expected,
+        )?)
+    }
+
+    fn get_model(&self, view: &ViewReader) -> Result<&Model, Violation> {
+        let count = view.chain().checkpoint_count();
+        let model = self.models.get(count as usize);
+        let model = model.filter(|model| {
+            (model.chain.last_hash(), model.chain.confirmed_length())
+                == (view.chain().last_hash(), view.confirmed_length())
+        });
+        model.ok_or_else(|| {
+            violation!(
+                StablePrefix,
+                "a view has another chain of {count} checkpoints"
+            )
+        })
+    }
+
+    fn check_heads_hash(&mut self, view: &ViewReader, hash: Hash) -> Result<(), Violation> {
+        let key = (
+            view.chain().checkpoint_count(),
+            view.digest().order_hash.to_string(),
+        );
+        let expected = *self.heads_hashes.entry(key).or_insert(hash);
+        ensure!(
+            hash == expected,
+            IdenticalViews,
+            "equal orders have different heads hashes"
+        );
+        Ok(())
+    }
+
+    fn extend_chain(&mut self, record: &HistoryRecord) -> Result<(), Violation> {
+        let (checkpoint, mut model) = (
+            &record.checkpoint,
+            self.models[self.models.len() - 1].clone(),
+        );
+        let index = checkpoint.index;
+        let fail =
+            |error: &dyn std::fmt::Display| violation!(StablePrefix, "checkpoint {index}: {error}");
+        let chain = model
+            .chain
+            .apply(checkpoint)
+            .map_err(|error| fail(&error))?;
+        if let Some(certificate) = &record.certificate {
+            check_certificate(certificate, &model.chain, &chain)?;
+        }
+        let mut entries = Vec::new();
+        for slice in pack::decode(&record.pack).map_err(|error| fail(&error))? {
+            let writer = chain.logs()[&slice.log].header.writer;
+            entries.extend(
+                slice
+                    .entries
+                    .iter_bytes()
+                    .enumerate()
+                    .map(|(offset, bytes)| ModelEntry {
+                        id: slice.get_id(offset),
+                        writer,
+                        bytes: bytes.to_vec(),
+                    }),
+            );
+        }
+        let ordered = model.order_entries(entries, &checkpoint.compute_cuts())?;
+        self.ledger.check_order(model.get_lengths(), &ordered)?;
+        self.ledger.record_confirmed(&ordered);
+        for entry in &ordered {
+            self.confirmed.push((entry.id, model.apply_entry(entry)?));
+        }
+        model.chain = chain;
+        self.models.push(model);
+        Ok(())
+    }
+}
+
+fn check_certificate(
+    certificate: &Certificate,
+    before: &ChainState,
+    after: &ChainState,
+) -> Result<(), Violation> {
+    let verification = certificate.verify(before.database(), before.confirmers());
+    ensure!(
+        verification.is_ok() && certificate.vote.hash == after.last_hash(),
+        Availability,
+        "checkpoint {} is confirmed without a majority: {verification:?}",
+        before.checkpoint_count()
+    );
+    Ok(())
+}
+
+fn check_item(
+    position: u64,
+    actual: (EntryId, Outcome),
+    expected: (EntryId, Outcome),
+) -> Result<(), Violation> {
+    ensure!(
+        actual == expected,
+        IdenticalViews,
+        "position {position} has {actual:?}, expected {expected:?}"
+    );
+    Ok(())
+}
+
+fn check_rows(view: &ViewReader, model: &Model) -> Result<(), CheckError> {
+    let (actual, expected) = (view.digest(), model.replay.compute_digest());
+    if actual != expected {
+        return Err(violation!(
+            IdenticalViews,
+            "digest is {actual:?}, expected {expected:?}"
+        )
+        .into());
+    }
+    let mut expected_rows = model.replay.rows().iter();
+    let mut is_equal = true;
+    view.scan(&[], None, &mut |key, value| {
+        is_equal &= expected_rows
+            .next()
+            .is_some_and(|row| (&row.0[..], &row.1[..]) == (key, value));
+        ControlFlow::Continue(())
+    })?;
+    if !is_equal || expected_rows.next().is_some() {
+        return Err(violation!(
+            IdenticalViews,
+            "rows differ from a replay of {} entries",
+            actual.length
+        )
+        .into());
+    }
+    Ok(())
+}

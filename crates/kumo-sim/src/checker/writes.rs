@@ -1,0 +1,204 @@
+//! What clients sent and got back: the record behind P1, P3 and P5.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_chain::{Change, decode_changes};
+use kumo_log::{EntryId, LogId, Payload, PublicKey};
+use kumo_order::reference::Lengths;
+use kumo_replica::{Request, RequestError};
+
+use super::model::ModelEntry;
+use crate::violation::ensure;
+use crate::{NodeId, Violation};
+
+const TAG_PREFIX: &str = "#write-";
+
+/// Identifies a client's write or membership change across retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct WriteId(pub(crate) usize);
+
+/// What a client knows about its write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum WriteState {
+    /// No reply has arrived yet.
+    Pending,
+    /// The node crashed or its disk failed, so the write may or may not be saved.
+    Unknown,
+    /// The write is saved, from this entry on.
+    Saved(EntryId),
+    /// The write was refused and saved nothing.
+    Refused(RequestError),
+}
+
+#[derive(Debug)]
+pub(crate) struct Write {
+    pub node: NodeId,
+    pub request: Request,
+    pub entry_count: usize,
+    pub state: WriteState,
+    /// The lengths in the node's view when the latest attempt began.
+    pub seen_lengths: Lengths,
+    /// Whether a fault may have destroyed its only copy, or its log may have forked.
+    pub may_be_lost: bool,
+    /// Whether the node still has the disk on which it may have stored the idempotency key.
+    pub can_retry: bool,
+}
+
+/// Identifies one entry of a write.
+type Tag = (WriteId, usize);
+
+#[derive(Debug, Default)]
+pub(crate) struct WriteLedger {
+    pub writes: Vec<Write>,
+    /// The writers that may sign two branches of a log.
+    pub forked_keys: BTreeSet<PublicKey>,
+    /// Their logs, whose entries may be on a losing branch.
+    forked_logs: BTreeSet<LogId>,
+    confirmed: BTreeMap<Tag, EntryId>,
+}
+
+/// The text that marks an operation's note, or the name of a member that a change adds.
+pub(crate) fn format_tag(write: WriteId, offset: usize) -> String {
+    format!("{TAG_PREFIX}{}-{offset}#", write.0)
+}
+
+fn parse_tag(bytes: &[u8]) -> Option<Tag> {
+    let mut windows = bytes.windows(TAG_PREFIX.len());
+    let start = windows.rposition(|window| window == TAG_PREFIX.as_bytes())? + TAG_PREFIX.len();
+    let text = bytes[start..].split(|byte| *byte == b'#').next()?;
+    let (write, offset) = std::str::from_utf8(text).ok()?.split_once('-')?;
+    Some((WriteId(write.parse().ok()?), offset.parse().ok()?))
+}
+
+fn find_tag(entry: &ModelEntry) -> Option<Tag> {
+    match entry.parse().payload {
+        Payload::Operation { bytes, .. } => parse_tag(bytes),
+        Payload::Membership(body) => {
+            decode_changes(body)
+                .ok()?
+                .iter()
+                .find_map(|change| match change {
+                    Change::Put(member) => parse_tag(member.name.as_bytes()),
+                    _ => None,
+                })
+        }
+        _ => None,
+    }
+}
+
+impl WriteLedger {
+    pub fn get(&self, write: WriteId) -> &Write {
+        &self.writes[write.0]
+    }
+
+    pub fn is_confirmed(&self, write: WriteId) -> bool {
+        (0..self.get(write).entry_count).all(|offset| self.confirmed.contains_key(&(write, offset)))
+    }
+
+    /// Notes that the disk of `node` may have lost its writes, except those that `is_retained` accepts.
+    pub fn record_disk_loss(&mut self, node: NodeId, is_retained: impl Fn(WriteId) -> bool) {
+        for write in (0..self.writes.len()).map(WriteId) {
+            if self.get(write).node == node && !is_retained(write) {
+                self.writes[write.0].may_be_lost |= !self.is_confirmed(write);
+                self.writes[write.0].can_retry = false;
+            }
+        }
+    }
+
+    /// Checks an order that follows `lengths` and every entry confirmed within them.
+    pub fn check_order(
+        &self,
+        mut lengths: Lengths,
+        ordered: &[ModelEntry],
+    ) -> Result<(), Violation> {
+        let mut ids = BTreeMap::new();
+        for entry in ordered {
+            let id = entry.id;
+            if let Some(tag @ (write_id, offset)) = find_tag(entry) {
+                let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
+                let confirmed_id = self.confirmed.get(&tag).copied();
+                for other_id in other_id.into_iter().chain(confirmed_id) {
+                    ensure!(
+                        other_id == id,
+                        ExactlyOnce,
+                        "{write_id:?} is both {id} and {other_id}"
+                    );
+                }
+                check_reply(write_id, write, offset, id)?;
+                let unforked = write.seen_lengths.iter();
+                for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
+                    ensure!(
+                        lengths.get(log).unwrap_or(&0) >= length,
+                        CausalOrder,
+                        "{write_id:?} ({id}) precedes entry {} of log {log}, which its writer saw",
+                        length - 1
+                    );
+                }
+            }
+            lengths.insert(id.log, id.index + 1);
+        }
+        Ok(())
+    }
+
+    /// Notes which of the unconfirmed `entries` of a view may be discarded.
+    pub fn record_forked_logs(&mut self, entries: &[ModelEntry]) {
+        let forked = entries
+            .iter()
+            .filter(|entry| self.forked_keys.contains(&entry.writer));
+        self.forked_logs.extend(forked.map(|entry| entry.id.log));
+    }
+
+    pub fn record_confirmed(&mut self, ordered: &[ModelEntry]) {
+        let tags = ordered
+            .iter()
+            .filter_map(|entry| Some((find_tag(entry)?, entry.id)));
+        self.confirmed.extend(tags);
+    }
+
+    /// Returns a saved write that must be confirmed and is not.
+    pub fn find_unconfirmed(&self) -> Option<WriteId> {
+        (0..self.writes.len()).map(WriteId).find(|id| {
+            let write = self.get(*id);
+            matches!(write.state, WriteState::Saved(_))
+                && !write.may_be_lost
+                && !self.is_confirmed(*id)
+        })
+    }
+
+    /// Checks every reply against the confirmed order, also those that arrived after it.
+    pub fn check_replies(&self) -> Result<(), Violation> {
+        let mut entries = self.confirmed.iter();
+        entries
+            .try_for_each(|(&(write, offset), id)| check_reply(write, self.get(write), offset, *id))
+    }
+}
+
+fn check_reply(
+    write_id: WriteId,
+    write: &Write,
+    offset: usize,
+    id: EntryId,
+) -> Result<(), Violation> {
+    match &write.state {
+        WriteState::Saved(first) => ensure!(
+            (first.log, first.index + offset as u64) == (id.log, id.index),
+            ExactlyOnce,
+            "{write_id:?} was saved from {first} on, but its entry {offset} is {id}"
+        ),
+        WriteState::Refused(error) => {
+            let is_change = matches!(write.request, Request::ChangeMembership(_));
+            ensure!(
+                !is_change,
+                Availability,
+                "change {write_id:?} is {id} after: {error}"
+            );
+            ensure!(
+                is_change,
+                ExactlyOnce,
+                "{write_id:?} is {id} after: {error}"
+            );
+        }
+        WriteState::Pending | WriteState::Unknown => {}
+    }
+    Ok(())
+}

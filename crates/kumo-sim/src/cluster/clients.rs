@@ -1,0 +1,291 @@
+//! Clients' requests, and the checks on their replies (P1 and P5).
+
+use std::collections::BTreeSet;
+
+use kumo_chain::{Change, Member, Role};
+use kumo_log::{Hash, Keypair};
+use kumo_replica::{Idempotency, Input, Reply, Request, RequestError, RequestId};
+use kumo_view::ViewKind;
+use rand::RngExt;
+
+use super::events::ProcessEvent;
+use super::{Cluster, NodeId};
+use crate::checker::{Write, format_tag};
+use crate::violation::{ensure, violation};
+use crate::{Defect, Violation, WriteId, WriteState};
+
+/// A request that awaits its reply.
+#[derive(Debug)]
+pub(crate) struct PendingRequest {
+    pub write: WriteId,
+    /// What the client knew before this attempt.
+    pub previous_state: WriteState,
+    /// Whether the node had a view and the role, so that it must accept a write.
+    must_accept: bool,
+    /// The node's checkpoint count when the request arrived.
+    checkpoint_count: u64,
+    /// The nodes that a chain of messages has reached from this one since then.
+    contacted_nodes: BTreeSet<NodeId>,
+}
+
+impl Cluster {
+    /// Sends `operations`, JSON objects without a note, to the running `node` as one write.
+    pub fn write_operations(
+        &mut self,
+        node: NodeId,
+        operations: &[impl AsRef<str>],
+        precheck: bool,
+    ) -> Result<WriteId, Violation> {
+        let write = WriteId(self.checker.ledger.writes.len());
+        let encode = |(offset, json): (usize, &str)| {
+            let json = format!(r#"{{"note":"{}",{}"#, format_tag(write, offset), &json[1..]);
+            let bytes = kumo_ledger::parse_operation(json.as_bytes());
+            bytes.map_err(|error| violation!(Robustness, "operation {json} is invalid: {error}"))
+        };
+        let texts = operations.iter().map(AsRef::as_ref).enumerate();
+        let key = Hash::compute("simulated request", &[&write.0.to_le_bytes()]);
+        let request = Request::Write {
+            operations: texts.map(encode).collect::<Result<_, _>>()?,
+            precheck,
+            idempotency: Some(Idempotency { key, body: key }),
+        };
+        self.submit_write(node, request, operations.len())
+    }
+
+    /// Asks the running `node` for `changes`. The request also adds a reader, which identifies it.
+    pub fn change_membership(
+        &mut self,
+        node: NodeId,
+        mut changes: Vec<Change>,
+    ) -> Result<WriteId, Violation> {
+        changes.push(Change::Put(Member {
+            name: format_tag(WriteId(self.checker.ledger.writes.len()), 0),
+            key: Keypair::from_seed(self.random.random()).public_key(),
+            roles: [Role::Reader].into(),
+        }));
+        self.submit_write(node, Request::ChangeMembership(changes), 1)
+    }
+
+    /// The change that gives `node` exactly `roles`, or removes it if there are none.
+    pub fn build_change(&self, node: NodeId, roles: &[Role]) -> Change {
+        let (name, key) = (self.nodes[node].name.clone(), self.nodes[node].key);
+        match roles {
+            [] => Change::Remove(name),
+            _ => Change::Put(Member {
+                name,
+                key,
+                roles: roles.iter().copied().collect(),
+            }),
+        }
+    }
+
+    /// Sends a write again with the same idempotency key, if its node runs on the same disk.
+    pub fn retry_write(&mut self, write: WriteId) -> Result<(), Violation> {
+        let record = &mut self.checker.ledger.writes[write.0];
+        let is_settled = matches!(record.state, WriteState::Unknown | WriteState::Saved(_));
+        let Request::Write {
+            idempotency: Some(idempotency),
+            ..
+        } = &mut record.request
+        else {
+            return Ok(());
+        };
+        if !(is_settled && record.can_retry && self.nodes[record.node].is_responsive()) {
+            return Ok(());
+        }
+        if self.config.defect == Some(Defect::ForgottenIdempotencyKey) {
+            idempotency.key = Hash(self.random.random());
+        }
+        self.statistics.count_event("retried write");
+        self.send_request(write)
+    }
+
+    /// What the client of `write` knows.
+    pub fn get_write_state(&self, write: WriteId) -> &WriteState {
+        &self.checker.ledger.get(write).state
+    }
+
+    /// Whether any node has confirmed every entry of `write`.
+    pub fn is_confirmed(&self, write: WriteId) -> bool {
+        self.checker.ledger.is_confirmed(write)
+    }
+
+    /// Records that a message of `sender` reached `receiver`, unless the two are partitioned.
+    pub(super) fn record_contact(&mut self, sender: NodeId, receiver: NodeId) {
+        if self.network.blocked_pairs.contains(&(sender, receiver)) {
+            return;
+        }
+        let processes = self
+            .nodes
+            .iter_mut()
+            .filter_map(|node| node.process.as_mut());
+        for request in processes.flat_map(|process| process.requests.values_mut()) {
+            if request.contacted_nodes.contains(&sender) {
+                request.contacted_nodes.insert(receiver);
+            }
+        }
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        node: NodeId,
+        id: RequestId,
+        reply: Result<Reply, RequestError>,
+    ) -> Result<(), Violation> {
+        let request = self.get_process(node).requests.remove(&id);
+        let request = request.ok_or_else(|| violation!(Robustness, "{id:?} is answered twice"))?;
+        let write = request.write;
+        tracing::info!("{write:?} is answered: {reply:?}");
+        let is_change = matches!(
+            self.checker.ledger.get(write).request,
+            Request::ChangeMembership(_)
+        );
+        let has_quorum = || {
+            self.get_status(node)
+                .is_some_and(|status| status.has_quorum)
+        };
+        let reply = match self.config.defect {
+            Some(Defect::RefusalAfterAppend) if is_change => Err(RequestError::NoQuorum),
+            Some(Defect::RefusedOfflineWrites) if !has_quorum() => Err(RequestError::NoQuorum),
+            _ => reply,
+        };
+        let state = match (reply, &request.previous_state) {
+            (Ok(Reply::Written { first, .. }), previous) => {
+                if let WriteState::Saved(expected) = previous {
+                    ensure!(
+                        first == *expected,
+                        ExactlyOnce,
+                        "{write:?} is both {first} and {expected}"
+                    );
+                }
+                if is_change {
+                    self.check_majority_contact(&request)?;
+                }
+                self.statistics.count_event(if is_change {
+                    "saved change"
+                } else {
+                    "saved write"
+                });
+                WriteState::Saved(first)
+            }
+            (Ok(reply), _) => {
+                return Err(violation!(
+                    Robustness,
+                    "{write:?} is answered with {reply:?}"
+                ));
+            }
+            (Err(error), previous) => {
+                let is_excused = match error {
+                    RequestError::Storage(_) => {
+                        self.nodes[node].is_disk_failing || self.nodes[node].is_damaged
+                    }
+                    RequestError::Rejected { .. } => true,
+                    _ => is_change || !request.must_accept,
+                };
+                ensure!(is_excused, Availability, "{write:?} is refused: {error}");
+                let is_stopped = self
+                    .get_process(node)
+                    .replica
+                    .storage()
+                    .stop_cause()
+                    .is_some();
+                match previous {
+                    WriteState::Pending if is_stopped => WriteState::Unknown,
+                    WriteState::Pending => WriteState::Refused(error),
+                    previous => previous.clone(),
+                }
+            }
+        };
+        self.checker.ledger.writes[write.0].state = state;
+        Ok(())
+    }
+
+    /// P5: a majority of some confirmer set heard from the node after the change was requested.
+    fn check_majority_contact(&self, request: &PendingRequest) -> Result<(), Violation> {
+        let keys: BTreeSet<_> = request
+            .contacted_nodes
+            .iter()
+            .map(|node| self.nodes[*node].key)
+            .collect();
+        let mut chains = self
+            .checker
+            .iter_chains()
+            .skip(request.checkpoint_count as usize);
+        let has_majority = chains.any(|chain| {
+            let confirmers = chain.confirmers();
+            confirmers
+                .keys
+                .iter()
+                .filter(|key| keys.contains(key))
+                .count()
+                >= confirmers.majority()
+        });
+        let (write, nodes) = (request.write, &request.contacted_nodes);
+        ensure!(
+            has_majority,
+            Availability,
+            "change {write:?} is saved after reaching only {nodes:?}"
+        );
+        Ok(())
+    }
+
+    fn submit_write(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        entry_count: usize,
+    ) -> Result<WriteId, Violation> {
+        let write = WriteId(self.checker.ledger.writes.len());
+        self.checker.ledger.writes.push(Write {
+            node,
+            request,
+            entry_count,
+            state: WriteState::Pending,
+            seen_lengths: Default::default(),
+            may_be_lost: self.nodes[node].is_forked,
+            can_retry: !self.nodes[node].is_forked,
+        });
+        let reader_node = match self.config.defect {
+            Some(Defect::MissingDependencies) if self.nodes[0].is_responsive() => 0,
+            _ => node,
+        };
+        if !self.nodes[node].is_forked {
+            self.checker.ledger.writes[write.0].seen_lengths =
+                self.check_published_view(reader_node)?;
+        }
+        self.send_request(write)?;
+        Ok(write)
+    }
+
+    fn send_request(&mut self, write: WriteId) -> Result<(), Violation> {
+        let record = &mut self.checker.ledger.writes[write.0];
+        let (node, request) = (record.node, record.request.clone());
+        let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
+        if previous_state == WriteState::Unknown {
+            // The entry may be made now, from a view that a crash has set back.
+            record.seen_lengths.clear();
+        }
+        tracing::info!(now = ?self.now, "{write:?} of {} entries goes to node {node}", record.entry_count);
+        self.event_number += 1;
+        let (id, key) = (RequestId(self.event_number), self.nodes[node].key);
+        let process = self.get_process(node);
+        let view = process.view.read(ViewKind::Latest);
+        let chains = [
+            view.as_ref().map(|view| view.chain()),
+            process.replica.storage().chain(),
+        ];
+        let is_writer = chains
+            .iter()
+            .flatten()
+            .all(|chain| chain.membership().get_roles(&key).contains(Role::Writer));
+        let pending = PendingRequest {
+            write,
+            previous_state,
+            must_accept: process.is_readable && is_writer,
+            checkpoint_count: chains[1].map_or(0, |chain| chain.checkpoint_count()),
+            contacted_nodes: BTreeSet::from([node]),
+        };
+        process.requests.insert(id, pending);
+        self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))
+    }
+}

@@ -1,0 +1,206 @@
+//! The liveness phase, and the final checks of P1 and P4.
+
+use std::time::Duration;
+
+use kumo_replica::ConfirmerState;
+use kumo_view::ViewKind;
+
+use super::{Cluster, NodeId};
+use crate::violation::{ensure, violation};
+use crate::{Violation, WriteId, WriteState};
+
+/// Longer than the longest retry delay of the protocol, with slack for several in a row.
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(150);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a converged cluster must stay without a new checkpoint.
+const IDLE_DURATION: Duration = Duration::from_millis(1500);
+
+impl Cluster {
+    /// Runs until `condition` holds, and fails after `timeout`.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let deadline = self.now + timeout;
+        while !condition(self) {
+            ensure!(
+                self.now < deadline,
+                Liveness,
+                "the condition is false after {timeout:?}"
+            );
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Ends every fault, and runs until every member shows every saved write as confirmed.
+    pub fn converge(&mut self) -> Result<(), Violation> {
+        self.heal_network();
+        self.config.network.fault_probability = 0.0;
+        for node in 0..self.nodes.len() {
+            let disk = &self.nodes[node].disk;
+            disk.restart_process();
+            disk.set_free_bytes(None);
+            disk.set_sync_failure(false);
+            self.resume_node(node)?;
+        }
+        let deadline = self.now + CONVERGENCE_TIMEOUT;
+        let mut idle_since = (self.now, u64::MAX);
+        loop {
+            (0..self.nodes.len()).try_for_each(|node| self.start_node(node))?;
+            self.run_for(POLL_INTERVAL)?;
+            let count = self.checker.chain().checkpoint_count();
+            let obstacle = self.find_obstacle();
+            if obstacle.is_some() || count != idle_since.1 {
+                idle_since = (self.now, count);
+            } else if self.now >= idle_since.0 + IDLE_DURATION {
+                return self.checker.ledger.check_replies();
+            }
+            if self.now >= deadline {
+                self.log_statuses();
+                return Err(
+                    obstacle.unwrap_or_else(|| violation!(Liveness, "checkpoints never end"))
+                );
+            }
+        }
+    }
+
+    /// Whether `node` is a member in the longest chain.
+    pub fn is_member(&self, node: NodeId) -> bool {
+        !self
+            .checker
+            .chain()
+            .membership()
+            .get_roles(&self.nodes[node].key)
+            .is_empty()
+    }
+
+    /// Returns why the cluster has not converged.
+    fn find_obstacle(&mut self) -> Option<Violation> {
+        let mut members = (0..self.nodes.len()).filter(|node| self.is_member(*node));
+        if let Some(violation) = members.find_map(|node| self.check_caught_up(node).err()) {
+            return Some(violation);
+        }
+        let writes = &self.checker.ledger.writes;
+        if let Some(index) = writes
+            .iter()
+            .position(|write| write.state == WriteState::Pending)
+        {
+            return Some(violation!(Liveness, "{:?} has no reply", WriteId(index)));
+        }
+        if let Some(write) = self.checker.ledger.find_unconfirmed() {
+            let record = self.checker.ledger.get(write);
+            let (node, state) = (record.node, &record.state);
+            return Some(violation!(
+                ExactlyOnce,
+                "{write:?} of node {node} is {state:?}, and never confirmed"
+            ));
+        }
+        None
+    }
+
+    fn check_caught_up(&self, node: NodeId) -> Result<(), Violation> {
+        let (Some(process), Some(status)) = (&self.nodes[node].process, self.get_status(node))
+        else {
+            return Err(violation!(Liveness, "node {node} does not run"));
+        };
+        let expected = self.checker.chain().checkpoint_count();
+        let actual = status.checkpoint_count;
+        ensure!(
+            actual == expected,
+            Liveness,
+            "node {node} has {actual} of {expected} checkpoints"
+        );
+        ensure!(process.is_readable, Liveness, "node {node} is catching up");
+        let is_recovering = status.confirmer_state == Some(ConfirmerState::Recovering);
+        ensure!(!is_recovering, Liveness, "node {node} is recovering");
+        let held_count = process
+            .replica
+            .storage()
+            .graph()
+            .map_or(0, |graph| graph.counts().held);
+        ensure!(
+            held_count == 0,
+            Liveness,
+            "node {node} holds {held_count} unconfirmed entries"
+        );
+        let length = process
+            .view
+            .read(ViewKind::Latest)
+            .map(|view| (view.confirmed_length(), view.length()));
+        let expected = self.checker.chain().confirmed_length();
+        ensure!(
+            length == Some((expected, expected)),
+            Liveness,
+            "node {node} has a view of {length:?}, not {expected}"
+        );
+        Ok(())
+    }
+
+    /// Reads the whole history and the own receipts of every member. Call it after convergence.
+    ///
+    /// A read may meet damage for the first time, so it has until a timeout to succeed.
+    pub fn check_histories(&mut self) -> Result<(), Violation> {
+        let deadline = self.now + CONVERGENCE_TIMEOUT;
+        for node in (0..self.nodes.len())
+            .filter(|node| self.is_member(*node))
+            .collect::<Vec<_>>()
+        {
+            while !self
+                .check_history(node)
+                .map_err(|violation| violation.at_node(node))?
+            {
+                if self.now >= deadline {
+                    self.log_statuses();
+                    return Err(violation!(
+                        Liveness,
+                        "the history of node {node} stays unreadable"
+                    ));
+                }
+                self.converge()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether every read succeeded.
+    fn check_history(&mut self, node: NodeId) -> Result<bool, Violation> {
+        self.check_published_view(node)?;
+        let Some(view) = self.get_process(node).view.read(ViewKind::Confirmed) else {
+            return Ok(false);
+        };
+        let result = self.checker.check_confirmed_history(&view).and_then(|()| {
+            let own_writes = self
+                .checker
+                .ledger
+                .writes
+                .iter()
+                .filter(|write| write.node == node);
+            own_writes
+                .filter(|write| write.can_retry)
+                .try_for_each(|write| match write.state {
+                    WriteState::Saved(id) => self.checker.check_receipt(&view, id),
+                    _ => Ok(()),
+                })
+        });
+        self.excuse_read_failure(node, result.map(|()| true))
+    }
+
+    fn log_statuses(&self) {
+        for (node, state) in self.nodes.iter().enumerate() {
+            let Some(process) = &state.process else {
+                continue;
+            };
+            let logs = process
+                .replica
+                .storage()
+                .graph()
+                .into_iter()
+                .flat_map(|graph| graph.iter_logs());
+            let logs: Vec<_> = logs.map(|(log, _, lengths)| (log, lengths)).collect();
+            let (status, view_status) = (process.replica.get_status(), process.view.get_status());
+            tracing::info!("node {node}: {status:?}\n{view_status:?}\n{logs:?}");
+        }
+    }
+}

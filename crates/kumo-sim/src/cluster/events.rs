@@ -1,0 +1,322 @@
+//! The event loop: it gives each replica its inputs and carries out its outputs.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use kumo_replica::{Input, Job, Output};
+use kumo_store::SyncJob;
+use kumo_sync::topology::LinkId;
+use kumo_view::{Step, ViewKind};
+use rand::RngExt;
+
+use super::network::Packet;
+use super::{Cluster, NodeId};
+use crate::Violation;
+use crate::checker::CheckError;
+use crate::violation::{ensure, violation};
+
+/// The simulated CPU time between a wake-up and the next one that it asks for at once.
+const STEP_DURATION: Duration = Duration::from_micros(20);
+/// A replica that asks this many times in a row to run again at once is in a busy loop.
+const MAX_SPIN_COUNT: u32 = 20_000;
+
+#[derive(Debug)]
+pub(crate) enum Event {
+    UpdateTopology,
+    /// The next packet of a link's direction and lane may have arrived.
+    Deliver(LinkId, Packet),
+    /// An event for a node's process with the given id.
+    Process(NodeId, u64, ProcessEvent),
+}
+
+#[derive(Debug)]
+pub(crate) enum ProcessEvent {
+    Input(Input),
+    Advance,
+    StepView,
+    RunSync(SyncJob),
+    RunJob(Job),
+}
+
+impl Cluster {
+    /// Handles every event up to `duration` from now.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let end = self.now + duration;
+        while let Some(entry) = self
+            .queue
+            .first_entry()
+            .filter(|entry| entry.key().0 <= end)
+        {
+            let ((time, _), event) = entry.remove_entry();
+            self.now = time;
+            self.statistics.event_count += 1;
+            match event {
+                Event::UpdateTopology => self.update_topology(),
+                Event::Deliver(link, packet) => self.deliver_packet(link, packet)?,
+                Event::Process(node, id, event) => {
+                    if self.nodes[node]
+                        .process
+                        .as_ref()
+                        .is_some_and(|process| process.id == id)
+                    {
+                        self.handle_event(node, event)?;
+                    }
+                }
+            }
+        }
+        self.now = end;
+        Ok(())
+    }
+
+    pub(super) fn schedule_at(&mut self, time: Duration, event: Event) {
+        self.event_number += 1;
+        self.queue.insert((time, self.event_number), event);
+    }
+
+    /// Schedules `event` for the current process of `node`, if there is one.
+    pub(super) fn schedule_for(&mut self, node: NodeId, delay: Duration, event: ProcessEvent) {
+        if let Some(process) = &self.nodes[node].process {
+            self.schedule_at(self.now + delay, Event::Process(node, process.id, event));
+        }
+    }
+
+    /// Draws a delay up to `limit`, usually a short one.
+    pub(super) fn draw_delay(&mut self, limit: Duration) -> Duration {
+        limit.mul_f64(self.random.random::<f64>().powi(3)) + STEP_DURATION
+    }
+
+    pub(super) fn handle_event(
+        &mut self,
+        node: NodeId,
+        event: ProcessEvent,
+    ) -> Result<(), Violation> {
+        let time = self.nodes[node].get_time(self.now);
+        let _span = tracing::error_span!("node", node, now = ?self.now).entered();
+        let Some(process) = &mut self.nodes[node].process else {
+            return Ok(());
+        };
+        if let Some(backlog) = &mut process.backlog {
+            backlog.push(event);
+            return Ok(());
+        }
+        match event {
+            ProcessEvent::Input(input) => {
+                process.spin_count = 0;
+                process.replica.handle(time, input);
+                // Otherwise further inputs may arrive first, as in a burst.
+                if self.random.random_bool(0.8) {
+                    process.replica.advance(time);
+                }
+            }
+            ProcessEvent::Advance => {
+                if process.advance_at.take_if(|at| *at <= self.now).is_none() {
+                    return Ok(());
+                }
+                process.replica.advance(time);
+                let is_spinning = process.replica.next_deadline() <= time.monotonic;
+                process.spin_count = if is_spinning {
+                    process.spin_count + 1
+                } else {
+                    0
+                };
+                ensure!(
+                    process.spin_count < MAX_SPIN_COUNT,
+                    Liveness,
+                    "node {node} is in a busy loop"
+                );
+            }
+            ProcessEvent::StepView => {
+                if process.view_step_at.take_if(|at| *at <= self.now).is_none() {
+                    return Ok(());
+                }
+                let step = process.worker.step(time.monotonic);
+                return self.finish_step(node, step);
+            }
+            ProcessEvent::RunSync(job) => {
+                let input = ProcessEvent::Input(Input::Synced(job.run()));
+                let delay = self.draw_delay(self.config.max_sync_delay);
+                self.schedule_for(node, delay, input);
+            }
+            ProcessEvent::RunJob(job) => {
+                let input = ProcessEvent::Input(Input::JobFinished(job.run()));
+                self.schedule_for(node, STEP_DURATION, input);
+            }
+        }
+        self.finish_step(node, Step::Busy)
+    }
+
+    /// Checks the node, carries out its outputs, and schedules its replica and its view worker.
+    pub(super) fn finish_step(&mut self, node: NodeId, view_step: Step) -> Result<(), Violation> {
+        if self.nodes[node].disk.has_crashed() {
+            self.statistics.count_event("crash at an I/O call");
+            self.stop_node(node, self.nodes[node].is_crash_power_loss);
+            return Ok(());
+        }
+        let add_context = |violation: Violation| violation.at_node(node);
+        self.check_storage(node).map_err(add_context)?;
+        while let Some(output) = self.get_process(node).replica.poll_output() {
+            self.handle_output(node, output).map_err(add_context)?;
+        }
+        if self
+            .get_process(node)
+            .is_view_published
+            .swap(false, Ordering::Relaxed)
+        {
+            self.check_published_view(node).map_err(add_context)?;
+            self.schedule_for(
+                node,
+                STEP_DURATION,
+                ProcessEvent::Input(Input::ViewPublished),
+            );
+        }
+        self.schedule_wake_ups(node, view_step);
+        if let Some(cause) = self.get_process(node).replica.storage().stop_cause() {
+            let cause = cause.to_owned();
+            let is_expected = self.nodes[node].is_disk_failing || self.nodes[node].is_damaged;
+            ensure!(
+                is_expected,
+                Robustness,
+                "node {node} stopped on an intact disk: {cause}"
+            );
+            self.statistics.count_event("storage stopped");
+            self.stop_node(node, false);
+        }
+        Ok(())
+    }
+
+    /// Checks the view of `node` against the promises, and returns its log lengths if it has one.
+    pub(super) fn check_published_view(
+        &mut self,
+        node: NodeId,
+    ) -> Result<kumo_order::reference::Lengths, Violation> {
+        let process = self.get_process(node);
+        let (is_readable, view) = (process.is_readable, process.view.clone());
+        let Some((confirmed, latest)) = view
+            .read(ViewKind::Confirmed)
+            .zip(view.read(ViewKind::Latest))
+        else {
+            ensure!(
+                !is_readable,
+                Availability,
+                "the node is readable and has no view"
+            );
+            return Ok(Default::default());
+        };
+        self.statistics.checked_view_count += 1;
+        if is_readable {
+            let (length, served) = (
+                latest.confirmed_length(),
+                &mut self.nodes[node].served_confirmed_length,
+            );
+            ensure!(
+                length >= *served,
+                StablePrefix,
+                "the confirmed length fell from {served} to {length}"
+            );
+            *served = length;
+        }
+        let result = self.checker.check_view(&confirmed, &latest);
+        self.excuse_read_failure(node, result)
+    }
+
+    /// Accepts a failed read if the node's disk was damaged. A wrong answer is never accepted.
+    pub(super) fn excuse_read_failure<T: Default>(
+        &self,
+        node: NodeId,
+        result: Result<T, CheckError>,
+    ) -> Result<T, Violation> {
+        result.or_else(|error| match error {
+            CheckError::Violation(violation) => Err(violation),
+            CheckError::Read(_) if self.nodes[node].is_damaged => Ok(T::default()),
+            CheckError::Read(error) => Err(violation!(Robustness, "a read failed: {error}")),
+        })
+    }
+
+    fn check_storage(&mut self, node: NodeId) -> Result<(), Violation> {
+        let count = self.nodes[node]
+            .get_chain()
+            .map(|chain| chain.checkpoint_count());
+        let Some(process) = &mut self.nodes[node].process else {
+            return Ok(());
+        };
+        let previous_count = std::mem::replace(&mut process.checked_checkpoint_count, count);
+        ensure!(
+            count >= previous_count,
+            StablePrefix,
+            "the chain shrank to {count:?}"
+        );
+        if count != previous_count {
+            tracing::debug!("checkpoint count {count:?}");
+            self.checker.check_chain(process.replica.storage())?;
+        }
+        Ok(())
+    }
+
+    fn handle_output(&mut self, node: NodeId, output: Output) -> Result<(), Violation> {
+        match output {
+            Output::Send { link, lane, bytes } => self.send_message(node, link, lane, bytes),
+            Output::Close { link } => {
+                self.statistics.count_event("link closed by a replica");
+                self.close_link(link);
+            }
+            Output::Sync(job) => {
+                let delay = self.draw_delay(self.config.max_sync_delay);
+                self.schedule_for(node, delay, ProcessEvent::RunSync(job));
+            }
+            Output::Job(job) => {
+                let delay = self.draw_delay(self.config.max_view_delay);
+                self.schedule_for(node, delay, ProcessEvent::RunJob(job));
+            }
+            Output::Reply { id, reply } => self.handle_reply(node, id, reply)?,
+            Output::MembershipChanged(_) => {}
+            Output::Readable(is_readable) => {
+                tracing::debug!("readable: {is_readable}");
+                self.get_process(node).is_readable = is_readable;
+                if is_readable {
+                    self.allow_stale_device_view(node);
+                    self.check_published_view(node)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A restarted device must work offline, so it may serve less than its previous process did.
+    fn allow_stale_device_view(&mut self, node: NodeId) {
+        let node = &mut self.nodes[node];
+        if node
+            .get_chain()
+            .is_some_and(|chain| chain.confirmers().find_index(&node.key).is_none())
+        {
+            node.served_confirmed_length = 0;
+        }
+    }
+
+    fn schedule_wake_ups(&mut self, node: NodeId, view_step: Step) {
+        let (now, view_delay) = (self.now, self.draw_delay(self.config.max_view_delay));
+        let process = self.get_process(node);
+        let to_delay = |deadline: Duration| {
+            let deadline = process.started_at.checked_add(deadline)?;
+            Some(deadline.saturating_sub(now).max(STEP_DURATION))
+        };
+        let advance_delay = to_delay(process.replica.next_deadline());
+        let view_delay = match view_step {
+            Step::Busy => Some(view_delay),
+            Step::Idle { deadline } => deadline.and_then(to_delay),
+        };
+        let reschedule = |scheduled_at: &mut Option<Duration>, delay: Option<Duration>| {
+            let time = now.checked_add(delay?)?;
+            scheduled_at.is_none_or(|at| time < at).then(|| {
+                *scheduled_at = Some(time);
+                time - now
+            })
+        };
+        let advance_delay = reschedule(&mut process.advance_at, advance_delay);
+        if let Some(delay) = reschedule(&mut process.view_step_at, view_delay) {
+            self.schedule_for(node, delay, ProcessEvent::StepView);
+        }
+        if let Some(delay) = advance_delay {
+            self.schedule_for(node, delay, ProcessEvent::Advance);
+        }
+    }
+}

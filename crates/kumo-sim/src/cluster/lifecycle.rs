@@ -1,0 +1,229 @@
+//! Starting and stopping processes, and the faults of their disks.
+
+use std::collections::BTreeSet;
+
+use kumo_store::{MemoryBootMarker, MemoryFileSystem};
+use kumo_view::Step;
+use rand::{RngExt, seq::IndexedRandom};
+
+use super::node::{Node, create_new_key_marker};
+use super::{Cluster, NodeId};
+use crate::view_disk::ViewDisk;
+use crate::violation::{ensure, violation};
+use crate::{Defect, Violation, WriteId, WriteState};
+
+/// A copy of a node's data directory.
+#[derive(Default)]
+pub struct Backup {
+    disk: MemoryFileSystem,
+    view_disk: ViewDisk,
+    /// The writes that are certain to be in it.
+    saved_writes: BTreeSet<WriteId>,
+    is_damaged: bool,
+}
+
+impl Cluster {
+    /// Starts the process of `node` unless it runs. A faulty disk may make the start fail.
+    pub fn start_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        let seed = self.random.random();
+        self.start_process(node, seed)
+    }
+
+    /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
+    pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
+        tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
+        let state = &mut self.nodes[node];
+        for (_, request) in state
+            .process
+            .take()
+            .into_iter()
+            .flat_map(|process| process.requests)
+        {
+            self.checker.ledger.writes[request.write.0].state = match request.previous_state {
+                WriteState::Pending => WriteState::Unknown,
+                state => state,
+            };
+        }
+        state.disk.restart_process();
+        if is_power_loss {
+            state.disk.lose_power(&mut self.random);
+            if self.random.random() {
+                state.view_disk.drop_unsynced_rows();
+            }
+            state.marker.clear_marker();
+            state.served_confirmed_length = 0;
+        }
+        self.reset_links(node);
+    }
+
+    /// Makes the process of `node` crash at the I/O call after the next `call_count`.
+    pub fn crash_after_calls(&mut self, node: NodeId, call_count: u64, is_power_loss: bool) {
+        self.nodes[node].disk.crash_after_calls(call_count);
+        self.nodes[node].is_crash_power_loss = is_power_loss;
+    }
+
+    /// Suspends the process of `node`. Its clock keeps running.
+    pub fn pause_node(&mut self, node: NodeId) {
+        tracing::info!(now = ?self.now, "pause node {node}");
+        if let Some(process) = &mut self.nodes[node].process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    /// Lets a paused process continue.
+    pub fn resume_node(&mut self, node: NodeId) -> Result<(), Violation> {
+        let process = self.nodes[node].process.as_mut();
+        let backlog = process.and_then(|process| process.backlog.take());
+        backlog
+            .into_iter()
+            .flatten()
+            .try_for_each(|event| self.handle_event(node, event))
+    }
+
+    /// Shifts the wall clock of `node` from the true time.
+    pub fn set_clock_offset(&mut self, node: NodeId, offset_ms: i64) {
+        self.nodes[node].clock_offset_ms = offset_ms;
+    }
+
+    /// Copies the data directory of `node` at one instant.
+    pub fn back_up_disk(&self, node: NodeId) -> Backup {
+        let state = &self.nodes[node];
+        let writes = self.checker.ledger.writes.iter().enumerate();
+        let saved = writes
+            .filter(|(_, write)| write.node == node && matches!(write.state, WriteState::Saved(_)));
+        let saved = saved.filter(|(_, write)| write.can_retry && !state.has_latent_damage);
+        Backup {
+            disk: state.disk.copy_disk(),
+            view_disk: state.view_disk.copy_disk(),
+            saved_writes: saved.map(|(index, _)| WriteId(index)).collect(),
+            is_damaged: state.is_damaged,
+        }
+    }
+
+    /// Kills the process of `node` and puts `backup` in place of its data directory.
+    pub fn restore_disk(&mut self, node: NodeId, backup: &Backup) {
+        self.stop_node(node, false);
+        tracing::info!(now = ?self.now, "node {node} gets a disk with {} files", backup.disk.list_files().len());
+        self.record_disk_loss(node, &backup.saved_writes);
+        let state = &mut self.nodes[node];
+        (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
+        (state.is_damaged, state.has_latent_damage) = (backup.is_damaged, backup.is_damaged);
+        state.is_disk_failing = false;
+        if self.config.defect == Some(Defect::ForgedBootMarker) {
+            (state.marker, state.served_confirmed_length) = (create_new_key_marker(), 0);
+        }
+    }
+
+    /// Kills the process of `node` and deletes its data directory.
+    pub fn wipe_disk(&mut self, node: NodeId) {
+        self.restore_disk(node, &Backup::default());
+    }
+
+    /// Inverts a random bit of a random file whose path starts with `prefix`.
+    pub fn flip_bit(&mut self, node: NodeId, prefix: &str) {
+        let mut files = self.nodes[node].disk.list_files();
+        files.retain(|(path, length)| path.starts_with(prefix) && *length > 0);
+        let Some((path, length)) = files.choose(&mut self.random) else {
+            return;
+        };
+        let bit_index = self.random.random_range(0..length * 8);
+        tracing::info!(now = ?self.now, "flip a bit of node {node} in {path} at {}", bit_index / 8);
+        let state = &mut self.nodes[node];
+        state.disk.flip_bit(path, bit_index);
+        (state.is_damaged, state.has_latent_damage) = (true, true);
+        self.record_disk_loss(node, &BTreeSet::new());
+    }
+
+    /// Makes the view store of `node` fail its checksums.
+    pub fn corrupt_view(&mut self, node: NodeId) {
+        tracing::info!(now = ?self.now, "corrupt the view store of node {node}");
+        self.nodes[node].view_disk.corrupt_rows();
+        self.nodes[node].is_damaged = true;
+    }
+
+    /// Limits the free space of the disk of `node`, or removes the limit.
+    pub fn set_free_bytes(&mut self, node: NodeId, free_bytes: Option<u64>) {
+        tracing::info!(now = ?self.now, "node {node} has {free_bytes:?} free bytes");
+        self.nodes[node].disk.set_free_bytes(free_bytes);
+        self.nodes[node].is_disk_failing |= free_bytes.is_some();
+    }
+
+    /// Makes the next fsync of `node` fail.
+    pub fn fail_next_sync(&mut self, node: NodeId) {
+        tracing::info!(now = ?self.now, "the next fsync of node {node} fails");
+        self.nodes[node].disk.set_sync_failure(true);
+        self.nodes[node].is_disk_failing = true;
+    }
+
+    /// Adds a stopped machine with the key of `node` and a copy of its data directory.
+    pub fn clone_node(&mut self, node: NodeId) -> NodeId {
+        let original = &self.nodes[node];
+        let clone = Node {
+            genesis: original.genesis.clone(),
+            disk: original.disk.copy_disk(),
+            view_disk: original.view_disk.copy_disk(),
+            marker: MemoryBootMarker::new(),
+            is_damaged: original.is_damaged,
+            has_latent_damage: original.has_latent_damage,
+            ..Node::new(original.name.clone(), original.keypair.clone())
+        };
+        tracing::info!(now = ?self.now, "node {} is a clone of node {node}", self.nodes.len());
+        self.nodes.push(clone);
+        self.nodes.len() - 1
+    }
+
+    /// Restarts `node` together with a clone of its process image, so that both sign the same logs.
+    pub fn fork_node(&mut self, node: NodeId) -> Result<NodeId, Violation> {
+        self.stop_node(node, false);
+        let (clone, seed) = (self.clone_node(node), self.random.random());
+        self.checker.ledger.forked_keys.insert(self.nodes[node].key);
+        for node in [node, clone] {
+            self.nodes[node].is_forked = true;
+            self.start_process(node, seed)?;
+        }
+        Ok(clone)
+    }
+
+    fn record_disk_loss(&mut self, node: NodeId, retained_writes: &BTreeSet<WriteId>) {
+        self.checker
+            .ledger
+            .record_disk_loss(node, |write| retained_writes.contains(&write));
+        self.nodes[node].lost_state_at = Some(self.checker.chain().checkpoint_count());
+    }
+
+    fn start_process(&mut self, node: NodeId, seed: [u8; 32]) -> Result<(), Violation> {
+        if self.nodes[node].process.is_some() {
+            return Ok(());
+        }
+        let _span = tracing::error_span!("node", node, now = ?self.now).entered();
+        tracing::info!("start");
+        self.event_number += 1;
+        if self.nodes[node].has_latent_damage {
+            self.record_disk_loss(node, &BTreeSet::new());
+        }
+        let state = &mut self.nodes[node];
+        match state.open_process(
+            &self.config,
+            self.database,
+            (self.event_number, seed),
+            self.now,
+        ) {
+            Ok(process) => {
+                let report = process.replica.storage().recovery_report();
+                let is_expected =
+                    state.is_damaged || !report.has_lost_state() || self.config.defect.is_some();
+                ensure!(
+                    is_expected,
+                    Robustness,
+                    "node {node} reports damage to an intact disk: {report:?}"
+                );
+                state.has_latent_damage = false;
+                state.process = Some(process);
+            }
+            Err(_) if state.disk.has_crashed() => {}
+            Err(_) if state.is_disk_failing => return Ok(()),
+            Err(error) => return Err(violation!(Robustness, "node {node} cannot start: {error}")),
+        }
+        self.finish_step(node, Step::Busy)
+    }
+}

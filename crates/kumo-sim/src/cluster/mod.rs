@@ -1,0 +1,182 @@
+//! Nodes, a network and a clock in one thread.
+
+mod clients;
+mod convergence;
+mod events;
+mod lifecycle;
+mod network;
+mod node;
+mod topology;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kumo_chain::{ChainState, Genesis, Member, Role};
+use kumo_ledger::Ledger;
+use kumo_log::{DatabaseId, Keypair};
+use kumo_replica::Status;
+use kumo_store::Storage;
+use kumo_view::{Application, ViewHandle};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::checker::Checker;
+use crate::divergent_ledger::DivergentLedger;
+use crate::{ClusterConfig, Defect, Violation};
+use events::Event;
+pub use lifecycle::Backup;
+use network::Network;
+use node::{Node, Process};
+
+/// The index of a node. A clone of a node gets the next free one.
+pub type NodeId = usize;
+
+/// What happened in a run.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Statistics {
+    /// The number of simulator events.
+    pub event_count: u64,
+    /// The number of views that were compared with a replay.
+    pub checked_view_count: u64,
+    /// The bytes of all messages.
+    pub message_bytes: u64,
+    /// A hash of every message and its time, which is equal in equal runs.
+    pub trace_hash: u64,
+    /// How often each fault was injected and each notable state was reached.
+    pub counts: BTreeMap<&'static str, u64>,
+}
+
+impl Statistics {
+    pub(crate) fn count_event(&mut self, name: &'static str) {
+        *self.counts.entry(name).or_default() += 1;
+    }
+
+    fn record_message(&mut self, now: Duration, bytes: &[u8]) {
+        self.message_bytes += bytes.len() as u64;
+        self.trace_hash = xxh3_64_with_seed(bytes, self.trace_hash ^ now.as_nanos() as u64);
+    }
+}
+
+/// A simulated cluster. Every method that lets a node run checks the promises.
+pub struct Cluster {
+    pub(crate) config: ClusterConfig,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) checker: Checker,
+    pub(crate) statistics: Statistics,
+    database: DatabaseId,
+    network: Network,
+    topology_seed: u64,
+    random: ChaCha8Rng,
+    now: Duration,
+    queue: BTreeMap<(Duration, u64), Event>,
+    /// Orders events of equal time, and numbers processes and requests.
+    event_number: u64,
+}
+
+impl Cluster {
+    /// Creates a database and starts every node.
+    pub fn start(config: ClusterConfig) -> Result<Self, Violation> {
+        let mut random = ChaCha8Rng::seed_from_u64(config.seed);
+        let node_count = config.hub_count + config.device_count + config.spare_count;
+        let create_node =
+            |node| Node::new(format!("node-{node}"), Keypair::from_seed(random.random()));
+        let mut nodes: Vec<_> = (0..node_count).map(create_node).collect();
+        let genesis = build_genesis(&config, &nodes);
+        let founder_count = if config.is_genesis_preinstalled {
+            node_count
+        } else {
+            1
+        };
+        for node in &mut nodes[..founder_count] {
+            node.genesis = Some(genesis.clone());
+        }
+        match config.defect {
+            Some(Defect::IgnoredFsync) => nodes[config.hub_count..]
+                .iter()
+                .for_each(|node| node.disk.ignore_syncs()),
+            Some(Defect::DivergentApplication) => nodes[0].application = Arc::new(DivergentLedger),
+            _ => {}
+        }
+        let mut cluster = Self {
+            config,
+            nodes,
+            database: genesis.compute_id(),
+            checker: Checker::new(ChainState::new(genesis).expect("the members are valid")),
+            statistics: Statistics::default(),
+            network: Network::default(),
+            topology_seed: random.random(),
+            random,
+            now: Duration::ZERO,
+            queue: BTreeMap::new(),
+            event_number: 0,
+        };
+        cluster.schedule_at(Duration::ZERO, Event::UpdateTopology);
+        (0..node_count).try_for_each(|node| cluster.start_node(node))?;
+        Ok(cluster)
+    }
+
+    /// The simulated time since the start.
+    pub fn now(&self) -> Duration {
+        self.now
+    }
+
+    /// The longest chain that any node has held.
+    pub fn chain(&self) -> &ChainState {
+        self.checker.chain()
+    }
+
+    /// What has happened so far.
+    pub fn statistics(&self) -> &Statistics {
+        &self.statistics
+    }
+
+    /// The status of `node`, if it runs.
+    pub fn get_status(&self, node: NodeId) -> Option<Status> {
+        Some(self.nodes[node].process.as_ref()?.replica.get_status())
+    }
+
+    /// The view of `node`, if it runs and serves reads.
+    pub fn get_view(&self, node: NodeId) -> Option<&ViewHandle> {
+        let process = self.nodes[node].process.as_ref();
+        process
+            .filter(|process| process.is_readable)
+            .map(|process| &process.view)
+    }
+
+    /// The storage of `node`, if it runs.
+    pub fn get_storage(&self, node: NodeId) -> Option<&Storage> {
+        Some(self.nodes[node].process.as_ref()?.replica.storage())
+    }
+
+    fn get_process(&mut self, node: NodeId) -> &mut Process {
+        let process = self.nodes[node].process.as_mut();
+        process.unwrap_or_else(|| panic!("node {node} does not run"))
+    }
+}
+
+fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
+    let build_member = |(index, node): (usize, &Node)| {
+        let roles = [
+            Some(Role::Writer),
+            (index < config.hub_count).then_some(Role::Admin),
+            (index < config.confirmer_count).then_some(Role::Confirmer),
+        ];
+        Member {
+            name: node.name.clone(),
+            key: node.key,
+            roles: roles.into_iter().flatten().collect(),
+        }
+    };
+    let members = nodes
+        .iter()
+        .enumerate()
+        .take(config.hub_count + config.device_count);
+    Genesis {
+        nonce: [0; 16],
+        application: Ledger.name().into(),
+        rules_version: Ledger.rules_version(),
+        members: members.map(build_member).collect(),
+    }
+}

@@ -1,0 +1,218 @@
+//! Links with the guarantees of the transport: each lane is ordered and reliable until it closes.
+//!
+//! A partition stalls packets, and a stalled link times out, which loses what was in flight.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_replica::Input;
+use kumo_sync::replication::Message;
+use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use rand::RngExt;
+
+use super::events::{Event, ProcessEvent};
+use super::{Cluster, NodeId};
+use crate::{Defect, Violation};
+
+/// The longest extra delay of a confirmer's message, which another confirmer may have relayed.
+const MAX_REORDER_DELAY: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(crate) struct Network {
+    pub links: BTreeMap<LinkId, Link>,
+    pub next_link_id: u64,
+    /// Each sender and receiver between which no packet passes.
+    pub blocked_pairs: BTreeSet<(NodeId, NodeId)>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub nodes: [NodeId; 2],
+    /// What the other end is to each node.
+    pub kinds: [LinkKind; 2],
+    /// When the link fails, unless it becomes usable and useful again before.
+    pub closes_at: Option<Duration>,
+    /// The messages for each end and lane, with their arrival times.
+    pub queues: [[VecDeque<(Duration, Bytes)>; 2]; 2],
+}
+
+/// A delivery to one end of a link.
+#[derive(Debug)]
+pub(crate) enum Packet {
+    /// The due messages of a lane.
+    Queued { end: usize, lane: Lane },
+    /// A message that left its lane's order.
+    Delayed { end: usize, bytes: Bytes },
+}
+
+impl Cluster {
+    /// Lets no packet pass between `side` and the other nodes. Earlier partitions stay.
+    pub fn isolate_nodes(&mut self, side: &[NodeId]) {
+        tracing::info!(now = ?self.now, "isolate {side:?}");
+        for other in (0..self.nodes.len()).filter(|node| !side.contains(node)) {
+            let pairs = side
+                .iter()
+                .flat_map(|node| [(*node, other), (other, *node)]);
+            self.network.blocked_pairs.extend(pairs);
+        }
+    }
+
+    /// Lets no packet pass from `sender` to `receiver`.
+    pub fn block_direction(&mut self, sender: NodeId, receiver: NodeId) {
+        tracing::info!(now = ?self.now, "block {sender} -> {receiver}");
+        self.network.blocked_pairs.insert((sender, receiver));
+    }
+
+    /// Ends all partitions. Links that have not timed out continue.
+    pub fn heal_network(&mut self) {
+        tracing::info!(now = ?self.now, "heal");
+        self.network.blocked_pairs.clear();
+        for link in self.network.links.keys().copied().collect::<Vec<_>>() {
+            for (end, lane) in [0, 1]
+                .into_iter()
+                .flat_map(|end| [(end, Lane::Control), (end, Lane::Bulk)])
+            {
+                let time = self.now + self.draw_network_delay();
+                self.schedule_at(time, Event::Deliver(link, Packet::Queued { end, lane }));
+            }
+        }
+    }
+
+    /// Resets every link of `node`, which loses the messages in flight.
+    pub fn reset_links(&mut self, node: NodeId) {
+        let links = self
+            .network
+            .links
+            .iter()
+            .filter(|(_, link)| link.nodes.contains(&node));
+        for link in links.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.close_link(link);
+        }
+    }
+
+    pub(super) fn can_send(&self, sender: NodeId, receiver: NodeId) -> bool {
+        self.config.defect == Some(Defect::HiddenPartition)
+            || !self.network.blocked_pairs.contains(&(sender, receiver))
+    }
+
+    /// Ends a link. Each end learns of that after its own delay.
+    pub(super) fn close_link(&mut self, link: LinkId) {
+        for node in self
+            .network
+            .links
+            .remove(&link)
+            .into_iter()
+            .flat_map(|link| link.nodes)
+        {
+            tracing::debug!(now = ?self.now, "{link:?} closes at node {node}");
+            let delay = self.draw_network_delay();
+            self.schedule_for(node, delay, ProcessEvent::Input(Input::LinkDown { link }));
+        }
+    }
+
+    pub(super) fn send_message(&mut self, sender: NodeId, link: LinkId, lane: Lane, bytes: Bytes) {
+        self.statistics.record_message(self.now, &bytes);
+        let Some(nodes) = self.network.links.get(&link).map(|link| link.nodes) else {
+            return;
+        };
+        let end = usize::from(nodes[0] == sender);
+        tracing::trace!(
+            "{link:?} to {}: {:.600}",
+            nodes[end],
+            format!("{:?}", Message::decode(&bytes))
+        );
+        let last_device = self.config.hub_count + self.config.device_count - 1;
+        if self.config.defect == Some(Defect::StalledBulkLane)
+            && (lane, nodes[end]) == (Lane::Bulk, last_device)
+        {
+            return;
+        }
+        let mut copy_count = 1;
+        if self
+            .random
+            .random_bool(self.config.network.fault_probability)
+        {
+            copy_count = 2;
+            if matches!(Message::decode(&bytes), Ok(Message::Confirmer(_))) {
+                copy_count = self.random.random_range(0..2);
+                if self.random.random() {
+                    let time = self.now + self.draw_delay(MAX_REORDER_DELAY);
+                    let bytes = bytes.clone();
+                    self.schedule_at(time, Event::Deliver(link, Packet::Delayed { end, bytes }));
+                }
+            }
+        }
+        let time = self.now + self.draw_network_delay();
+        if let Some(state) = self.network.links.get_mut(&link) {
+            let queue = &mut state.queues[end][lane as usize];
+            queue.extend(std::iter::repeat_n((time, bytes.clone()), copy_count));
+        }
+        self.schedule_at(time, Event::Deliver(link, Packet::Queued { end, lane }));
+        if copy_count == 0 && lane == Lane::Bulk {
+            let byte_count = bytes.len();
+            self.schedule_for(
+                sender,
+                Duration::ZERO,
+                ProcessEvent::Input(Input::BulkDrained { link, byte_count }),
+            );
+        }
+    }
+
+    pub(super) fn deliver_packet(
+        &mut self,
+        link: LinkId,
+        mut packet: Packet,
+    ) -> Result<(), Violation> {
+        while let Some((sender, receiver, bytes)) = self.take_message(link, &mut packet) {
+            if matches!(
+                packet,
+                Packet::Queued {
+                    lane: Lane::Bulk,
+                    ..
+                }
+            ) {
+                let input = Input::BulkDrained {
+                    link,
+                    byte_count: bytes.len(),
+                };
+                self.schedule_for(sender, Duration::ZERO, ProcessEvent::Input(input));
+            }
+            self.record_contact(sender, receiver);
+            self.handle_event(
+                receiver,
+                ProcessEvent::Input(Input::Message { link, bytes }),
+            )?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn draw_network_delay(&mut self) -> Duration {
+        let network = self.config.network;
+        network.min_delay + self.draw_delay(network.max_delay - network.min_delay)
+    }
+
+    /// Returns the next message of `packet` that can arrive now, with its sender and receiver.
+    fn take_message(
+        &mut self,
+        link: LinkId,
+        packet: &mut Packet,
+    ) -> Option<(NodeId, NodeId, Bytes)> {
+        let (Packet::Queued { end, .. } | Packet::Delayed { end, .. }) = *packet;
+        let nodes = self.network.links.get(&link)?.nodes;
+        let (sender, receiver) = (nodes[1 - end], nodes[end]);
+        if !self.can_send(sender, receiver) {
+            return None;
+        }
+        let bytes = match packet {
+            Packet::Queued { lane, .. } => {
+                let queue = &mut self.network.links.get_mut(&link)?.queues[end][*lane as usize];
+                queue.pop_front_if(|(time, _)| *time <= self.now)?.1
+            }
+            Packet::Delayed { bytes, .. } => {
+                Some(std::mem::take(bytes)).filter(|b| !b.is_empty())?
+            }
+        };
+        Some((sender, receiver, bytes))
+    }
+}

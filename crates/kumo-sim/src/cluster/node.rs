@@ -1,0 +1,183 @@
+//! One machine, and the process that may run on it.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use kumo_chain::{ChainState, Genesis};
+use kumo_log::{DatabaseId, Keypair, PublicKey};
+use kumo_replica::{OpenError, Replica, ReplicaConfig, RequestId, Time};
+use kumo_store::{BootMarker, FileSystem, MemoryBootMarker, MemoryFileSystem, Storage};
+use kumo_view::{Application, ViewHandle, ViewStores, ViewWorker, open_view};
+
+use super::clients::PendingRequest;
+use super::events::ProcessEvent;
+use crate::ClusterConfig;
+use crate::view_disk::ViewDisk;
+
+/// The wall clock of a node with no offset when the simulation starts.
+const START_WALL_CLOCK_MS: i64 = 1_800_000_000_000;
+
+pub(crate) struct Node {
+    pub name: String,
+    pub keypair: Keypair,
+    pub key: PublicKey,
+    pub genesis: Option<Genesis>,
+    pub application: Arc<dyn Application>,
+    pub disk: MemoryFileSystem,
+    pub view_disk: ViewDisk,
+    pub marker: MemoryBootMarker,
+    pub clock_offset_ms: i64,
+    pub process: Option<Process>,
+    /// Whether a crash at an I/O call is a power loss.
+    pub is_crash_power_loss: bool,
+    /// The checkpoint count when the node lost durable state, until it has recovered.
+    pub lost_state_at: Option<u64>,
+    /// Whether a bit was ever flipped on this disk, so that reads may fail.
+    pub is_damaged: bool,
+    /// Whether a bit was flipped since the storage was last opened.
+    pub has_latent_damage: bool,
+    /// Whether the disk is full or an fsync will fail.
+    pub is_disk_failing: bool,
+    /// Whether another process has run with this one's randomness.
+    pub is_forked: bool,
+    /// The greatest confirmed length that reads have reported since boot.
+    pub served_confirmed_length: u64,
+}
+
+pub(crate) struct Process {
+    pub id: u64,
+    pub replica: Replica,
+    pub view: ViewHandle,
+    pub worker: ViewWorker,
+    pub is_view_published: Arc<AtomicBool>,
+    pub started_at: Duration,
+    pub is_readable: bool,
+    /// The events that wait while the process is paused.
+    pub backlog: Option<Vec<ProcessEvent>>,
+    pub advance_at: Option<Duration>,
+    pub view_step_at: Option<Duration>,
+    /// The number of times in a row that the replica or the worker asked to run again at once.
+    pub spin_count: u32,
+    pub checked_checkpoint_count: Option<u64>,
+    pub requests: BTreeMap<RequestId, PendingRequest>,
+}
+
+impl Node {
+    pub fn new(name: String, keypair: Keypair) -> Self {
+        Self {
+            name,
+            key: keypair.public_key(),
+            keypair,
+            genesis: None,
+            application: Arc::new(kumo_ledger::Ledger),
+            disk: MemoryFileSystem::new(),
+            view_disk: ViewDisk::default(),
+            marker: create_new_key_marker(),
+            clock_offset_ms: 0,
+            process: None,
+            is_crash_power_loss: false,
+            lost_state_at: None,
+            is_damaged: false,
+            has_latent_damage: false,
+            is_disk_failing: false,
+            is_forked: false,
+            served_confirmed_length: 0,
+        }
+    }
+
+    pub fn get_chain(&self) -> Option<&ChainState> {
+        self.process.as_ref()?.replica.storage().chain()
+    }
+
+    /// Whether a process runs and is not paused.
+    pub fn is_responsive(&self) -> bool {
+        self.process
+            .as_ref()
+            .is_some_and(|process| process.backlog.is_none())
+    }
+
+    pub fn get_time(&self, now: Duration) -> Time {
+        let started_at = self
+            .process
+            .as_ref()
+            .map_or(now, |process| process.started_at);
+        Time {
+            monotonic: now - started_at,
+            wall_clock_ms: START_WALL_CLOCK_MS + self.clock_offset_ms + now.as_millis() as i64,
+        }
+    }
+
+    /// Opens the storage, the view and the replica, as the node's runtime does.
+    pub fn open_process(
+        &self,
+        config: &ClusterConfig,
+        database: DatabaseId,
+        (id, seed): (u64, [u8; 32]),
+        now: Duration,
+    ) -> Result<Process, OpenError> {
+        let file_system = Arc::new(self.disk.clone());
+        let storage = Storage::open(file_system.clone(), config.storage)?;
+        let stores = ViewStores {
+            confirmed: Box::new(self.view_disk.clone()),
+            file_system,
+            ..ViewStores::in_memory()
+        };
+        let history = storage.history().clone();
+        let (view, worker) = open_view(config.view, self.application.clone(), stores, history);
+        let is_view_published = Arc::new(AtomicBool::new(false));
+        let flag = is_view_published.clone();
+        view.set_listener(move || flag.store(true, Ordering::Relaxed));
+        let replica_config = ReplicaConfig {
+            keypair: self.keypair.clone(),
+            database,
+            genesis: self.genesis.clone(),
+            seed,
+        };
+        let (marker, disk) = (self.marker.clone(), self.disk.clone());
+        let marker = Box::new(CrashingMarker { marker, disk });
+        let time = self.get_time(now);
+        Ok(Process {
+            id,
+            replica: Replica::open(replica_config, storage, marker, view.clone(), time)?,
+            view,
+            worker,
+            is_view_published,
+            started_at: now,
+            is_readable: false,
+            backlog: None,
+            advance_at: None,
+            view_step_at: None,
+            spin_count: 0,
+            checked_checkpoint_count: None,
+            requests: BTreeMap::new(),
+        })
+    }
+}
+
+/// The marker that generating a key writes.
+pub(crate) fn create_new_key_marker() -> MemoryBootMarker {
+    let mut marker = MemoryBootMarker::new();
+    marker.write_marker(&[]).expect("the content is empty");
+    marker
+}
+
+/// Makes each marker write one of the disk's calls, so that the process can crash just before it.
+#[derive(Debug)]
+struct CrashingMarker {
+    marker: MemoryBootMarker,
+    disk: MemoryFileSystem,
+}
+
+impl BootMarker for CrashingMarker {
+    fn read_marker(&self) -> Option<Vec<u8>> {
+        self.marker.read_marker()
+    }
+
+    fn write_marker(&mut self, content: &[u8]) -> io::Result<()> {
+        self.disk.sync_directory("runtime")?;
+        self.marker.write_marker(content)
+    }
+}

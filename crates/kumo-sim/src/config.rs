@@ -1,0 +1,138 @@
+//! The shape of a simulated cluster.
+
+use std::time::Duration;
+
+use kumo_store::StorageConfig;
+use kumo_view::{RebaseStrategy, ViewConfig};
+use rand::{Rng, RngExt, seq::IndexedRandom};
+
+/// Nodes are numbered from 0: hubs first, then devices, then spare devices.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    /// Determines keys, delays and the topology.
+    pub seed: u64,
+    /// Admins and writers, which may be confirmers.
+    pub hub_count: usize,
+    /// The first this many hubs are the confirmers of the genesis record.
+    pub confirmer_count: usize,
+    /// Writers of the genesis record.
+    pub device_count: usize,
+    /// Running nodes that are not members at first.
+    pub spare_count: usize,
+    /// Whether every node starts with the genesis record, and not only node 0.
+    pub is_genesis_preinstalled: bool,
+    /// Delays and message faults.
+    pub network: NetworkConfig,
+    /// The longest fsync.
+    pub max_sync_delay: Duration,
+    /// The longest wait of the view worker between two steps.
+    pub max_view_delay: Duration,
+    /// Every node's storage limits.
+    pub storage: StorageConfig,
+    /// Every node's view limits.
+    pub view: ViewConfig,
+    /// A deliberate bug, to show that a checker can fail.
+    pub defect: Option<Defect>,
+}
+
+/// The behaviour of links that are not partitioned.
+#[derive(Clone, Copy, Debug)]
+pub struct NetworkConfig {
+    /// The shortest one-way delay.
+    pub min_delay: Duration,
+    /// The longest one-way delay.
+    pub max_delay: Duration,
+    /// The probability that a message is duplicated, or that a confirmer's is lost or overtaken.
+    pub fault_probability: f64,
+    /// The probability that two nodes have a link that the hierarchy does not need.
+    pub lateral_probability: f64,
+}
+
+/// A bug in the driver or the environment that breaks one promise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// fsync on devices reports success and does nothing.
+    IgnoredFsync,
+    /// A retry is sent with a new idempotency key.
+    ForgottenIdempotencyKey,
+    /// A wiped confirmer starts with the marker of a new key, and any number may be wiped.
+    ForgedBootMarker,
+    /// A write depends on less than its client has read: the read went to another node.
+    MissingDependencies,
+    /// One node's application differs from the others'.
+    DivergentApplication,
+    /// A membership change that was appended is answered with `no_quorum`.
+    RefusalAfterAppend,
+    /// Probes cross partitions, so a change is accepted with no majority reachable.
+    HiddenPartition,
+    /// Writes are refused while there is no majority.
+    RefusedOfflineWrites,
+    /// Links to the last device never deliver bulk messages.
+    StalledBulkLane,
+}
+
+impl ClusterConfig {
+    /// A cluster with production limits, a fast network and `hub_count` confirmers.
+    pub fn new(hub_count: usize, device_count: usize) -> Self {
+        Self {
+            seed: 0,
+            hub_count,
+            confirmer_count: hub_count,
+            device_count,
+            spare_count: 0,
+            is_genesis_preinstalled: false,
+            network: NetworkConfig {
+                min_delay: Duration::from_micros(200),
+                max_delay: Duration::from_millis(5),
+                fault_probability: 0.0,
+                lateral_probability: 0.0,
+            },
+            max_sync_delay: Duration::from_millis(2),
+            max_view_delay: Duration::from_millis(1),
+            storage: StorageConfig::default(),
+            view: ViewConfig::default(),
+            defect: None,
+        }
+    }
+
+    /// Draws a small cluster, often with limits so low that spilling and compaction happen.
+    pub(crate) fn draw(seed: u64, random: &mut impl Rng) -> Self {
+        let shapes = [
+            (1, 1),
+            (2, 2),
+            (3, 3),
+            (3, 3),
+            (3, 3),
+            (4, 3),
+            (4, 4),
+            (5, 3),
+            (5, 5),
+        ];
+        let (hub_count, confirmer_count) = choose(random, &shapes);
+        let mut config = Self::new(hub_count, random.random_range(1..=4));
+        config.seed = seed;
+        config.confirmer_count = confirmer_count;
+        config.spare_count = random.random_range(0..=1);
+        config.is_genesis_preinstalled = random.random();
+        config.network.max_delay = Duration::from_millis(choose(random, &[2, 20, 20, 100, 300]));
+        config.network.fault_probability = choose(random, &[0.0, 0.01, 0.1]);
+        config.network.lateral_probability = choose(random, &[0.0, 0.2, 0.6]);
+        config.max_sync_delay = Duration::from_millis(choose(random, &[1, 10, 150]));
+        config.max_view_delay = Duration::from_millis(choose(random, &[1, 10, 100]));
+        config.storage.wal_segment_bytes = choose(random, &[600, 5000, 1 << 20]);
+        config.storage.history_segment_checkpoints = choose(random, &[2, 8, 4096]);
+        config.storage.tail_memory_bytes = choose(random, &[0, 4000, 32 << 20]);
+        config.view.overlay_bytes = choose(random, &[300, 3000, 32 << 20]);
+        config.view.unflushed_bytes = choose(random, &[0, 1000, 12 << 20]);
+        config.view.cache_bytes = choose(random, &[0, 12 << 20]);
+        config.view.step_entry_count = choose(random, &[2, 16, 131_072]);
+        let strategies = [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix];
+        config.view.rebase_strategy = choose(random, &strategies);
+        config
+    }
+}
+
+/// Returns a random item of `items`, which must not be empty.
+pub(crate) fn choose<T: Copy>(random: &mut impl Rng, items: &[T]) -> T {
+    *items.choose(random).expect("items is not empty")
+}

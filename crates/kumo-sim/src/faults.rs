@@ -1,0 +1,291 @@
+//! Random faults and membership changes, within the fault model.
+
+use std::collections::BTreeMap;
+
+use kumo_chain::Role;
+use kumo_replica::ConfirmerState;
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::config::choose;
+use crate::{Backup, Cluster, Defect, NodeId, Violation};
+
+const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+const MAX_CLONE_COUNT: usize = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Fault {
+    Partition,
+    OneWayPartition,
+    LinkReset,
+    TopologyChange,
+    Pause,
+    Kill,
+    PowerLoss,
+    SitePowerLoss,
+    CrashAtCall,
+    Wipe,
+    Restore,
+    BitFlip,
+    CorruptView,
+    FullDisk,
+    FailedFsync,
+    ClockJump,
+    Clone,
+    Fork,
+    DeviceChange,
+    ConfirmerChange,
+}
+
+/// Each fault with its name in the statistics and its weight.
+const FAULTS: [(Fault, &str, usize); 20] = [
+    (Fault::Partition, "partition", 5),
+    (Fault::OneWayPartition, "one-way partition", 3),
+    (Fault::LinkReset, "link reset", 2),
+    (Fault::TopologyChange, "topology change", 1),
+    (Fault::Pause, "pause", 2),
+    (Fault::Kill, "kill", 2),
+    (Fault::PowerLoss, "power loss", 2),
+    (Fault::SitePowerLoss, "power loss of all hubs", 1),
+    (Fault::CrashAtCall, "scheduled crash", 5),
+    (Fault::Wipe, "wipe", 2),
+    (Fault::Restore, "restore", 3),
+    (Fault::BitFlip, "bit flip", 2),
+    (Fault::CorruptView, "corrupt view store", 1),
+    (Fault::FullDisk, "full disk", 2),
+    (Fault::FailedFsync, "failed fsync", 1),
+    (Fault::ClockJump, "clock jump", 2),
+    (Fault::Clone, "clone", 1),
+    (Fault::Fork, "fork", 1),
+    (Fault::DeviceChange, "device change", 3),
+    (Fault::ConfirmerChange, "confirmer change", 4),
+];
+
+/// Injects a random subset of the fault kinds, so that runs differ in which faults meet.
+pub(crate) struct FaultInjector {
+    faults: Vec<(Fault, &'static str)>,
+    backups: BTreeMap<NodeId, Backup>,
+    has_forked: bool,
+}
+
+impl FaultInjector {
+    pub fn new(random: &mut ChaCha8Rng) -> Self {
+        let probability = choose(random, &[0.15, 0.4, 0.9]);
+        let enabled = FAULTS
+            .into_iter()
+            .filter(|(fault, ..)| *fault == Fault::Partition || random.random_bool(probability));
+        let faults =
+            enabled.flat_map(|(fault, name, weight)| std::iter::repeat_n((fault, name), weight));
+        Self {
+            faults: faults.collect(),
+            backups: BTreeMap::new(),
+            has_forked: false,
+        }
+    }
+
+    pub fn inject_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), Violation> {
+        let (fault, name) = choose(random, &self.faults);
+        let node = random.random_range(0..cluster.nodes.len());
+        if !self.is_allowed(cluster, fault, node) {
+            return Ok(());
+        }
+        cluster.statistics.count_event(name);
+        match fault {
+            Fault::Partition | Fault::OneWayPartition => {
+                partition_network(cluster, fault, node, random)
+            }
+            Fault::LinkReset => cluster.reset_links(node),
+            Fault::TopologyChange => cluster.shuffle_topology(),
+            Fault::Pause => cluster.pause_node(node),
+            Fault::Kill | Fault::PowerLoss => cluster.stop_node(node, fault == Fault::PowerLoss),
+            Fault::SitePowerLoss => {
+                (0..cluster.config.hub_count).for_each(|hub| cluster.stop_node(hub, true))
+            }
+            Fault::CrashAtCall => {
+                cluster.crash_after_calls(node, random.random_range(0..16), random.random())
+            }
+            Fault::Wipe => cluster.wipe_disk(node),
+            Fault::Restore => match self.backups.get(&node) {
+                Some(backup) => cluster.restore_disk(node, backup),
+                None => self.back_up_disks(cluster),
+            },
+            Fault::BitFlip => cluster.flip_bit(node, ""),
+            Fault::CorruptView => cluster.corrupt_view(node),
+            Fault::FullDisk => cluster.set_free_bytes(node, Some(choose(random, &[0, 100, 1000]))),
+            Fault::FailedFsync => cluster.fail_next_sync(node),
+            Fault::ClockJump => {
+                let limit_ms = choose(random, &[1000, 50 * YEAR_MS, 70 * YEAR_MS]);
+                cluster.set_clock_offset(node, random.random_range(-limit_ms..limit_ms));
+            }
+            Fault::Clone => drop(cluster.clone_node(node)),
+            Fault::Fork => {
+                self.has_forked = true;
+                cluster.fork_node(node)?;
+            }
+            Fault::DeviceChange | Fault::ConfirmerChange => {
+                change_membership(cluster, fault, node, random)?
+            }
+        }
+        if matches!(fault, Fault::Wipe | Fault::Restore) && random.random() {
+            cluster.stop_node(node, true);
+        }
+        Ok(())
+    }
+
+    /// Undoes some faults of a random node, or of the network.
+    pub fn repair_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), Violation> {
+        match random.random_range(0..20) {
+            0..4 => cluster.heal_network(),
+            4 => self.back_up_disks(cluster),
+            _ => {}
+        }
+        for node in 0..cluster.nodes.len() {
+            if random.random_bool(0.4) {
+                if cluster.nodes[node].is_disk_failing && random.random() {
+                    cluster.set_free_bytes(node, None);
+                }
+                cluster.resume_node(node)?;
+                cluster.start_node(node)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn back_up_disks(&mut self, cluster: &Cluster) {
+        let nodes = 0..cluster.nodes.len();
+        self.backups = nodes
+            .map(|node| (node, cluster.back_up_disk(node)))
+            .collect();
+    }
+
+    fn is_allowed(&self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
+        let config = &cluster.config;
+        let is_hub = node < config.hub_count;
+        let clone_count =
+            cluster.nodes.len() - config.hub_count - config.device_count - config.spare_count;
+        match fault {
+            Fault::Wipe | Fault::Restore | Fault::BitFlip => {
+                !is_hub || self.can_lose_state(cluster, node)
+            }
+            Fault::Clone => {
+                !is_hub && clone_count < MAX_CLONE_COUNT && !cluster.nodes[node].is_forked
+            }
+            Fault::Fork => !is_hub && !self.has_forked,
+            Fault::DeviceChange => !is_hub,
+            Fault::ConfirmerChange => config.hub_count > 1,
+            _ => true,
+        }
+    }
+
+    /// Whether at most a minority of any confirmer set has lost state after `node` loses its own.
+    fn can_lose_state(&self, cluster: &mut Cluster, node: NodeId) -> bool {
+        if cluster.config.defect == Some(Defect::ForgedBootMarker) {
+            return true;
+        }
+        let hubs = 0..cluster.config.hub_count;
+        for hub in hubs.clone() {
+            if has_recovered(cluster, hub) {
+                cluster.nodes[hub].lost_state_at = None;
+            }
+        }
+        let can_change = self
+            .faults
+            .iter()
+            .any(|(fault, _)| *fault == Fault::ConfirmerChange);
+        let confirmer_count = if can_change {
+            get_min_confirmer_count(cluster)
+        } else {
+            cluster.config.confirmer_count
+        };
+        let lost = hubs.filter(|hub| *hub == node || cluster.nodes[*hub].lost_state_at.is_some());
+        lost.count() <= (confirmer_count - 1) / 2
+    }
+}
+
+/// Whether `hub` durably has the chain from the time of its loss, and votes again.
+fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
+    let node = &cluster.nodes[hub];
+    let (Some(status), Some(storage)) = (cluster.get_status(hub), cluster.get_storage(hub)) else {
+        return false;
+    };
+    !node.has_latent_damage
+        && node
+            .lost_state_at
+            .is_none_or(|count| storage.history().durable_checkpoint_count() >= count)
+        && status.confirmer_state != Some(ConfirmerState::Recovering)
+        && storage.chain().is_some()
+}
+
+/// A cluster that tolerates the loss of a disk keeps doing so.
+fn get_min_confirmer_count(cluster: &Cluster) -> usize {
+    if cluster.config.confirmer_count >= 3 {
+        3
+    } else {
+        1
+    }
+}
+
+fn partition_network(cluster: &mut Cluster, fault: Fault, node: NodeId, random: &mut ChaCha8Rng) {
+    let probability = choose(random, &[0.0, 0.3, 0.5]);
+    let others: Vec<_> = (0..cluster.nodes.len())
+        .filter(|other| *other != node)
+        .collect();
+    if fault == Fault::Partition {
+        let companions = others
+            .into_iter()
+            .filter(|_| random.random_bool(probability));
+        return cluster.isolate_nodes(&companions.chain([node]).collect::<Vec<_>>());
+    }
+    let is_outbound = random.random();
+    for other in others
+        .into_iter()
+        .filter(|_| !random.random_bool(probability))
+    {
+        let (sender, receiver) = if is_outbound {
+            (node, other)
+        } else {
+            (other, node)
+        };
+        cluster.block_direction(sender, receiver);
+    }
+}
+
+fn change_membership(
+    cluster: &mut Cluster,
+    fault: Fault,
+    node: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let hubs = 0..cluster.config.hub_count;
+    let Some(admin) = hubs
+        .clone()
+        .filter(|hub| cluster.nodes[*hub].is_responsive())
+        .choose(random)
+    else {
+        return Ok(());
+    };
+    let changes = if fault == Fault::DeviceChange {
+        let roles = choose::<&[Role]>(
+            random,
+            &[&[], &[Role::Reader], &[Role::Writer], &[Role::Writer]],
+        );
+        vec![cluster.build_change(node, roles)]
+    } else {
+        // The change names every hub, so that concurrent changes cannot combine to a smaller set.
+        let count = random.random_range(get_min_confirmer_count(cluster)..=hubs.end);
+        let confirmers = hubs.clone().sample(random, count);
+        let roles = [Role::Admin, Role::Writer, Role::Confirmer];
+        let get_roles = |hub| &roles[..2 + usize::from(confirmers.contains(&hub))];
+        hubs.map(|hub| cluster.build_change(hub, get_roles(hub)))
+            .collect()
+    };
+    cluster.change_membership(admin, changes).map(drop)
+}

@@ -1,0 +1,75 @@
+//! Runs a range of simulator seeds in parallel, or traces one.
+
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use clap::Parser;
+use kumo_sim::run_seed;
+use parking_lot::Mutex;
+
+/// Runs kumo's protocol, storage and view code under random faults, and checks its promises.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of consecutive seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The number of threads [default: one per core].
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Logs faults and replies (info), links and checkpoints (debug) or every message (trace).
+    #[arg(long)]
+    log: Option<tracing::Level>,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    if let Some(level) = arguments.log {
+        let subscriber = tracing_subscriber::fmt()
+            .with_max_level(level)
+            .without_time();
+        subscriber.with_target(false).with_ansi(false).init();
+    }
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let (start, next_seed) = (Instant::now(), AtomicU64::new(arguments.seed));
+    let (failure_count, totals) = (AtomicU64::new(0), Mutex::new(BTreeMap::<_, u64>::new()));
+    let run_seeds = || {
+        let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
+        for seed in seeds.take_while(|seed| seed - arguments.seed < arguments.count) {
+            match run_seed(seed) {
+                Ok(statistics) => {
+                    let counts = [
+                        ("event", statistics.event_count),
+                        ("checked view", statistics.checked_view_count),
+                    ];
+                    let mut totals = totals.lock();
+                    for (name, count) in statistics.counts.into_iter().chain(counts) {
+                        *totals.entry(name).or_default() += count;
+                    }
+                }
+                Err(violation) => {
+                    println!("seed {seed}: {violation}");
+                    failure_count.fetch_add(1, Ordering::Relaxed);
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..arguments.threads.unwrap_or(core_count) {
+            scope.spawn(run_seeds);
+        }
+    });
+    for (name, count) in totals.into_inner() {
+        println!("{count:>12} {name}");
+    }
+    let (seed_count, failure_count) = (arguments.count, failure_count.into_inner());
+    println!(
+        "{failure_count} of {seed_count} seeds failed in {:.1?}",
+        start.elapsed()
+    );
+    ExitCode::from(u8::from(failure_count > 0))
+}

@@ -1,0 +1,130 @@
+//! One random run: a workload under faults, then a liveness phase.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::config::choose;
+use crate::faults::FaultInjector;
+use crate::violation::violation;
+use crate::workload::draw_operation;
+use crate::{Cluster, ClusterConfig, Defect, NodeId, Statistics, Violation, WriteId, WriteState};
+
+const STEP_COUNTS: std::ops::Range<u32> = 30..120;
+
+/// Runs the simulation that `seed` determines.
+pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
+    run_seed_with_defect(seed, None)
+}
+
+/// Like [`run_seed`], with a deliberate bug.
+pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
+    let result = catch_unwind(AssertUnwindSafe(|| simulate(seed, defect)));
+    result.unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref::<&str>().copied());
+        Err(violation!(
+            Robustness,
+            "panic: {}",
+            message.unwrap_or_default()
+        ))
+    })
+}
+
+fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
+    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+    random.set_stream(1);
+    let config = ClusterConfig {
+        defect,
+        ..ClusterConfig::draw(seed, random)
+    };
+    tracing::info!("{config:?}");
+    let mut cluster = Cluster::start(config)?;
+    let mut injector = FaultInjector::new(random);
+    let fault_percent = choose(random, &[8, 15, 30]);
+    cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
+    for _ in 0..random.random_range(STEP_COUNTS) {
+        match random.random_range(0..100) {
+            percent if percent < fault_percent => injector.inject_fault(&mut cluster, random)?,
+            percent if percent < fault_percent + 20 => {
+                injector.repair_fault(&mut cluster, random)?
+            }
+            95.. => retry_writes(&mut cluster, random)?,
+            _ => {
+                let nodes =
+                    (0..cluster.nodes.len()).filter(|node| cluster.nodes[*node].is_responsive());
+                if let Some(node) = nodes.choose(random) {
+                    write_randomly(&mut cluster, node, random)?;
+                }
+            }
+        }
+        let limit_us = choose(random, &[100, 3000, 30_000, 300_000, 1_500_000]);
+        cluster.run_for(Duration::from_micros(random.random_range(0..limit_us)))?;
+    }
+    cluster.converge()?;
+    retry_writes(&mut cluster, random)?;
+    for node in 0..cluster.nodes.len() {
+        if cluster.nodes[node].is_responsive() {
+            write_randomly(&mut cluster, node, random)?;
+        }
+    }
+    cluster.converge()?;
+    cluster.check_histories()?;
+    Ok(summarize_run(cluster))
+}
+
+fn write_randomly(
+    cluster: &mut Cluster,
+    node: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let operation_count = if random.random_bool(0.002) {
+        300
+    } else {
+        choose(random, &[1, 1, 1, 1, 2, 6])
+    };
+    let operations: Vec<_> = (0..operation_count)
+        .map(|_| draw_operation(random))
+        .collect();
+    cluster
+        .write_operations(node, &operations, random.random_bool(0.2))
+        .map(drop)
+}
+
+/// Retries every write without a reply, and a few with one.
+fn retry_writes(cluster: &mut Cluster, random: &mut ChaCha8Rng) -> Result<(), Violation> {
+    for write in (0..cluster.checker.ledger.writes.len()).map(WriteId) {
+        if *cluster.get_write_state(write) == WriteState::Unknown || random.random_bool(0.05) {
+            cluster.retry_write(write)?;
+        }
+    }
+    Ok(())
+}
+
+fn summarize_run(cluster: Cluster) -> Statistics {
+    let chain = cluster.chain().clone();
+    let writes = (0..cluster.checker.ledger.writes.len()).map(WriteId);
+    let is_lost = |write: &WriteId| {
+        matches!(cluster.get_write_state(*write), WriteState::Saved(_))
+            && !cluster.is_confirmed(*write)
+    };
+    let counts = [
+        ("checkpoint", chain.checkpoint_count()),
+        ("confirmed entry", chain.confirmed_length()),
+        ("epoch change", chain.confirmers().epoch),
+        (
+            "closed log",
+            chain.logs().values().filter(|log| log.is_closed).count() as u64,
+        ),
+        (
+            "write lost with its only copy or a fork",
+            writes.filter(is_lost).count() as u64,
+        ),
+        ("simulated second", cluster.now().as_secs()),
+    ];
+    let mut statistics = cluster.statistics;
+    statistics.counts.extend(counts);
+    statistics
+}
