@@ -3,6 +3,7 @@
 use std::fs;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use kumo_cluster::subnet::Subnet;
 use reqwest::Method;
 use serde_json::{Value, json};
 
@@ -212,4 +213,29 @@ fn nodes_end_with_their_launcher_and_data_is_reused() {
             .iter()
             .all(|node| read_process_state(&node["pid"]).is_none())
     });
+}
+
+#[test]
+fn two_hosts_form_one_cluster() {
+    let subnet = Subnet::claim(None).unwrap();
+    let [first, second] = [0, 1].map(|index| subnet.get_listen_address(index).ip());
+    let clusters = [TestCluster::new(), TestCluster::new()];
+    let _launchers = [(&clusters[0], first), (&clusters[1], second)].map(|(cluster, host)| {
+        cluster.sandbox.spawn_launcher(&format!(
+            "cluster host --directory cluster --host {host} --hub-hosts {first},{second} --camp-hosts {second},{first} \
+             --base-port 27500 --secret test --confirmers 3 --camps 2 --devices 2"
+        ))
+    });
+    wait_until("both hosts are up", || {
+        clusters
+            .iter()
+            .all(|cluster| cluster.sandbox.get_path("cluster/cluster.json").exists())
+    });
+    let receipt = clusters[1].write("device-0000", "");
+    wait_until("the other host has the write", || {
+        clusters[0].get_receipt("device-0001", &receipt)["status"] == "confirmed"
+    });
+    clusters[0]
+        .sandbox
+        .assert_command_fails("cluster stop --directory cluster hub-01", "another host");
 }

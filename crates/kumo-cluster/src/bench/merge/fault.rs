@@ -91,13 +91,10 @@ impl Benchmark {
         if args.silent {
             cluster.get_emulator().set_partition(&[vec![node]]);
         }
-        let (kill_time, confirmed_at_kill) =
-            (Instant::now(), progress.borrow().get_backlog_count());
+        let kill_time = Instant::now();
         cluster.stop_nodes([node]);
         let killed_node = cluster.get_nodes()[node].name.clone();
-        print_step(format_args!(
-            "killed {killed_node} with {confirmed_at_kill} of the truck's operations confirmed"
-        ));
+        print_step(format_args!("killed {killed_node}"));
         let survivor = cluster.get_client(usize::from(node == 0));
         let receipt = write_with_retry(survivor, PAUSE_PROBE, &self.saved).await?;
         survivor.wait_for_confirmation(&receipt.id).await?;
@@ -110,6 +107,12 @@ impl Benchmark {
             cluster.get_emulator().set_partition(&[]);
         }
         cluster.start_nodes([node]).await?;
+        let earlier = progress
+            .borrow()
+            .list_checkpoints()
+            .take_while(|(time, _)| *time <= kill_time)
+            .last();
+        let confirmed_at_kill = earlier.map_or(0, |(_, backlog_count)| backlog_count);
         let kill_seconds = (kill_time - heal_time).as_secs_f64();
         Ok(Some(FaultReport {
             node,

@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kumo_log::LogId;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::setup::Setup;
 use crate::client::{Checkpoint, NodeClient, Page, repeat_until};
@@ -14,23 +15,23 @@ use crate::launcher::Cluster;
 
 /// Checkpoints are followed at several hubs, so that the loss of one does not look like a pause.
 const OBSERVED_HUB_COUNT: usize = 3;
-
-/// One checkpoint, as first seen at a hub.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Advance {
-    pub(super) time: Instant,
-    /// The truck's entries that are confirmed after it.
-    pub(super) backlog_count: u64,
-}
+/// A view can lag its chain, and only the status shows the chain, so the status is polled.
+const STATUS_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval for a hub on another host, where the requests share the truck's link.
+const REMOTE_STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The confirmation of the truck's backlog so far.
 #[derive(Clone, Debug)]
 pub(super) struct Progress {
     /// For each log of the truck, its confirmed length and its full length.
     log_lengths: HashMap<String, (u64, u64)>,
-    checkpoint_count: u64,
+    /// The index of the first checkpoint after the setup, where both lists below start.
+    first_index: u64,
+    /// When each checkpoint was first held by an observed hub.
+    checkpoint_times: Vec<Instant>,
+    /// The truck's entries that are confirmed after each checkpoint that a hub's view has applied.
+    backlog_counts: Vec<u64>,
     confirmed_length: u64,
-    pub(super) advances: Vec<Advance>,
     /// The confirmed length at which the whole backlog is confirmed, once that has happened.
     pub(super) target_length: Option<u64>,
 }
@@ -46,20 +47,32 @@ impl Progress {
                 .iter()
                 .map(|(log, &length)| (log.to_string(), (0, length)))
                 .collect(),
-            checkpoint_count,
+            first_index: checkpoint_count,
+            checkpoint_times: Vec::new(),
+            backlog_counts: Vec::new(),
             confirmed_length,
-            advances: Vec::new(),
             target_length: backlog_lengths.is_empty().then_some(confirmed_length),
         }
     }
 
+    fn get_next_index(&self) -> u64 {
+        self.first_index + self.backlog_counts.len() as u64
+    }
+
+    /// Records that a hub holds `checkpoint_count` checkpoints at `time`.
+    fn record_checkpoint_count(&mut self, checkpoint_count: u64, time: Instant) {
+        let count = checkpoint_count.saturating_sub(self.first_index) as usize;
+        self.checkpoint_times
+            .resize(count.max(self.checkpoint_times.len()), time);
+    }
+
     /// Ignores a checkpoint that another hub has already reported.
     fn add_checkpoint(&mut self, checkpoint: &Checkpoint, time: Instant) {
-        if checkpoint.index != self.checkpoint_count {
+        if checkpoint.index != self.get_next_index() {
             return;
         }
-        (self.checkpoint_count, self.confirmed_length) =
-            (checkpoint.index + 1, checkpoint.confirmed_length);
+        self.record_checkpoint_count(checkpoint.index + 1, time);
+        self.confirmed_length = checkpoint.confirmed_length;
         for (log, &length) in checkpoint.cuts.iter().flatten() {
             if let Some((confirmed_length, full_length)) = self.log_lengths.get_mut(log) {
                 *confirmed_length = length.min(*full_length);
@@ -70,10 +83,7 @@ impl Progress {
             .values()
             .map(|(confirmed_length, _)| confirmed_length)
             .sum();
-        self.advances.push(Advance {
-            time,
-            backlog_count,
-        });
+        self.backlog_counts.push(backlog_count);
         if self
             .log_lengths
             .values()
@@ -85,17 +95,23 @@ impl Progress {
     }
 
     pub(super) fn get_backlog_count(&self) -> u64 {
-        self.advances
-            .last()
-            .map_or(0, |advance| advance.backlog_count)
+        self.backlog_counts.last().copied().unwrap_or(0)
+    }
+
+    /// Returns the time of each checkpoint, and the truck's entries that are confirmed after it.
+    pub(super) fn list_checkpoints(&self) -> impl Iterator<Item = (Instant, u64)> {
+        self.checkpoint_times
+            .iter()
+            .copied()
+            .zip(self.backlog_counts.iter().copied())
     }
 
     /// Returns the longest time without a checkpoint between `start` and `end`, in seconds.
     pub(super) fn compute_longest_pause(&self, start: Instant, end: Instant) -> f64 {
         let times = self
-            .advances
+            .checkpoint_times
             .iter()
-            .map(|advance| advance.time)
+            .copied()
             .filter(|time| (start..end).contains(time));
         let times: Vec<Instant> = [start].into_iter().chain(times).chain([end]).collect();
         times
@@ -120,10 +136,24 @@ impl Observer {
             setup.confirmed_length,
         );
         let progress = Arc::new(watch::Sender::new(progress));
-        let hubs = cluster.list_hubs().rev().take(OBSERVED_HUB_COUNT);
-        let tasks = hubs
-            .map(|hub| follow_checkpoints(cluster.get_client(hub).clone(), progress.clone()))
-            .collect();
+        let mut tasks = JoinSet::new();
+        for hub in cluster.get_nodes()[cluster.list_hubs()]
+            .iter()
+            .rev()
+            .take(OBSERVED_HUB_COUNT)
+        {
+            let interval = if hub.is_local() {
+                STATUS_INTERVAL
+            } else {
+                REMOTE_STATUS_INTERVAL
+            };
+            tasks.spawn(follow_checkpoints(hub.client.clone(), progress.clone()));
+            tasks.spawn(follow_status(
+                hub.client.clone(),
+                interval,
+                progress.clone(),
+            ));
+        }
         Ok(Observer { progress, tasks })
     }
 
@@ -150,21 +180,33 @@ async fn follow_checkpoints(
     loop {
         let known_length = progress.borrow().confirmed_length;
         hub.wait_for_confirmed_length(known_length + 1).await?;
-        let time = Instant::now();
         let path = format!(
             "/v1/checkpoints?from={}&limit=1000",
-            progress.borrow().checkpoint_count
+            progress.borrow().get_next_index()
         );
         let page: Page<Checkpoint> = repeat_until(|| hub.get_json(&path), |_| true).await?;
         progress.send_modify(|progress| {
-            let time = progress
-                .advances
-                .last()
-                .map_or(time, |advance| advance.time.max(time));
+            let time = Instant::now();
             page.items
                 .iter()
                 .for_each(|checkpoint| progress.add_checkpoint(checkpoint, time));
         });
+    }
+}
+
+async fn follow_status(
+    hub: NodeClient,
+    interval: Duration,
+    progress: Arc<watch::Sender<Progress>>,
+) -> anyhow::Result<()> {
+    loop {
+        let status = hub.wait_for_status(|_| true).await?;
+        // No receiver waits for a time, so none is woken.
+        progress.send_if_modified(|progress| {
+            progress.record_checkpoint_count(status.checkpoint_count, Instant::now());
+            false
+        });
+        sleep(interval).await;
     }
 }
 
@@ -207,8 +249,6 @@ pub(super) async fn wait_for_peer(
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]

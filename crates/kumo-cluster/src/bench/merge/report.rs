@@ -186,7 +186,6 @@ impl Benchmark {
                 .compute_seconds(measurement.completion_times[fault.node]),
             ..fault
         });
-        let advances = &measurement.progress.advances;
         MergeReport {
             verified: verification.is_ok(),
             verification_error: verification
@@ -205,9 +204,10 @@ impl Benchmark {
             longest_confirmation_pause_seconds: measurement
                 .progress
                 .compute_longest_pause(measurement.heal_time, end),
-            checkpoint_count: advances
-                .iter()
-                .filter(|advance| (measurement.heal_time..end).contains(&advance.time))
+            checkpoint_count: measurement
+                .progress
+                .list_checkpoints()
+                .filter(|(time, _)| (measurement.heal_time..end).contains(time))
                 .count(),
             costs: self.summarize_costs(setup, measurement, &hubs),
             latencies: measurement.summarize_latencies(end),
@@ -216,11 +216,7 @@ impl Benchmark {
                 .ok()
                 .map(|verification| summarize_content(setup, &verification)),
             fault,
-            timeline: build_timeline(
-                setup,
-                measurement,
-                [&hub_seconds, &fleet_seconds, &truck_seconds],
-            ),
+            timeline: build_timeline(measurement, [&hub_seconds, &fleet_seconds, &truck_seconds]),
         }
     }
 
@@ -299,11 +295,7 @@ fn summarize_content(setup: &Setup, verification: &Verification) -> Content {
     }
 }
 
-fn build_timeline(
-    setup: &Setup,
-    measurement: &Measurement,
-    [hubs, fleet, truck]: [&Samples; 3],
-) -> Vec<Stage> {
+fn build_timeline(measurement: &Measurement, [hubs, fleet, truck]: [&Samples; 3]) -> Vec<Stage> {
     let find_time = |series: &[(Instant, u64)], percent: u64| {
         let threshold = (series.last()?.1 * percent / 100).max(1);
         series
@@ -313,10 +305,7 @@ fn build_timeline(
     };
     let upload = measurement.list_link_bytes(|bytes| bytes.sent);
     let download = measurement.list_link_bytes(|bytes| bytes.received);
-    let advances = measurement.progress.advances.iter();
-    let confirmed: Vec<_> = advances
-        .map(|advance| (advance.time, advance.backlog_count.min(setup.backlog_count)))
-        .collect();
+    let confirmed: Vec<_> = measurement.progress.list_checkpoints().collect();
     let stages = [
         ("truck link: first byte at a hub", find_time(&upload, 0)),
         ("truck link: 2% uploaded", find_time(&upload, 2)),

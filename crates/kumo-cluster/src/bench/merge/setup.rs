@@ -2,11 +2,12 @@
 
 use std::collections::HashMap;
 
+use anyhow::bail;
 use kumo_log::LogId;
 
 use super::Benchmark;
 use crate::bench::wait_until_quiet;
-use crate::client::NodeClient;
+use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
 
@@ -59,12 +60,32 @@ impl Benchmark {
         let confirmed_length = self.start_caught_up(&self.fleet).await?;
         print_step("waiting until every node is idle");
         wait_until_quiet(cluster).await?;
+        self.check_backlog_is_unknown(&backlog_lengths).await?;
         Ok(Setup {
             confirmed_length,
             missed_operation_count,
             backlog_count,
             backlog_lengths,
         })
+    }
+
+    /// Fails if the truck has reached a hub around the link emulator.
+    async fn check_backlog_is_unknown(
+        &self,
+        backlog_lengths: &HashMap<LogId, u64>,
+    ) -> anyhow::Result<()> {
+        for (log, length) in backlog_lengths {
+            let path = format!("/v1/operations/{log}:{}", length - 1);
+            match self.cluster.get_client(0).get_json::<Receipt>(path).await {
+                Ok(receipt) => bail!(
+                    "hub-00 has the truck's {} before the heal; a host's address must not be on this machine",
+                    receipt.id
+                ),
+                Err(error) if error.get_status() == Some(404) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
     }
 
     /// Starts `nodes`, and waits until they and all hubs have the length of the most advanced hub.
