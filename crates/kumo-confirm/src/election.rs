@@ -14,7 +14,7 @@ use crate::{
     confirmer::{BodyFetch, Role, Sender},
 };
 
-/// The election timeouts that a candidate allows for one phase, or for one step of fetching.
+/// The reply timeouts that a candidate allows for one phase, or for one step of fetching.
 const PHASE_TIMEOUT_COUNT: u32 = 2;
 
 /// Finds out whether an election can succeed, without disturbing a working leader.
@@ -263,7 +263,7 @@ impl Confirmer {
             };
             return self.start_leading(election.ballot, adoption, checkpoints, host.chain());
         }
-        let timeout = self.timing.get_election_timeout() * PHASE_TIMEOUT_COUNT;
+        let timeout = self.timing.get_reply_timeout() * PHASE_TIMEOUT_COUNT;
         if self.has_timed_out(election.progressed_at + timeout) {
             return self.defer_candidacy();
         }

@@ -14,7 +14,7 @@ use crate::{
 const MAX_PIPELINE_DEPTH: usize = 8;
 /// The same while checkpoints are full, which bounds the memory of their bodies.
 const MAX_FULL_PIPELINE_DEPTH: usize = 4;
-/// A leader that certifies nothing for this many election timeouts lets another one try.
+/// A leader that certifies nothing for this many reply timeouts lets another one try.
 const STALL_TIMEOUT_COUNT: u32 = 16;
 
 /// The state of an elected leader.
@@ -226,7 +226,7 @@ impl Confirmer {
         times.sort_unstable_by(|a, b| b.cmp(a));
         let quorum_seen_at = times[self.confirmers.majority() - 1];
         self.quorum_seen_at = self.quorum_seen_at.max(quorum_seen_at);
-        let timeout = self.timing.get_election_timeout();
+        let timeout = self.timing.get_reply_timeout();
         let stalled_at = leader.progressed_at + timeout * STALL_TIMEOUT_COUNT;
         let is_idle = leader.uncertified.is_empty();
         if quorum_seen_at.is_none_or(|seen_at| self.has_timed_out(seen_at + timeout)) {

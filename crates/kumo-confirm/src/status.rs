@@ -102,7 +102,10 @@ impl Confirmer {
 
     /// Whether that was within the election timeout.
     pub fn has_quorum(&self, now: Duration) -> bool {
-        let timeout = self.timing.get_election_timeout();
+        let timeout = match self.is_leader() {
+            true => self.timing.get_reply_timeout(),
+            false => self.timing.get_election_timeout(),
+        };
         self.quorum_seen_at()
             .is_some_and(|seen_at| now < seen_at + timeout)
     }

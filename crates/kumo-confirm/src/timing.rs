@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-/// The election timeout is at least this many round trips to a majority.
+/// The reply timeout is at least this many round trips to a majority.
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 3;
 /// The most doublings of the election timeout.
 const MAX_BACKOFF_LEVEL: u32 = 5;
 /// A round that lasts fewer timeouts than this doubles the timeout. This many more halve it again.
 const STABLE_TIMEOUT_COUNT: u32 = 6;
-const MAX_ELECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Timing parameters. They affect liveness only.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -67,12 +67,19 @@ impl Timing {
         }
     }
 
+    /// How long a leader or candidate may be silent. Both send periodically, whatever the round trip.
     pub(crate) fn get_election_timeout(&self) -> Duration {
+        (self.config.min_election_timeout * (1 << self.backoff_level)).min(MAX_TIMEOUT)
+    }
+
+    /// How long a leader or candidate waits for the replies of a majority.
+    pub(crate) fn get_reply_timeout(&self) -> Duration {
         let round_trips = self
             .majority_round_trip
             .saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
-        let backed_off = self.config.min_election_timeout * (1 << self.backoff_level);
-        backed_off.max(round_trips).min(MAX_ELECTION_TIMEOUT)
+        self.get_election_timeout()
+            .max(round_trips)
+            .min(MAX_TIMEOUT)
     }
 
     /// The time between checkpoints that are not full. It spreads the pipeline over a round trip.

@@ -1,0 +1,256 @@
+//! Latency, message counts and progress, in virtual time.
+
+use std::time::Duration;
+
+use kumo_confirm::{PROBE_LIFETIME, WaitReason};
+use rand::RngExt;
+
+use crate::{
+    node::{Entry, Restart, get_key},
+    simulation::{Conditions, Simulation},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Returns a cluster that has been stable for a while, and its leader.
+fn start_cluster(confirmer_count: usize, round_trip_ms: u64) -> (Simulation, usize) {
+    let conditions = Conditions::with_round_trip(round_trip_ms);
+    let mut simulation = Simulation::new(confirmer_count, confirmer_count, conditions, 0);
+    simulation.run_for(30 * SECOND);
+    let leader = simulation.find_leader().expect("a leader is elected");
+    (simulation, leader)
+}
+
+fn expect_confirmation(simulation: &mut Simulation, node: usize, limit: Duration) {
+    let elapsed = simulation
+        .measure_confirmation(node)
+        .expect("the write is confirmed");
+    println!("confirmed after {elapsed:?}");
+    assert!(
+        elapsed <= limit,
+        "confirmation took {elapsed:?}, expected at most {limit:?}"
+    );
+}
+
+#[test]
+fn new_cluster_confirms_without_waiting_for_a_timeout() {
+    for confirmer_count in [1, 2, 3, 15] {
+        let conditions = Conditions::with_round_trip(1);
+        let mut simulation = Simulation::new(confirmer_count, confirmer_count, conditions, 0);
+        expect_confirmation(&mut simulation, 0, 20 * MILLISECOND);
+    }
+}
+
+#[test]
+fn one_round_trip_confirms_with_real_signatures() {
+    let (mut simulation, leader) = start_cluster(15, 100);
+    simulation
+        .nodes
+        .iter_mut()
+        .for_each(|node| node.host.uses_signatures = true);
+    expect_confirmation(&mut simulation, leader, 102 * MILLISECOND);
+    simulation.run_for(50 * MILLISECOND);
+    assert!(
+        simulation
+            .nodes
+            .iter()
+            .all(|node| node.host.disk.history.len() == 1)
+    );
+}
+
+#[test]
+fn invalid_signatures_certify_nothing() {
+    let (mut simulation, leader) = start_cluster(3, 10);
+    simulation.nodes[leader].host.uses_signatures = true;
+    simulation.write(leader);
+    simulation.run_for(5 * SECOND);
+    assert!(simulation.certified.0.is_empty());
+}
+
+#[test]
+fn pipelined_checkpoints_get_one_signature_per_confirmer() {
+    let (mut simulation, leader) = start_cluster(15, 100);
+    for _ in 0..200 {
+        simulation.write(leader);
+        simulation.run_for(30 * MILLISECOND);
+    }
+    simulation.run_for(150 * MILLISECOND);
+    assert_eq!(simulation.certified.0.len(), 200);
+    assert_eq!(simulation.sent_signature_count, 200 * 14);
+}
+
+#[test]
+fn idle_cluster_writes_nothing() {
+    let (mut simulation, leader) = start_cluster(5, 100);
+    expect_confirmation(&mut simulation, leader, SECOND);
+    simulation.run_for(SECOND);
+    let (persist_count, round) = (simulation.persist_count, simulation.highest_round);
+    simulation.run_for(60 * SECOND);
+    assert_eq!(
+        (simulation.persist_count, simulation.highest_round),
+        (persist_count, round)
+    );
+    assert_eq!(simulation.certified.0.len(), 1);
+    for node in &simulation.nodes {
+        assert_eq!(node.confirmer.leader(), Some(get_key(leader)));
+        assert!(node.confirmer.has_quorum(simulation.now));
+        assert!(node.host.disk.bodies.len() <= 1);
+    }
+}
+
+#[test]
+fn failover_takes_under_two_seconds() {
+    let (mut simulation, _) = start_cluster(15, 100);
+    let mut dead_nodes = Vec::new();
+    for _ in 0..7 {
+        let is_live_leader = |node: &usize| {
+            simulation.nodes[*node].confirmer.is_leader() && !dead_nodes.contains(node)
+        };
+        let leader = (0..15).find(is_live_leader).expect("a leader is elected");
+        simulation.write(leader);
+        simulation.run_for(70 * MILLISECOND);
+        simulation.isolate(leader);
+        dead_nodes.push(leader);
+        let writer = (0..15)
+            .find(|node| !dead_nodes.contains(node))
+            .expect("a node is alive");
+        expect_confirmation(&mut simulation, writer, 1500 * MILLISECOND);
+        simulation.run_for(10 * SECOND);
+    }
+}
+
+#[test]
+fn slow_network_keeps_one_leader() {
+    for round_trip_ms in [2000, 6000] {
+        let (mut simulation, leader) = start_cluster(15, round_trip_ms);
+        let round_trip = Duration::from_millis(round_trip_ms);
+        simulation.isolate(leader);
+        expect_confirmation(&mut simulation, (leader + 1) % 15, 7 * round_trip);
+        let round = simulation.highest_round;
+        simulation.run_for(60 * SECOND);
+        assert_eq!(simulation.highest_round, round);
+    }
+}
+
+#[test]
+fn overloaded_confirmers_keep_confirming() {
+    let (mut simulation, _) = start_cluster(7, 10);
+    for step in 0..3000 {
+        // Each process runs for at most 100 ms, then stalls for up to 3 s.
+        for node in 0..7 {
+            if simulation.paused_until[node] + 100 * MILLISECOND <= simulation.now {
+                let stall = simulation.random.random_range(0..3000) * MILLISECOND;
+                simulation.paused_until[node] = simulation.now + stall;
+            }
+        }
+        if step % 20 == 0 {
+            simulation.write(step % 7);
+        }
+        simulation.run_for(100 * MILLISECOND);
+    }
+    let (confirmed_count, round) = (simulation.certified.0.len(), simulation.highest_round);
+    println!("{confirmed_count} of 150 writes confirmed in {round} rounds");
+    assert!(confirmed_count >= 135 && round <= 20);
+}
+
+#[test]
+fn leader_that_cannot_receive_is_replaced() {
+    let (mut simulation, leader) = start_cluster(5, 100);
+    simulation
+        .cut_links
+        .extend((0..5).map(|other| (other, leader)));
+    expect_confirmation(&mut simulation, (leader + 1) % 5, 3 * SECOND);
+}
+
+#[test]
+fn leader_with_a_full_disk_is_replaced() {
+    let (mut simulation, leader) = start_cluster(3, 100);
+    simulation.nodes[leader].host.is_disk_full = true;
+    expect_confirmation(&mut simulation, (leader + 1) % 3, 2 * SECOND);
+}
+
+#[test]
+fn isolated_or_restarted_follower_does_not_disturb_the_leader() {
+    let (mut simulation, leader) = start_cluster(3, 100);
+    let (follower, round) = ((leader + 1) % 3, simulation.highest_round);
+    simulation.cut_links.insert((leader, follower));
+    simulation.run_for(10 * SECOND);
+    simulation.cut_links.clear();
+    for restart in [
+        Restart::Crash,
+        Restart::PowerLoss,
+        Restart::Restore(Default::default()),
+    ] {
+        simulation.restart(follower, restart);
+        simulation.run_for(2 * SECOND);
+        assert!(simulation.nodes[follower].confirmer.is_current());
+    }
+    assert_eq!(
+        (simulation.find_leader(), simulation.highest_round),
+        (Some(leader), round)
+    );
+}
+
+#[test]
+fn rebooted_majority_waits_for_all_confirmers_or_the_operator() {
+    let (mut simulation, _) = start_cluster(3, 10);
+    simulation.isolate(2);
+    simulation.restart(0, Restart::PowerLoss);
+    let entry = simulation.write(1);
+    simulation.run_for(20 * SECOND);
+    assert!(!simulation.is_confirmed(entry));
+    let get_reason = |node: usize| {
+        simulation.nodes[node]
+            .confirmer
+            .get_wait_reason(simulation.now)
+    };
+    let recovering = WaitReason::Recovering {
+        current_count: 1,
+        required_count: 2,
+        unreachable_count: 1,
+    };
+    assert_eq!(get_reason(0), Some(recovering));
+    assert_eq!(
+        get_reason(2),
+        Some(WaitReason::NoMajority {
+            reachable_count: 1,
+            required_count: 2
+        })
+    );
+    simulation.nodes[0].confirmer.trust_disk();
+    expect_confirmation(&mut simulation, 1, SECOND);
+}
+
+#[test]
+fn new_epoch_confirms_without_waiting_for_a_timeout() {
+    for offset in [0, 1] {
+        let (mut simulation, leader) = start_cluster(3, 10);
+        let change = Entry::SetConfirmer {
+            id: 0,
+            node: (leader + offset) % 3,
+            is_confirmer: false,
+        };
+        simulation.write_entry(leader, change);
+        simulation.run_for(MILLISECOND);
+        expect_confirmation(&mut simulation, leader, 350 * MILLISECOND);
+        assert!(simulation.is_confirmed(change));
+    }
+}
+
+#[test]
+fn probe_completes_only_through_a_majority_and_only_in_its_lifetime() {
+    let (mut simulation, _) = start_cluster(3, 10);
+    simulation.isolate(0);
+    let now = simulation.now;
+    let probes = [0, 1].map(|node| {
+        simulation.nodes[node]
+            .confirmer
+            .start_probe(now)
+            .expect("a confirmer")
+    });
+    simulation.run_for(PROBE_LIFETIME);
+    simulation.cut_links.clear();
+    simulation.run_for(SECOND);
+    assert_eq!(simulation.completed_probes, probes[1..]);
+}
