@@ -1,17 +1,17 @@
 //! The handle of a running node.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kumo_chain::Change;
-use kumo_log::{DatabaseId, EntryId, PublicKey};
+use kumo_log::{DatabaseId, EntryId, Keypair, PublicKey};
 use kumo_replica::{Idempotency, Reply, Request, RequestError, Status};
 use kumo_store::HistoryReader;
-use kumo_transport::Transport;
+use kumo_transport::{EnrolmentRequest, Transport};
 use kumo_view::{Application, Receipt, ViewHandle, ViewKind, ViewReader};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
 use crate::{DataDirectory, NodeError, Settings, SetupError};
@@ -79,7 +79,7 @@ pub struct Node {
 struct Inner {
     runtime: Runtime,
     database: DatabaseId,
-    public_key: PublicKey,
+    keypair: Keypair,
     settings: Settings,
 }
 
@@ -106,12 +106,14 @@ impl Node {
         let inner = Inner {
             runtime,
             database: identity.database,
-            public_key: identity.public_key(),
+            keypair: identity.keypair,
             settings,
         };
-        Ok(Self {
-            inner: Arc::new(inner),
-        })
+        let inner = Arc::new(inner);
+        if let Some(requests) = inner.runtime.transport.take_enrolment_requests() {
+            tokio::spawn(serve_enrolments(Arc::downgrade(&inner), requests));
+        }
+        Ok(Self { inner })
     }
 
     /// The id of the node's database.
@@ -121,7 +123,7 @@ impl Node {
 
     /// The node's member key.
     pub fn public_key(&self) -> PublicKey {
-        self.inner.public_key
+        self.inner.keypair.public_key()
     }
 
     /// The settings in effect.
@@ -309,8 +311,24 @@ impl Node {
         }
     }
 
+    pub(crate) fn keypair(&self) -> &Keypair {
+        &self.inner.keypair
+    }
+
     fn shared(&self) -> &Shared {
         &self.inner.runtime.shared
+    }
+}
+
+/// Answers enrolment requests one at a time, without keeping an idle node alive.
+async fn serve_enrolments(node: Weak<Inner>, mut requests: mpsc::Receiver<EnrolmentRequest>) {
+    while let Some(request) = requests.recv().await
+        && let Some(inner) = node.upgrade()
+    {
+        let node = Node { inner };
+        let response = node.answer_enrolment(request.peer, &request.bytes).await;
+        // A device that has disconnected repeats its request.
+        let _ = request.response.send(response);
     }
 }
 

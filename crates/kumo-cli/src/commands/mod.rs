@@ -3,6 +3,7 @@
 mod bundle;
 mod import;
 mod init;
+mod invite;
 mod list;
 mod member;
 mod serve;
@@ -23,6 +24,10 @@ pub enum Command {
     Demo(kumo_cluster::DemoArguments),
     /// Create a database, or an identity for an existing one.
     Init(init::InitArguments),
+    /// Print an expiring, single-use token that enrols one new device. Run it on an admin's node.
+    Invite(Connected<invite::InviteArguments>),
+    /// Create an identity and enrol it with a token from `kumo invite`.
+    Join(invite::JoinArguments),
     /// Run a node until SIGINT or SIGTERM.
     Serve(serve::ServeArguments),
     /// Show the node's state, and why confirmation is waiting.
@@ -144,6 +149,8 @@ impl Command {
             Self::Cluster(command) => command.run(is_json),
             Self::Bench(command) => command.run(is_json),
             Self::Init(arguments) => init::initialize_node(arguments, is_json),
+            Self::Invite(command) => command.call(is_json, invite::print_invitation),
+            Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),
             Self::Serve(arguments) => serve::serve_node(arguments, is_json),
             Self::Status(command) => command.call(is_json, status::print_status),
             Self::Console(connection) => {

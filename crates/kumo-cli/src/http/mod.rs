@@ -8,6 +8,7 @@ mod error;
 mod error_codes;
 mod events;
 mod history;
+pub mod invitations;
 mod ledger;
 pub mod limits;
 mod members;
@@ -80,6 +81,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(events::stream_events))
         .routes(routes!(members::list_members, members::post_members))
         .routes(routes!(members::delete_member))
+        .routes(routes!(invitations::post_invitation))
         .routes(routes!(status::get_status))
         .routes(routes!(status::put_clock))
         .routes(routes!(status::trust_disk))

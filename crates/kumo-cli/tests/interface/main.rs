@@ -2,6 +2,7 @@
 
 mod access;
 mod commands;
+mod invitations;
 mod members;
 mod operations;
 mod reads;

@@ -70,9 +70,9 @@ pub fn send_request(request: RequestBuilder) -> Response {
 }
 
 impl TestNode {
-    /// Runs `kumo init` with `arguments`.
-    pub fn initialize(arguments: &[&str]) -> Self {
-        let mut node = Self {
+    /// A node whose data directory does not exist yet.
+    pub fn create() -> Self {
+        Self {
             root: tempfile::tempdir().unwrap(),
             process: None,
             client: Client::builder()
@@ -84,13 +84,21 @@ impl TestNode {
             api_url: String::new(),
             listen_address: "127.0.0.1:0".to_owned(),
             token: String::new(),
-        };
-        node.identity = node.run_json(&[&["init"], arguments].concat());
-        node.token = std::fs::read_to_string(node.data_directory().join("api-token"))
-            .unwrap()
-            .trim()
-            .to_owned();
+        }
+    }
+
+    /// Runs `kumo init` with `arguments`.
+    pub fn initialize(arguments: &[&str]) -> Self {
+        let mut node = Self::create();
+        node.set_up(&[&["init"], arguments].concat());
         node
+    }
+
+    /// Runs a command that creates the node's identity.
+    pub fn set_up(&mut self, arguments: &[&str]) {
+        self.identity = self.run_json(arguments);
+        let token = std::fs::read_to_string(self.data_directory().join("api-token")).unwrap();
+        self.token = token.trim().to_owned();
     }
 
     /// Starts the only node of a new database, named `hub`.

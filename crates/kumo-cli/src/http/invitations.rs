@@ -1,0 +1,73 @@
+//! Invitations.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use kumo_chain::Role;
+use kumo_node::InvitationError;
+use serde::{Deserialize, Serialize};
+use unicode_normalization::UnicodeNormalization;
+use utoipa::ToSchema;
+
+use super::ApiState;
+use super::error::{ApiError, ApiResult};
+use super::limits::MAX_JSON_BYTES;
+use super::request::{Parameters, parse_json, read_body};
+
+/// The terms of a new invitation.
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvitationRequest {
+    /// The new member's name, which no current member may have.
+    name: String,
+    /// Any of `admin`, `writer` and `reader`.
+    #[schema(value_type = Vec<String>, min_items = 1)]
+    roles: Vec<Role>,
+    /// How long the token is valid, up to 30 days.
+    lifetime_seconds: u64,
+}
+
+/// A new invitation.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct InvitationItem {
+    /// The secret for `kumo join`.
+    pub token: String,
+    /// The new member's name.
+    pub name: String,
+    /// When the token expires, by this node's clock, in milliseconds since 1970.
+    pub expires_at_ms: i64,
+    /// The addresses at which the new device looks for this node.
+    pub addresses: Vec<String>,
+}
+
+/// Creates an expiring, single-use token with which a new device enrols itself.
+///
+/// This node must be an admin. When the token is used, it must be running and reach a majority of confirmers.
+#[utoipa::path(post, path = "/v1/invitations", request_body = InvitationRequest,
+    responses((status = 200, description = "The invitation", body = InvitationItem)))]
+pub async fn post_invitation(
+    State(state): State<ApiState>,
+    _parameters: Parameters,
+    body: Body,
+) -> ApiResult<Json<InvitationItem>> {
+    let request: InvitationRequest = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+    let name: String = request.name.nfc().collect();
+    let roles = request.roles.into_iter().collect();
+    let lifetime = Duration::from_secs(request.lifetime_seconds);
+    match state.node.create_invitation(&name, roles, lifetime) {
+        Ok(invitation) => Ok(Json(InvitationItem {
+            token: invitation.to_string(),
+            name,
+            expires_at_ms: invitation.expires_at_ms(),
+            addresses: invitation
+                .addresses()
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+        })),
+        Err(InvitationError::Node(error)) => Err(error.into()),
+        Err(error) => Err(ApiError::bad_request(error)),
+    }
+}
