@@ -48,8 +48,8 @@ pub struct MergeArgs {
     /// Seconds for which they write before the heal; gives the idle confirmation latency.
     #[arg(long, default_value_t = 1)]
     warmup_seconds: u32,
-    /// Offline writes in flight per sync group. More shortens the setup and adds heads.
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+    /// Offline writes in flight per sync group, at most one per device. Fewer take longer and give fewer heads.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u8).range(1..))]
     backlog_concurrency: u8,
     /// Offline operations per request. More than 1 shortens the setup, but is not the standard.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
