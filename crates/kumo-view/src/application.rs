@@ -29,7 +29,8 @@ pub trait Application: Send + Sync + 'static {
     fn reasons(&self) -> &'static [Reason];
 
     /// Declares the keys that follow from `operation` alone. The engine reads the declared keys of a
-    /// whole batch at once, and the `n`th one is [`Slot::declared`]`(n)` in the transaction.
+    /// whole batch at once, and the `n`th one is [`Slot::declared`]`(n)` in the transaction. `keys`
+    /// may hold the keys of other operations, so this only pushes to it.
     fn declare_keys(&self, operation: &[u8], keys: &mut KeyList);
 
     /// Executes `operation`. The engine discards the transaction's writes if it is rejected.

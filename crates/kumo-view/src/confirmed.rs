@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use kumo_log::{DecodeError, Hash, codec};
+use kumo_order::EntryLocation;
 use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Application, Digest, OutcomeCode, ViewError,
     digest::EntryHash,
-    execution::{ChangeTracker, Executor, OrderedBatch, RowChanges},
+    execution::{ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_COUNT, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
 };
@@ -118,21 +119,30 @@ impl ConfirmedView {
     ) -> Result<RowChanges, ViewError> {
         let base = self.build_stack();
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
-        let mut slots = Vec::with_capacity(items.len() * 3 / 2);
-        let mut slot_ends = Vec::with_capacity(items.len());
-        for &item in items {
-            executor.declare_slots(batch.get_entry(item).payload, |slot| slots.push(slot));
-            slot_ends.push(slots.len() as u32);
+        let mut declared = DeclaredSlots::with_capacity(items.len());
+        for chunk in items.chunks(PREFETCH_COUNT) {
+            append_entries(&mut self.point.digest, batch, chunk);
+            executor.declare_slots(
+                chunk.iter().map(|&item| batch.get_entry(item).payload),
+                &mut declared,
+            );
         }
         executor.table.load_new_slots(&base)?;
-        let mut start = 0;
-        for (&item, &end) in items.iter().zip(&slot_ends) {
-            let declared = slots[start..end as usize].iter().copied();
-            let (context, payload) = (batch.get_context(item), batch.get_entry(item).payload);
-            outcomes.push(executor.execute_entry(&context, payload, declared, &base)?);
-            self.tracker
-                .record_accesses(&executor.table, executor.accesses());
-            start = end as usize;
+        for (chunk, start) in items
+            .chunks(PREFETCH_COUNT)
+            .zip((0..).step_by(PREFETCH_COUNT))
+        {
+            batch.prefetch_entries(chunk);
+            executor
+                .table
+                .prefetch_values(declared.iter_slots(start..start + chunk.len()));
+            for (&item, offset) in chunk.iter().zip(start..) {
+                let slots = declared.iter_slots(offset..offset + 1);
+                let (context, payload) = (batch.get_context(item), batch.get_entry(item).payload);
+                outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
+                self.tracker
+                    .record_accesses(&executor.table, executor.accesses());
+            }
         }
         let table = &executor.table;
         Ok(self
@@ -140,8 +150,16 @@ impl ConfirmedView {
             .take_changes(table, |slot| table.get_value(slot)))
     }
 
-    /// Adds changes that the overlay computed.
-    pub fn adopt_changes(&mut self, changes: RowChanges) {
+    /// Appends the entries of `batch` at `items`, whose `changes` the overlay computed.
+    pub fn adopt_entries(
+        &mut self,
+        batch: &OrderedBatch,
+        items: &[EntryLocation],
+        changes: RowChanges,
+    ) {
+        for chunk in items.chunks(PREFETCH_COUNT) {
+            append_entries(&mut self.point.digest, batch, chunk);
+        }
         let table = &mut self.executor.table;
         if table.slot_count() > 0 {
             for (key, value) in changes.layer.iter() {
@@ -164,7 +182,7 @@ impl ConfirmedView {
         self.layers.push(layer);
     }
 
-    /// Appends `batch`, whose changes have been pushed, to the confirmed order.
+    /// Records the checkpoints of `batch`, whose entries have all been executed or adopted.
     pub fn finish_batch(
         &mut self,
         batch: &OrderedBatch,
@@ -172,10 +190,6 @@ impl ConfirmedView {
         checkpoint_count: u64,
         last_hash: Hash,
     ) {
-        for &item in &batch.order {
-            let hash = EntryHash::new(batch.get_id(item), batch.get_bytes(item));
-            self.point.digest.push_entry(hash);
-        }
         self.point.checkpoint_count = checkpoint_count;
         self.point.last_hash = last_hash;
         self.layers
@@ -196,5 +210,14 @@ impl ConfirmedView {
         self.layers = LayerList::default();
         self.flushed_length = self.point.digest.length;
         Ok(())
+    }
+}
+
+/// Appends the entries of `batch` at `items` to the order of `digest`, and leaves them in the cache.
+#[inline]
+fn append_entries(digest: &mut Digest, batch: &OrderedBatch, items: &[EntryLocation]) {
+    batch.prefetch_entries(items);
+    for &item in items {
+        digest.push_entry(EntryHash::new(batch.get_id(item), batch.get_bytes(item)));
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::MutexGuard;
 use crate::{
     Context, Event, Outcome, OutcomeCode, ViewError, Writer,
     digest::EntryHash,
-    execution::{ChangeTracker, Executor, SlotId},
+    execution::{ChangeTracker, DeclaredSlots, Executor},
     handle::Shared,
     published::{LocalWrite, Published},
     rows::RowStack,
@@ -36,7 +36,7 @@ pub struct WriteGuard<'a> {
     first: EntryId,
     executor: Executor,
     tracker: ChangeTracker,
-    declared: Vec<SlotId>,
+    declared: DeclaredSlots,
     outcomes: Vec<OutcomeCode>,
     /// The offsets of the rejected operations that may use escrow.
     escrow_rejections: Vec<u64>,
@@ -64,7 +64,7 @@ impl<'a> WriteGuard<'a> {
             first: EntryId { log, index },
             executor: Executor::new(shared.application.clone()),
             tracker: ChangeTracker::default(),
-            declared: Vec::new(),
+            declared: DeclaredSlots::default(),
             outcomes: Vec::new(),
             escrow_rejections: Vec::new(),
             published,
@@ -96,10 +96,10 @@ impl<'a> WriteGuard<'a> {
         &mut self,
         operations: impl IntoIterator<Item = &'b [u8]>,
     ) -> Result<(), ViewError> {
-        for operation in operations {
-            self.executor
-                .declare_slots(wrap_operation(operation), |_| {});
-        }
+        self.executor.declare_slots(
+            operations.into_iter().map(wrap_operation),
+            &mut self.declared,
+        );
         let result = self.executor.table.load_new_slots(&self.rows);
         self.shared.report_damage(&self.published, result)
     }
@@ -158,7 +158,7 @@ impl<'a> WriteGuard<'a> {
             index: self.first.index + self.outcomes.len() as u64,
             ..self.first
         };
-        let (declared, writer) = (self.declared.iter().copied(), &self.writer);
+        let (declared, writer) = (self.declared.iter_slots(0..1), &self.writer);
         let prepared = self.executor.prepare_operation(
             &Context { id, writer },
             operation,
@@ -169,7 +169,7 @@ impl<'a> WriteGuard<'a> {
             self.load_slots(prepared)?;
         }
         let payload = wrap_operation(prepared.as_deref().unwrap_or(operation));
-        let (declared, writer) = (self.declared.iter().copied(), &self.writer);
+        let (declared, writer) = (self.declared.iter_slots(0..1), &self.writer);
         let code =
             self.executor
                 .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;
@@ -186,7 +186,7 @@ impl<'a> WriteGuard<'a> {
     fn load_slots(&mut self, operation: &[u8]) -> Result<(), ViewError> {
         self.declared.clear();
         self.executor
-            .declare_slots(wrap_operation(operation), |slot| self.declared.push(slot));
+            .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
         self.executor.table.load_new_slots(&self.rows)
     }
 }

@@ -3,6 +3,7 @@
 use kumo_log::{Entry, EntryId, Slice};
 use kumo_order::EntryLocation;
 
+use super::prefetch::{prefetch, read_ends};
 use crate::{Context, Writer};
 
 /// Consecutive entries of the order.
@@ -22,6 +23,12 @@ impl OrderedBatch {
     /// The position after the last entry.
     pub fn end(&self) -> u64 {
         self.start + self.order.len() as u64
+    }
+
+    /// Loads the bytes of the entries at `items` into the cache.
+    #[inline]
+    pub fn prefetch_entries(&self, items: &[EntryLocation]) {
+        prefetch(items.iter().map(|&item| read_ends(self.get_bytes(item))));
     }
 
     #[inline]

@@ -1,13 +1,13 @@
 //! Runs one entry against a slot table.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use kumo_log::Payload;
 
-use super::{SlotId, SlotTable, Value};
+use super::{KeyKind, SlotId, SlotTable, Value};
 use crate::{
     Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Slot,
-    Transaction, ViewError, application::is_application_key, rows::RowStack,
+    Transaction, ViewError, rows::RowStack,
 };
 
 /// A slot that an entry used, and its value before the entry.
@@ -15,6 +15,42 @@ use crate::{
 pub(crate) struct Access {
     pub slot: SlotId,
     pub before: Value,
+}
+
+/// The declared slots of consecutive entries.
+#[derive(Default)]
+pub(crate) struct DeclaredSlots {
+    slots: Vec<SlotId>,
+    ends: Vec<u32>,
+}
+
+impl DeclaredSlots {
+    pub fn with_capacity(entry_count: usize) -> Self {
+        Self {
+            slots: Vec::with_capacity(2 * entry_count),
+            ends: Vec::with_capacity(entry_count),
+        }
+    }
+
+    /// The slots of the entries at `offsets`, which must not be empty.
+    #[inline]
+    pub fn iter_slots(
+        &self,
+        offsets: Range<usize>,
+    ) -> impl ExactSizeIterator<Item = SlotId> + Clone {
+        let start = offsets
+            .start
+            .checked_sub(1)
+            .map_or(0, |previous| self.ends[previous]);
+        self.slots[start as usize..self.ends[offsets.end - 1] as usize]
+            .iter()
+            .copied()
+    }
+
+    pub fn clear(&mut self) {
+        self.slots.clear();
+        self.ends.clear();
+    }
 }
 
 /// An application, a slot table and the buffers that executing needs.
@@ -44,16 +80,23 @@ impl Executor {
         Self::new(self.application.clone())
     }
 
-    /// Interns the keys that `payload` declares, and passes their slots to `push_slot`.
+    /// Interns the keys that each of `payloads` declares, and appends their slots to `declared`.
     #[inline]
-    pub fn declare_slots(&mut self, payload: Payload<'_>, mut push_slot: impl FnMut(SlotId)) {
-        if let Payload::Operation { bytes, .. } = payload {
-            self.keys.clear();
-            self.application.declare_keys(bytes, &mut self.keys);
-            for key in self.keys.iter() {
-                push_slot(self.table.intern_key(key));
+    pub fn declare_slots<'a>(
+        &mut self,
+        payloads: impl Iterator<Item = Payload<'a>>,
+        declared: &mut DeclaredSlots,
+    ) {
+        self.keys.clear();
+        for payload in payloads {
+            if let Payload::Operation { bytes, .. } = payload {
+                self.application.declare_keys(bytes, &mut self.keys);
             }
+            declared
+                .ends
+                .push((declared.slots.len() + self.keys.len()) as u32);
         }
+        self.table.intern_keys(&self.keys, &mut declared.slots);
     }
 
     /// The slots that the last executed entry used: the declared ones, then the others.
@@ -184,11 +227,11 @@ impl<'a> SlotTransaction<'a> {
         })
     }
 
-    /// The table's slot for `slot`, if `is_permitted` accepts its key.
+    /// The table's slot for `slot`, if `is_permitted` accepts the kind of its key.
     #[inline]
-    fn check_slot(&mut self, slot: Slot, is_permitted: impl Fn(&[u8]) -> bool) -> Option<SlotId> {
+    fn check_slot(&mut self, slot: Slot, is_permitted: impl Fn(KeyKind) -> bool) -> Option<SlotId> {
         let slot = self.accesses.get(slot.0).map(|access| access.slot);
-        let slot = slot.filter(|&slot| is_permitted(self.table.get_key(slot)));
+        let slot = slot.filter(|&slot| is_permitted(self.table.get_key_kind(slot)));
         self.is_malformed |= slot.is_none();
         slot
     }
@@ -218,7 +261,7 @@ impl Transaction for SlotTransaction<'_> {
     }
 
     fn put(&mut self, slot: Slot, value: &[u8]) {
-        let is_permitted = |key: &[u8]| is_application_key(key) && value.len() <= MAX_VALUE_BYTES;
+        let is_permitted = |kind| kind == KeyKind::Application && value.len() <= MAX_VALUE_BYTES;
         if let Some(slot) = self.check_slot(slot, is_permitted) {
             let value = self.table.store_value(Some(value));
             self.table.set_value(slot, value);
@@ -226,7 +269,7 @@ impl Transaction for SlotTransaction<'_> {
     }
 
     fn delete(&mut self, slot: Slot) {
-        let is_permitted = |key: &[u8]| is_application_key(key) || Conflict::is_key(key);
+        let is_permitted = |kind| kind != KeyKind::Invalid;
         if let Some(slot) = self.check_slot(slot, is_permitted) {
             self.table.set_value(slot, Value::ABSENT);
         }

@@ -3,10 +3,13 @@
 mod batch;
 mod changes;
 mod executor;
+mod index;
+mod prefetch;
 mod sort;
 mod table;
 
 pub(crate) use batch::OrderedBatch;
-pub(crate) use changes::{ChangeTracker, RowChanges, build_layer};
-pub(crate) use executor::{Access, Executor};
-pub(crate) use table::{SlotId, SlotTable, Value};
+pub(crate) use changes::{ChangeTracker, LayerBuilder, RowChanges};
+pub(crate) use executor::{Access, DeclaredSlots, Executor};
+pub(crate) use prefetch::PREFETCH_COUNT;
+pub(crate) use table::{KeyKind, SlotId, SlotTable, Value};

@@ -2,13 +2,14 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use hashbrown::{HashTable, hash_table::Entry};
-use kumo_store::view_store::MAX_KEY_BYTES;
-
-use super::sort::sort_by_key_bytes;
+use super::{
+    index::SlotIndex,
+    prefetch::{PREFETCH_COUNT, prefetch, read_ends},
+    sort::sort_by_key_bytes,
+};
 use crate::{
-    AdditiveHash, Rows, ViewError,
-    rows::{RowStack, VIEW_KEY_END},
+    AdditiveHash, Conflict, KeyList, Rows, ViewError, application::is_application_key,
+    rows::RowStack,
 };
 
 /// The index of a slot in its [`SlotTable`].
@@ -46,18 +47,42 @@ impl Value {
     }
 }
 
+/// What an operation may do with a key's row.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum KeyKind {
+    Application,
+    /// The row may be deleted, but not set.
+    Conflict,
+    /// No view has the row. All such keys share the slot of the empty key.
+    Invalid,
+}
+
+impl KeyKind {
+    #[inline]
+    fn from_key(key: &[u8]) -> Self {
+        if is_application_key(key) {
+            Self::Application
+        } else if Conflict::is_key(key) {
+            Self::Conflict
+        } else {
+            Self::Invalid
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 struct SlotState {
     key_start: u32,
-    key_length: u32,
+    key_length: u16,
+    key_kind: KeyKind,
     value: Value,
 }
 
 /// Keys and their values. Slots are created without a value, and loaded together in key order.
 #[derive(Default)]
 pub(crate) struct SlotTable {
-    /// The key's hash and the slot. Nothing iterates over it, so its random seed is not observable.
-    index: HashTable<(u32, SlotId)>,
+    index: SlotIndex,
+    /// Nothing iterates over `index`, so the random seed is not observable.
     hasher: foldhash::fast::RandomState,
     slots: Vec<SlotState>,
     keys: Vec<u8>,
@@ -79,33 +104,47 @@ impl SlotTable {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let index_bytes = self.index.allocation_size();
+        let index_bytes = self.index.memory_bytes();
         index_bytes + size_of_val(&self.slots[..]) + self.keys.len() + self.values.len()
     }
 
-    /// Returns the slot of `key`. A new slot needs [`load_new_slots`](Self::load_new_slots).
-    #[inline]
-    pub fn intern_key(&mut self, key: &[u8]) -> SlotId {
-        let hash = self.hash_key(key);
-        let (slots, keys) = (&mut self.slots, &mut self.keys);
-        let is_match = |&(other, slot): &(u32, SlotId)| {
-            other == hash && read_key(keys, &slots[slot as usize]) == key
-        };
-        let get_hash = |&(hash, _): &(u32, SlotId)| widen_hash(hash);
-        match self.index.entry(widen_hash(hash), is_match, get_hash) {
-            Entry::Occupied(entry) => entry.get().1,
-            Entry::Vacant(entry) => {
-                let slot = slots.len() as SlotId;
-                entry.insert((hash, slot));
-                slots.push(SlotState {
-                    key_start: u32::try_from(keys.len()).expect("a table's keys are below 4 GiB"),
-                    key_length: key.len() as u32,
-                    value: Value::ABSENT,
-                });
-                keys.extend_from_slice(key);
-                slot
+    /// Appends the slot of each of `keys` to `slots`. New slots need
+    /// [`load_new_slots`](Self::load_new_slots).
+    pub fn intern_keys(&mut self, keys: &KeyList, slots: &mut Vec<SlotId>) {
+        self.index.reserve(self.slots.len() + keys.len());
+        // Each item is first the key's hash.
+        let start = slots.len();
+        slots.extend(keys.iter().map(|key| self.hash_key(key)));
+        let items = &mut slots[start..];
+        if items.len() > 1 {
+            for hashes in items.chunks(2 * PREFETCH_COUNT) {
+                self.prefetch_keys(hashes.iter().map(|&hash| self.index.guess_slot(hash)));
             }
         }
+        for (item, key) in items.iter_mut().zip(keys.iter()) {
+            *item = self.intern_key(key, *item);
+        }
+    }
+
+    /// Loads the keys and the inline values of `slots` into the cache.
+    #[inline]
+    pub fn prefetch_keys(&self, slots: impl Iterator<Item = SlotId> + Clone) {
+        prefetch(slots.clone().map(|slot| slot as u8));
+        let states = slots.filter_map(|slot| self.slots.get(slot as usize));
+        prefetch(states.clone().map(|state| state.key_length as u8));
+        prefetch(states.map(|state| read_ends(read_key(&self.keys, state))));
+    }
+
+    /// Loads the values of `slots` into the cache.
+    #[inline]
+    pub fn prefetch_values(&self, slots: impl Iterator<Item = SlotId> + Clone) {
+        let values = slots.map(|slot| self.get_value(slot));
+        prefetch(values.clone().map(|value| value.0[0]));
+        prefetch(values.map(|value| {
+            let start = u64::from_le_bytes(value.0) as u32 as usize;
+            let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
+            *self.values.get(start).unwrap_or(&0)
+        }));
     }
 
     /// Returns the slot of `key`, which has the value `get_value()` if it is new. No other slot may be
@@ -116,7 +155,8 @@ impl SlotTable {
         get_value: impl FnOnce() -> Option<T>,
     ) -> SlotId {
         debug_assert_eq!(self.loaded_count, self.slots.len());
-        let slot = self.intern_key(key);
+        self.index.reserve(self.slots.len() + 1);
+        let slot = self.intern_key(key, self.hash_key(key));
         if self.loaded_count < self.slots.len() {
             self.loaded_count += 1;
             let value = self.store_value(get_value().as_ref().map(T::as_ref));
@@ -129,18 +169,16 @@ impl SlotTable {
     pub fn resolve_key(&mut self, key: &[u8], base: &RowStack) -> Result<SlotId, ViewError> {
         let mut result = Ok(());
         let slot = self.intern_loaded_key(key, || {
-            let value = is_view_key(key).then(|| base.get(key))?;
+            let value = (KeyKind::from_key(key) != KeyKind::Invalid).then(|| base.get(key))?;
             value.map_err(|error| result = Err(error)).ok()?
         });
         result.map(|()| slot)
     }
 
     pub fn find_slot(&self, key: &[u8]) -> Option<SlotId> {
-        let hash = self.hash_key(key);
-        let is_match = |&(other, slot): &(u32, SlotId)| other == hash && self.get_key(slot) == key;
         self.index
-            .find(widen_hash(hash), is_match)
-            .map(|item| item.1)
+            .find(self.hash_key(key), |slot| self.get_key(slot) == key)
+            .ok()
     }
 
     /// Reads the values of all new slots from `base`, in key order.
@@ -150,7 +188,7 @@ impl SlotTable {
             return Ok(());
         }
         let mut sorted: Vec<_> = new_slots.collect();
-        sorted.retain(|&slot| is_view_key(self.get_key(slot)));
+        sorted.retain(|&slot| self.get_key_kind(slot) != KeyKind::Invalid);
         self.sort_slots(&mut sorted);
         let (slots, values) = (&mut self.slots, &mut self.values);
         let keys = sorted.iter();
@@ -170,6 +208,11 @@ impl SlotTable {
     #[inline]
     pub fn get_key(&self, slot: SlotId) -> &[u8] {
         read_key(&self.keys, &self.slots[slot as usize])
+    }
+
+    #[inline]
+    pub fn get_key_kind(&self, slot: SlotId) -> KeyKind {
+        self.slots[slot as usize].key_kind
     }
 
     #[inline]
@@ -219,6 +262,34 @@ impl SlotTable {
         AdditiveHash::from_change(self.get_key(slot), old, new)
     }
 
+    /// The index must have room for a new slot.
+    #[inline]
+    fn intern_key(&mut self, key: &[u8], hash: u32) -> SlotId {
+        let bucket_index = match self.index.find(hash, |slot| self.get_key(slot) == key) {
+            Ok(slot) => return slot,
+            Err(bucket_index) => bucket_index,
+        };
+        let key_kind = KeyKind::from_key(key);
+        if key_kind == KeyKind::Invalid && !key.is_empty() {
+            return self.intern_invalid_key();
+        }
+        let slot = self.slots.len() as SlotId;
+        self.index.insert(bucket_index, hash, slot);
+        self.slots.push(SlotState {
+            key_start: u32::try_from(self.keys.len()).expect("a table's keys are below 4 GiB"),
+            key_length: key.len() as u16,
+            key_kind,
+            value: Value::ABSENT,
+        });
+        self.keys.extend_from_slice(key);
+        slot
+    }
+
+    #[cold]
+    fn intern_invalid_key(&mut self) -> SlotId {
+        self.intern_key(&[], self.hash_key(&[]))
+    }
+
     #[inline]
     fn hash_key(&self, key: &[u8]) -> u32 {
         let mut hasher = self.hasher.build_hasher();
@@ -230,16 +301,4 @@ impl SlotTable {
 #[inline]
 fn read_key<'a>(keys: &'a [u8], slot: &SlotState) -> &'a [u8] {
     &keys[slot.key_start as usize..][..slot.key_length as usize]
-}
-
-/// The hash table takes a bucket from the low bits of a hash, and a tag from the high bits.
-#[inline]
-fn widen_hash(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
-}
-
-/// Whether a view can have a row with `key`. Any other key reads as absent.
-#[inline]
-fn is_view_key(key: &[u8]) -> bool {
-    key.len() <= MAX_KEY_BYTES && key.first().is_some_and(|&byte| byte < VIEW_KEY_END[0])
 }

@@ -347,7 +347,7 @@ impl Overlay {
             let count = count_matches(&mut self.window.iter_logs());
             (count, self.window.take_prefix(count, |_, _| {}))
         };
-        confirmed.adopt_changes(changes);
+        confirmed.adopt_entries(batch, &batch.order[outcomes.len()..][..count], changes);
         let positions = position..position + count as u64;
         outcomes.extend(positions.filter_map(|position| self.outcomes.get(position)));
         Ok(count > 0)

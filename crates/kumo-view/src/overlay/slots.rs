@@ -2,7 +2,7 @@
 
 use crate::{
     AdditiveHash,
-    execution::{Access, ChangeTracker, RowChanges, SlotId, SlotTable, Value, build_layer},
+    execution::{Access, ChangeTracker, LayerBuilder, RowChanges, SlotId, SlotTable, Value},
     rows::{Layer, LayerList},
 };
 
@@ -100,7 +100,8 @@ impl WindowSlots {
             self.touched.clear();
             self.touched.extend(0..self.states.len() as SlotId);
         }
-        self.touched.retain(|&slot| {
+        let mut builder = LayerBuilder::with_capacity(0);
+        for slot in self.touched.drain(..) {
             let (state, value) = (&mut self.states[slot as usize], table.get_value(slot));
             let is_changed = !table.are_equal(state.published, value);
             if is_changed {
@@ -111,12 +112,12 @@ impl WindowSlots {
                 true => is_changed,
                 false => !table.are_equal(state.base, value),
             };
-            state.is_in_layers |= needs_row;
-            needs_row
-        });
-        let layer = build_layer(table, &mut self.touched, |slot| table.get_value(slot));
-        self.layers.push(layer);
-        self.touched.clear();
+            if needs_row {
+                state.is_in_layers = true;
+                builder.push_row(table, slot, value);
+            }
+        }
+        self.layers.push(builder.finish(table));
         (&self.layers, self.hash_change)
     }
 

@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 use kumo_log::{EntryId, LogId};
+use kumo_order::EntryLocation;
 
 use super::{OutcomeChanges, slots::WindowSlots};
 use crate::{
     AdditiveHash, OutcomeCode, RebaseStrategy, ViewError,
     digest::EntryHash,
-    execution::{Executor, OrderedBatch, RowChanges, SlotId, Value},
+    execution::{DeclaredSlots, Executor, OrderedBatch, PREFETCH_COUNT, RowChanges, SlotId, Value},
     rows::{Layer, LayerList, RowStack},
 };
 
@@ -327,35 +328,51 @@ impl Window {
         if batch.slices.iter().zip(&slice_logs).all(has_records) {
             return slice_logs;
         }
-        for &item in &batch.order {
-            let log = &mut self.logs[slice_logs[item.slice as usize] as usize];
-            let id = batch.get_id(item);
-            if log.records.is_empty() {
-                log.first = id;
-            } else if id.index < log.first.index + log.records.len() as u64 {
-                continue;
+        let (mut missing, mut declared) = (Vec::new(), DeclaredSlots::default());
+        for chunk in batch.order.chunks(PREFETCH_COUNT) {
+            missing.clear();
+            missing.extend(chunk.iter().filter(|item| {
+                let log = &self.logs[slice_logs[item.slice as usize] as usize];
+                batch.get_id(**item).index >= log.first.index + log.records.len() as u64
+            }));
+            batch.prefetch_entries(&missing);
+            declared.clear();
+            let payloads = missing.iter().map(|&item| batch.get_entry(item).payload);
+            self.executor.declare_slots(payloads, &mut declared);
+            for (offset, &item) in missing.iter().enumerate() {
+                let slots = declared.iter_slots(offset..offset + 1);
+                self.push_record(slice_logs[item.slice as usize], batch, item, slots);
             }
-            let first_version = self.versions.len() as u32;
-            self.executor
-                .declare_slots(batch.get_entry(item).payload, |slot| {
-                    let (before, after) = (Value::ABSENT, Value::ABSENT);
-                    self.versions.push(Version {
-                        slot,
-                        before,
-                        after,
-                    });
-                });
-            let declared_count = self.versions.len() as u32 - first_version;
-            log.records.push_back(Record {
-                hash: EntryHash::new(id, batch.get_bytes(item)),
-                first_version,
-                version_count: declared_count,
-                declared_count,
-                outcome: None,
-            });
-            self.record_count += 1;
         }
         slice_logs
+    }
+
+    #[inline]
+    fn push_record(
+        &mut self,
+        log_index: u32,
+        batch: &OrderedBatch,
+        item: EntryLocation,
+        slots: impl ExactSizeIterator<Item = SlotId>,
+    ) {
+        let (log, id) = (&mut self.logs[log_index as usize], batch.get_id(item));
+        if log.records.is_empty() {
+            log.first = id;
+        }
+        log.records.push_back(Record {
+            hash: EntryHash::new(id, batch.get_bytes(item)),
+            first_version: self.versions.len() as u32,
+            version_count: slots.len() as u32,
+            declared_count: slots.len() as u32,
+            outcome: None,
+        });
+        let (before, after) = (Value::ABSENT, Value::ABSENT);
+        self.versions.extend(slots.map(|slot| Version {
+            slot,
+            before,
+            after,
+        }));
+        self.record_count += 1;
     }
 
     fn find_log(&mut self, first: EntryId) -> u32 {
@@ -397,7 +414,7 @@ impl Window {
         &mut self,
         record: &mut Record,
         batch: &OrderedBatch,
-        item: kumo_order::EntryLocation,
+        item: EntryLocation,
         base: &RowStack,
     ) -> Result<OutcomeCode, ViewError> {
         let declared = self.versions[record.first_version as usize..].iter();
