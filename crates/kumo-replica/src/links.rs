@@ -99,6 +99,10 @@ impl Replica {
             }
             (Message::PackRequest(hash), Access::Member, _) => self.handle_pack_request(link, hash),
             (Message::Pack(pack), Access::Member, _) => self.handle_pack(pack),
+            (Message::HistoryRequest(indexes), Access::Member, _) => {
+                self.handle_history_request(link, indexes)
+            }
+            (Message::History(items), Access::Member, _) => self.handle_history(link, items),
             (Message::Probe(probe), Access::Member, _) => self.handle_probe(Some(link), probe),
             (Message::ProbeReply(reply), Access::Member, _) => self.handle_probe_reply(reply),
             _ => {}

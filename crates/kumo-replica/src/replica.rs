@@ -13,8 +13,9 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
-    durability::Durability, entry_intake::EntryIntake, forks::Forks, marker::MarkerState,
-    membership::MembershipRequests, readiness::Readiness, status::Counters, writes::OwnLogs,
+    durability::Durability, entry_intake::EntryIntake, forks::Forks, history_repair::HistoryRepair,
+    marker::MarkerState, membership::MembershipRequests, readiness::Readiness, status::Counters,
+    writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
@@ -39,6 +40,7 @@ pub struct Replica {
     pub(crate) durability: Durability,
     pub(crate) entry_intake: EntryIntake,
     pub(crate) forks: Forks,
+    pub(crate) history_repair: HistoryRepair,
     pub(crate) membership_requests: MembershipRequests,
     pub(crate) own_logs: OwnLogs,
     pub(crate) readiness: Readiness,
@@ -96,6 +98,7 @@ impl Replica {
             counters: Counters::default(),
             durability: Durability::default(),
             entry_intake: EntryIntake::default(),
+            history_repair: HistoryRepair::default(),
             membership_requests: MembershipRequests::default(),
             outputs: VecDeque::from([Output::Readable(false)]),
             is_target_stale: false,
@@ -144,6 +147,7 @@ impl Replica {
         self.advance_checkpoint_intake();
         self.advance_entry_exchange();
         self.supply_checkpoints();
+        self.advance_history_repair();
         self.expire_idempotency_records();
         self.advance_durability();
     }

@@ -199,6 +199,13 @@ impl Replica {
                 "two certificates conflict: a majority of confirmers lost durable state".to_owned(),
             );
         }
+        problems.extend(self.find_missing_history().map(|indexes| {
+            format!(
+                "checkpoints {} to {} are missing or damaged, and are fetched from peers",
+                indexes.start,
+                indexes.end - 1
+            )
+        }));
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();
             format!(

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use kumo_chain::{Certificate, ChainState};
-use kumo_log::{EntryId, Hash, pack};
+use kumo_log::{EntryId, Hash, Payload, pack};
 use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
-use kumo_view::{Outcome, Rows, ViewError, ViewReader};
+use kumo_view::{Outcome, Reason, Rows, ViewError, ViewReader};
 
 use crate::Violation;
 use crate::violation::{ensure, violation};
@@ -225,7 +225,19 @@ impl Checker {
         self.ledger.check_order(model.get_lengths(), &ordered)?;
         self.ledger.record_confirmed(&ordered);
         for entry in &ordered {
-            self.confirmed.push((entry.id, model.apply_entry(entry)?));
+            let is_change = matches!(
+                entry.parse().payload,
+                Payload::Membership(_) | Payload::ForkProof(_)
+            );
+            let has_effect = checkpoint
+                .effects
+                .iter()
+                .any(|effect| effect.entry == entry.id);
+            let outcome = match model.apply_entry(entry)? {
+                _ if is_change && !has_effect => Outcome::Rejected(Reason::INVALID_CHANGE),
+                outcome => outcome,
+            };
+            self.confirmed.push((entry.id, outcome));
         }
         model.chain = chain;
         self.models.push(model);

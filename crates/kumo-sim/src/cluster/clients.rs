@@ -262,6 +262,8 @@ impl Cluster {
         let (node, request) = (record.node, record.request.clone());
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
         if previous_state == WriteState::Unknown {
+            record.may_be_lost |= self.nodes[node].is_forked;
+            record.can_retry &= !self.nodes[node].is_forked;
             // The entry may be made now, from a view that a crash has set back.
             record.seen_lengths.clear();
         }

@@ -67,11 +67,21 @@ impl Cluster {
     }
 
     fn choose_upstream(&self, node: NodeId, ranks: &[(u8, NodeId)]) -> Option<NodeId> {
+        let is_known = |other: NodeId| {
+            let chain = self.nodes[node].get_chain();
+            chain.is_none_or(|chain| {
+                !chain
+                    .membership()
+                    .get_roles(&self.nodes[other].key)
+                    .is_empty()
+            })
+        };
         let candidates = (0..self.nodes.len()).filter(|&other| {
             ranks[node].0 > 0
                 && ranks[other].0 < 2
                 && ranks[other] < ranks[node]
                 && self.can_connect(node, other)
+                && is_known(other)
         });
         candidates.min_by_key(|other| self.hash_pair(node, *other))
     }

@@ -60,6 +60,10 @@ pub enum Message {
     Probe(Probe),
     /// The answer to a `Probe`.
     ProbeReply(ProbeReply),
+    /// Asks for past checkpoints with these indexes.
+    HistoryRequest(Range<u64>),
+    /// The answer to a `HistoryRequest`: consecutive checkpoints up to its end, or none.
+    History(Vec<CheckpointItem>),
 }
 
 impl Message {
@@ -69,6 +73,7 @@ impl Message {
             Self::Checkpoints(_) | Self::WantCompleted { .. } | Self::Batch(_) | Self::Pack(_) => {
                 Lane::Bulk
             }
+            Self::History(items) if !items.is_empty() => Lane::Bulk,
             _ => Lane::Control,
         }
     }

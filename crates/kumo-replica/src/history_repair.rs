@@ -1,0 +1,200 @@
+//! Refetching confirmed history that is damaged, or that a confirmer skipped with a snapshot.
+//!
+//! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it.
+
+use std::{ops::Range, time::Duration};
+
+use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
+use kumo_store::{HistoryRecord, StoreError};
+use kumo_sync::{
+    replication::{Access, CheckpointItem, Message},
+    topology::LinkId,
+};
+
+use crate::{Replica, checkpoint_intake::IntakeError};
+
+/// The pack bytes from which a reply takes no further checkpoint. Each reply becomes one file.
+const REPLY_BYTES: usize = 2 << 20;
+const MAX_REPLY_CHECKPOINTS: usize = 4096;
+/// How often the history is checked for damage that a read on another thread has found.
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a peer may take to reply before the next one is asked.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+/// The pause between two replies and their fsync calls, which leaves time for confirmation.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Default)]
+pub(crate) struct HistoryRepair {
+    /// The link that was asked last.
+    source: Option<LinkId>,
+    is_awaiting_reply: bool,
+    /// Whether `source` supplied the last range, so that it is asked again.
+    is_source_useful: bool,
+    request_at: Duration,
+}
+
+impl Replica {
+    /// The last checkpoints that this node should have and cannot read.
+    pub(crate) fn find_missing_history(&self) -> Option<Range<u64>> {
+        let history = self.storage.history();
+        let keeps_everything = self.confirmation.is_confirmer();
+        history.find_missing_range(if keeps_everything {
+            0
+        } else {
+            history.get_first_index()
+        })
+    }
+
+    pub(crate) fn advance_history_repair(&mut self) {
+        let repair = &self.history_repair;
+        let is_source_closed = repair
+            .source
+            .is_some_and(|link| self.peers.get(link).is_none());
+        if !(repair.is_awaiting_reply && is_source_closed || self.is_due(repair.request_at)) {
+            return;
+        }
+        let request = self
+            .find_missing_history()
+            .and_then(|indexes| Some((self.choose_history_source(&indexes)?, indexes)));
+        let delay = if request.is_some() {
+            REPLY_TIMEOUT
+        } else {
+            CHECK_INTERVAL
+        };
+        self.history_repair = HistoryRepair {
+            source: request.as_ref().map(|(link, _)| *link),
+            is_awaiting_reply: request.is_some(),
+            is_source_useful: false,
+            request_at: self.now() + delay,
+        };
+        self.wake_at(self.history_repair.request_at);
+        if let Some((link, indexes)) = request {
+            self.peers.send(link, &Message::HistoryRequest(indexes));
+        }
+    }
+
+    /// Replies with the readable end of `indexes`, which is empty if the link is busy.
+    pub(crate) fn handle_history_request(&mut self, link: LinkId, indexes: Range<u64>) {
+        let has_capacity = self
+            .peers
+            .get(link)
+            .is_some_and(|peer| peer.has_bulk_capacity());
+        let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
+        for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
+            if !has_capacity || byte_count >= REPLY_BYTES {
+                break;
+            }
+            let Ok(record) = self.storage.history().read_record(index) else {
+                break;
+            };
+            let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
+            has_certificate |= record.certificate.is_some();
+            byte_count += record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len();
+            items.push(CheckpointItem {
+                checkpoint: record.checkpoint,
+                pack: record.pack,
+                is_partial: false,
+                certificate: record.certificate.filter(|_| is_needed),
+            });
+        }
+        items.reverse();
+        self.peers.send(link, &Message::History(items));
+    }
+
+    pub(crate) fn handle_history(&mut self, link: LinkId, items: Vec<CheckpointItem>) {
+        let Some((missing, last)) = self.find_missing_history().zip(items.last()) else {
+            return self.finish_history_request(link, false);
+        };
+        let is_requested = last.checkpoint.index.checked_add(1) == Some(missing.end)
+            && items.len() as u64 <= missing.end - missing.start;
+        match is_requested.then(|| self.store_history(items)) {
+            Some(Ok(())) => return self.finish_history_request(link, true),
+            Some(Err(error)) => tracing::warn!("cannot use refetched checkpoints: {error}"),
+            None => {}
+        }
+        self.finish_history_request(link, false);
+    }
+
+    fn finish_history_request(&mut self, link: LinkId, is_useful: bool) {
+        let (now, repair) = (self.now(), &mut self.history_repair);
+        if repair.source == Some(link) {
+            (repair.is_awaiting_reply, repair.is_source_useful) = (false, is_useful);
+            repair.request_at = now
+                + if is_useful {
+                    REQUEST_INTERVAL
+                } else {
+                    CHECK_INTERVAL
+                };
+        }
+    }
+
+    /// Takes turns among the members that have the end of `indexes`.
+    fn choose_history_source(&self, indexes: &Range<u64>) -> Option<LinkId> {
+        let suppliers = self.peers.iter().filter(|(_, peer)| {
+            let is_kept = |first_index| first_index < indexes.end;
+            peer.access == Access::Member
+                && peer
+                    .status
+                    .is_some_and(|status| is_kept(status.first_checkpoint_index))
+        });
+        let links: Vec<_> = suppliers.map(|(link, _)| link).collect();
+        let HistoryRepair {
+            source,
+            is_source_useful,
+            ..
+        } = self.history_repair;
+        let is_next =
+            |link: &&LinkId| Some(**link) > source || is_source_useful && Some(**link) == source;
+        links.iter().find(is_next).or(links.first()).copied()
+    }
+
+    fn store_history(&mut self, items: Vec<CheckpointItem>) -> Result<(), IntakeError> {
+        let chain = self.storage.chain().ok_or(StoreError::NoGenesis)?;
+        items
+            .iter()
+            .try_for_each(|item| verify_past_certificate(chain, item))?;
+        let to_record = |item: CheckpointItem| HistoryRecord {
+            checkpoint: item.checkpoint,
+            pack: item.pack,
+            certificate: item.certificate,
+            audit_signatures: Vec::new(),
+        };
+        let records: Vec<_> = items.into_iter().map(to_record).collect();
+        Ok(self.storage.backfill_history(&records)?)
+    }
+}
+
+/// Checks the certificate that this node will pass on with `item`. A checkpoint that may end an
+/// epoch must have one, and so must the last of the chain.
+fn verify_past_certificate(chain: &ChainState, item: &CheckpointItem) -> Result<(), IntakeError> {
+    let Checkpoint {
+        index, ref effects, ..
+    } = item.checkpoint;
+    let Some(certificate) = &item.certificate else {
+        let is_optional = effects.is_empty() && index.saturating_add(1) < chain.checkpoint_count();
+        return is_optional
+            .then_some(())
+            .ok_or(IntakeError::Mismatch(index));
+    };
+    if (certificate.vote.index, certificate.vote.hash) != (index, item.checkpoint.compute_hash()) {
+        return Err(IntakeError::Mismatch(index));
+    }
+    let membership = chain.membership();
+    let keys = membership.all_members().map(|member| member.key);
+    let mut keys: Vec<_> = keys
+        .filter(|key| {
+            membership
+                .get_roles_at(key, index)
+                .contains(Role::Confirmer)
+        })
+        .collect();
+    keys.sort_unstable();
+    // The signatures cover the epoch, so a wrong one fails to verify.
+    let (epoch, first_index) = (certificate.vote.epoch, 0);
+    let confirmers = ConfirmerSet {
+        epoch,
+        first_index,
+        keys,
+    };
+    Ok(certificate.verify(chain.database(), &confirmers)?)
+}
