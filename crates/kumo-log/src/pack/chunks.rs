@@ -16,12 +16,12 @@ use crate::{
 
 /// Entry bytes, plus up to 29 bytes per slice and 3 per entry of the row layout.
 const MAX_CONTENT_BYTES: usize = MAX_PACK_BYTES + (5 << 20);
-/// Below this size a Huffman table costs more than it saves.
-const MIN_SECTION_BYTES: usize = 96;
+/// Smaller sections share a chunk with their neighbours: a Huffman table costs more than it saves.
+const MIN_SECTION_BYTES: usize = 384;
+/// Smaller chunks are stored as they are.
+const MIN_COMPRESSED_BYTES: usize = 96;
 /// Smaller content is never compressed, so that it needs no zstd context.
 const MIN_CONTENT_BYTES: usize = 320;
-/// Text up to this size uses a slower level; more than that is large values, where speed matters.
-const MAX_THOROUGH_TEXT_BYTES: usize = 1 << 20;
 
 /// What a section is expected to contain.
 #[derive(Clone, Copy, PartialEq)]
@@ -91,11 +91,10 @@ fn compress_section(
 ) -> Option<Vec<u8>> {
     // A parameter of 0 selects the level's default.
     let (level, min_match, hash_log) = match compression {
-        _ if bytes.len() < MIN_SECTION_BYTES => return None,
+        _ if bytes.len() < MIN_COMPRESSED_BYTES => return None,
         Compression::None => return None,
         Compression::Entropy => (1, 7, 6),
-        Compression::Text if bytes.len() <= MAX_THOROUGH_TEXT_BYTES => (6, 0, 0),
-        Compression::Text => (2, 0, 0),
+        Compression::Text => (3, 0, 0),
     };
     for parameter in [
         CParameter::CompressionLevel(level),
