@@ -1,5 +1,6 @@
 //! The `kumo` command, and the HTTP API that `kumo serve` provides.
 
+mod bench;
 mod client;
 mod commands;
 mod http;

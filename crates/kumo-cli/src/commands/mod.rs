@@ -6,7 +6,7 @@ mod init;
 mod invite;
 mod list;
 mod member;
-mod serve;
+pub mod serve;
 mod status;
 mod write;
 
@@ -69,7 +69,15 @@ pub enum Command {
     Cluster(kumo_cluster::ClusterCommand),
     /// Run benchmarks.
     #[command(subcommand)]
-    Bench(kumo_cluster::BenchCommand),
+    Bench(BenchCommand),
+}
+
+#[derive(clap::Subcommand)]
+pub enum BenchCommand {
+    #[command(flatten)]
+    Cluster(kumo_cluster::BenchCommand),
+    /// Times reads and writes through the library, HTTP and the CLI, on small and large views.
+    Interfaces(crate::bench::InterfaceArguments),
 }
 
 #[derive(clap::Subcommand)]
@@ -147,7 +155,10 @@ impl Command {
         match self {
             Self::Demo(arguments) => arguments.run(is_json),
             Self::Cluster(command) => command.run(is_json),
-            Self::Bench(command) => command.run(is_json),
+            Self::Bench(BenchCommand::Cluster(command)) => command.run(is_json),
+            Self::Bench(BenchCommand::Interfaces(arguments)) => {
+                block_on(crate::bench::run_benchmark(arguments, is_json))
+            }
             Self::Init(arguments) => init::initialize_node(arguments, is_json),
             Self::Invite(command) => command.call(is_json, invite::print_invitation),
             Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),

@@ -139,7 +139,8 @@ pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
     result
 }
 
-fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime> {
+/// `thread_count` overrides the default for a hub or a device.
+pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime> {
     let get_hub_count = || {
         std::thread::available_parallelism()
             .map_or(1, usize::from)
@@ -173,13 +174,14 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.listen(LISTEN_BACKLOG)
 }
 
-async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    // With a handler, a write beyond the file size limit fails like a full disk instead of killing the process.
-    let _file_size_signal = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
-    let token = directory.read_api_token()?;
-    let node = Node::start(directory, Ledger, options)?;
+/// Binds the API's address. The returned future answers requests until `node` stops.
+pub fn serve_api(
+    node: &Node,
+    directory: &DataDirectory,
+) -> Result<(
+    SocketAddr,
+    impl Future<Output = std::io::Result<()>> + use<>,
+)> {
     let address = node.settings().api.unwrap_or(DEFAULT_API_ADDRESS);
     let listener = bind_listener(address).with_context(|| {
         format!("cannot listen on the API address {address}; choose another with --api")
@@ -191,6 +193,21 @@ async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool
     if !address.ip().is_loopback() {
         tracing::warn!(%address, "the API is reachable from other machines, and its token is sent unencrypted");
     }
+    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+    let router = build_router(node.clone(), directory.read_api_token()?);
+    let node = node.clone();
+    let server = axum::serve(listener, router.into_make_service())
+        .with_graceful_shutdown(async move { drop(node.wait_until_stopped().await) });
+    Ok((address, server.into_future()))
+}
+
+async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    // With a handler, a write beyond the file size limit fails like a full disk instead of killing the process.
+    let _file_size_signal = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let node = Node::start(directory, Ledger, options)?;
+    let (address, server) = serve_api(&node, directory)?;
     // A node with data is readable within milliseconds, so its first requests wait instead of failing.
     let _ = node
         .wait_for_view(ViewKind::Latest, STARTUP_TIMEOUT, |_| true)
@@ -200,15 +217,7 @@ async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool
     if is_json {
         print_json(&json!({"api_url": api_url, "listen": node.listen_address()}))?;
     }
-
-    let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-    let stopping_node = node.clone();
-    let server = axum::serve(
-        listener,
-        build_router(node.clone(), token).into_make_service(),
-    )
-    .with_graceful_shutdown(async move { drop(stopping_node.wait_until_stopped().await) });
-    let server = tokio::spawn(server.into_future());
+    let server = tokio::spawn(server);
     tokio::select! {
         _ = interrupt.recv() => {}
         _ = terminate.recv() => {}

@@ -26,3 +26,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(8);
 /// A body is refused after this long without data.
 pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the rest of a refused body is read before the error is sent.
+pub const BODY_DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
+/// The most bytes in the bodies of all requests in progress. More get a 429.
+pub const MAX_BUFFERED_BODY_BYTES: usize = 256 << 20;

@@ -16,7 +16,7 @@ use super::error::{ApiError, ApiResult};
 use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
 use super::operations::{Receipt, ReceiptStatus, Wait, read_receipt, wait_for_saved_entry};
 use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
-use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json, read_body};
+use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 
 /// A member of the database.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -98,7 +98,7 @@ pub async fn post_members(
     parameters: Parameters<ChangeQuery>,
     body: Body,
 ) -> ApiResult {
-    let body = read_body(body, MAX_JSON_BYTES).await?;
+    let body = state.bodies.read_body(body, MAX_JSON_BYTES).await?;
     let items: Vec<MemberItem> = match body.trim_ascii_start() {
         [b'[', ..] => parse_json(&body)?,
         _ => vec![parse_json(&body)?],

@@ -2,6 +2,7 @@
 
 mod access;
 mod audit;
+mod body;
 mod bundle;
 mod console;
 mod error;
@@ -30,6 +31,7 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::body::BodyBudget;
 use self::error::ApiError;
 use self::metrics::RequestMetrics;
 pub use self::read::{Lengths, WithLengths};
@@ -49,6 +51,7 @@ pub struct Shared {
     /// Distinguishes this process's event cursors from those of earlier ones.
     process_nonce: u32,
     request_permits: Arc<Semaphore>,
+    bodies: BodyBudget,
     request_metrics: RequestMetrics,
 }
 
@@ -102,6 +105,7 @@ pub fn build_router(node: Node, token: String) -> Router {
         token,
         process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()),
         request_permits: Arc::new(Semaphore::new(limits::MAX_CONCURRENT_REQUESTS)),
+        bodies: BodyBudget::default(),
         request_metrics: RequestMetrics::default(),
     }));
     Router::from(list_routes())

@@ -18,7 +18,7 @@ use super::limits::{
     DEFAULT_TIMEOUT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES, MAX_LINE_COUNT, MAX_NDJSON_BYTES,
 };
 use super::read::{Cost, Lengths, WithLengths, respond_from_view};
-use super::request::{Parameters, PathParameter, ReadQuery, read_body, serialize_as_text};
+use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
 use super::{ApiState, NDJSON_MEDIA_TYPE, REPLAY_HEADER};
 
 /// A larger body is parsed off the network thread.
@@ -237,21 +237,25 @@ pub async fn post_operations(
     body: Body,
 ) -> ApiResult {
     let is_ndjson = has_ndjson_body(&headers);
-    let body = read_body(
-        body,
-        if is_ndjson {
-            MAX_NDJSON_BYTES
-        } else {
-            MAX_JSON_BYTES
-        },
-    )
-    .await?;
+    let body = state
+        .bodies
+        .read_body(
+            body,
+            if is_ndjson {
+                MAX_NDJSON_BYTES
+            } else {
+                MAX_JSON_BYTES
+            },
+        )
+        .await?;
     let Parameters { read, route, .. } = parameters?;
     let key = hash_idempotency_key(&headers)?;
     let parse_cost = Cost::heavy_if(body.len() > MAX_LIGHT_BODY_BYTES);
+    // The original counts against the memory budget for as long as the operations are queued.
+    let shared_body = body.clone();
     let (ParsedBody { operations, lines }, idempotency) = parse_cost
         .run(move || {
-            let parsed = ParsedBody::parse(&body, is_ndjson)?;
+            let parsed = ParsedBody::parse(&shared_body, is_ndjson)?;
             let idempotency = key.map(|key| Idempotency {
                 key,
                 body: parsed.compute_hash(),
@@ -281,6 +285,7 @@ pub async fn post_operations(
             };
             ApiError::from(error).with_line(line.copied())
         })?;
+    drop(body);
     let reader = wait_for_saved_entry(
         &state.node,
         saved.last(),

@@ -2,18 +2,15 @@
 
 use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
-use bytes::Bytes;
-use futures_util::StreamExt;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use unicode_normalization::UnicodeNormalization;
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
-use super::limits::{BODY_IDLE_TIMEOUT, DEFAULT_PAGE_LIMIT, DEFAULT_TIMEOUT, MAX_PAGE_LIMIT};
+use super::limits::{DEFAULT_PAGE_LIMIT, DEFAULT_TIMEOUT, MAX_PAGE_LIMIT};
 
 /// Which view a read uses.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize, ToSchema)]
@@ -167,40 +164,6 @@ impl<S: Send + Sync> FromRequestParts<S> for PathParameter {
             Err(rejection) => Err(ApiError::bad_request(rejection.body_text())),
         }
     }
-}
-
-/// Reads a body of at most `max_bytes`.
-///
-/// A larger body is read on, up to twice that, and discarded: closing a socket with unread data
-/// resets it, and a client that is still sending would never see the 413.
-pub async fn read_body(body: Body, max_bytes: usize) -> ApiResult<Bytes> {
-    let mut stream = body.into_data_stream();
-    let mut buffer = Vec::new();
-    let mut byte_count = 0;
-    while byte_count <= max_bytes.saturating_mul(2) {
-        let chunk = tokio::time::timeout(BODY_IDLE_TIMEOUT, stream.next())
-            .await
-            .map_err(|_| {
-                ApiError::bad_request(format!(
-                    "no part of the body arrived for {BODY_IDLE_TIMEOUT:?}"
-                ))
-            })?;
-        let Some(chunk) = chunk else { break };
-        let chunk = chunk
-            .map_err(|error| ApiError::bad_request(format!("cannot read the body: {error}")))?;
-        byte_count += chunk.len();
-        if byte_count <= max_bytes {
-            buffer.extend_from_slice(&chunk);
-        } else {
-            buffer = Vec::new();
-        }
-    }
-    if byte_count > max_bytes {
-        return Err(ApiError::too_large(format!(
-            "the body exceeds the limit of {max_bytes} bytes"
-        )));
-    }
-    Ok(buffer.into())
 }
 
 /// Serializes `value` as its text.

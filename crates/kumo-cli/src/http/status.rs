@@ -16,7 +16,7 @@ use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
 use super::read::{Lengths, WithLengths};
-use super::request::{Parameters, ReadQuery, parse_json, read_body};
+use super::request::{Parameters, ReadQuery, parse_json};
 use crate::process::ResourceUsage;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -172,7 +172,7 @@ pub struct ClockOffset {
 #[utoipa::path(put, path = "/v1/clock", request_body = ClockOffset,
     responses((status = 200, description = "The offset in effect", body = ClockOffset)))]
 pub async fn put_clock(State(state): State<ApiState>, body: Body) -> ApiResult<Json<ClockOffset>> {
-    let offset: ClockOffset = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+    let offset: ClockOffset = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     state.node.set_clock_offset_ms(
         convert_clock_offset(offset.offset_seconds).map_err(ApiError::bad_request)?,
     );

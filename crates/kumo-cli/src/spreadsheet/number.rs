@@ -1,15 +1,22 @@
 //! Whole numbers as spreadsheets format them.
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use unicode_normalization::UnicodeNormalization;
 
 /// Digit group separators that are never a decimal separator.
-const GROUP_SEPARATORS: [char; 6] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’'];
+const GROUP_SEPARATORS: [char; 3] = [' ', '\'', '’'];
 
 /// Parses a non-negative whole number such as `1200`, `1 200`, `1200.00` or `1.200,0`.
 ///
 /// `1,200` and `1.200` mean different numbers in different locales, so they need `decimal_separator`.
 pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64> {
-    let digits = text.strip_prefix('+').unwrap_or(text);
+    let normalized: String = text.nfkc().collect();
+    let digits = normalized.strip_prefix('+').unwrap_or(&normalized);
+    if let Some((mantissa, exponent)) = digits.to_lowercase().split_once("e+") {
+        return read_scientific(mantissa, exponent).with_context(|| {
+            format!("quantity {text:?} does not show all digits of a whole number; format the column as plain numbers")
+        });
+    }
     let separators = decimal_separator.map_or(vec!['.', ','], |separator| vec![separator]);
     let mut readings: Vec<Reading> = (separators.into_iter())
         .filter_map(|separator| read_number(digits, separator))
@@ -39,6 +46,16 @@ pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64
 struct Reading {
     whole_part: u64,
     has_fraction: bool,
+}
+
+/// Reads `1.200E+03`, but not `1.2E+03`, which a spreadsheet may have rounded.
+fn read_scientific(mantissa: &str, exponent: &str) -> Option<u64> {
+    let (first_digit, fraction) = mantissa.split_once(['.', ','])?;
+    let (digits, zeros) = fraction.split_at_checked(exponent.parse().ok()?)?;
+    zeros
+        .bytes()
+        .all(|byte| byte == b'0')
+        .then(|| format!("{first_digit}{digits}").parse().ok())?
 }
 
 fn read_number(text: &str, decimal_separator: char) -> Option<Reading> {
@@ -75,7 +92,17 @@ mod tests {
     #[test]
     fn unambiguous_formats_are_accepted() {
         for text in [
-            "1200", "+1200", "1200.0", "1200,00", "1 200", "1'200", "1,200.00", "1.200,0",
+            "1200",
+            "+1200",
+            "１２００",
+            "1\u{a0}200",
+            "1.200E+03",
+            "1200.0",
+            "1200,00",
+            "1 200",
+            "1'200",
+            "1,200.00",
+            "1.200,0",
         ] {
             assert_eq!(parse_quantity(text, None).unwrap(), 1200, "{text}");
         }
@@ -91,6 +118,7 @@ mod tests {
             ("1.200", "ambiguous"),
             ("1.5", "whole"),
             ("-3", "whole"),
+            ("1.2E+03", "all digits"),
             ("12 kg", "whole"),
             ("", "whole"),
         ] {

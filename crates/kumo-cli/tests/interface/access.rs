@@ -1,8 +1,12 @@
 //! Authentication, origins, and errors that do not depend on the route.
 
-use reqwest::Method;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 
-use crate::support::{TestNode, send_request};
+use reqwest::Method;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::support::{TIMEOUT, TestNode, send_request, wait_until};
 
 #[test]
 fn every_documented_route_needs_the_token() {
@@ -96,4 +100,57 @@ fn node_without_a_view_answers_catching_up() {
         &crate::support::build_receive("a", "b", 1),
     )
     .assert_error(503, "catching_up", "");
+}
+
+/// Opens a connection and sends the head of a request, with `headers` after the token.
+fn send_head(node: &TestNode, request_line: &str, headers: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(node.api_url.trim_start_matches("http://")).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let head = format!(
+        "{request_line} HTTP/1.1\r\nhost: node\r\nauthorization: Bearer {}\r\n{headers}\r\n",
+        node.token
+    );
+    stream.write_all(head.as_bytes()).unwrap();
+    stream
+}
+
+fn read_status(mut stream: &TcpStream) -> String {
+    let mut prefix = [0; 12];
+    stream.read_exact(&mut prefix).unwrap();
+    String::from_utf8_lossy(&prefix[9..]).into_owned()
+}
+
+#[test]
+fn oversized_body_is_refused_by_its_declared_length() {
+    let node = TestNode::start_founder();
+    let stream = send_head(
+        &node,
+        "POST /v1/operations",
+        "content-length: 99999999999\r\n",
+    );
+    assert_eq!(read_status(&stream), "413");
+}
+
+#[test]
+fn requests_beyond_the_concurrency_limit_are_refused_until_others_end() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    )
+    .unwrap();
+    let node = TestNode::start_founder();
+    let open_stream = || {
+        Some(send_head(&node, "GET /v1/events", "")).filter(|stream| read_status(stream) == "200")
+    };
+    let streams: Vec<_> = std::iter::from_fn(open_stream).take(5_000).collect();
+    // Opening a stream takes two permits for a moment.
+    assert_eq!(streams.len(), 4_095);
+    node.get("/v1/events")
+        .assert_error(429, "overloaded", "4096");
+    drop(streams);
+    wait_until("a new stream is admitted", || open_stream().is_some());
 }

@@ -43,7 +43,7 @@ fn setup_errors_name_their_cause() {
 fn clean_shutdown_keeps_writes_and_only_the_specified_files() {
     let mut node = TestNode::start_founder();
     node.write(build_receive("a", "rice", 5));
-    let _events = crate::reads::open_events(&node, None);
+    let _events = crate::events::open_events(&node, None);
     assert!(node.terminate());
     let mut names: Vec<_> = std::fs::read_dir(node.data_directory())
         .unwrap()
@@ -173,4 +173,24 @@ fn member_import_is_all_or_nothing() {
         node.get_items("/v1/members")[1]["roles"],
         json!(["admin", "writer"])
     );
+}
+
+#[test]
+fn interface_benchmark_verifies_every_case() {
+    let arguments = [
+        "bench",
+        "interfaces",
+        "--json",
+        "--stock-rows",
+        "2000",
+        "--duration-ms",
+        "0",
+    ];
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_kumo"))
+        .args(arguments)
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(report["results"].as_array().unwrap().len(), 31);
 }

@@ -1,7 +1,9 @@
 //! Checks the commands and the HTTP API on real `kumo serve` processes.
 
 mod access;
+mod audit;
 mod commands;
+mod events;
 mod invitations;
 mod members;
 mod operations;

@@ -1,9 +1,6 @@
-//! Lists, history, digests, status and events of one node.
+//! Lists, history, digests and status of one node.
 
-use std::io::{BufRead, BufReader};
-
-use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::support::{TestNode, build_receive};
 
@@ -38,6 +35,9 @@ fn lists_have_the_specified_items_and_filters() {
         ("stock?site=nort", json!([])),
         ("stock?item=rice", json!([rice, lot])),
         ("stock?site=north&item=the%CC%81", json!([tea])),
+        ("sites?", json!([{"site": "north"}, {"site": "south"}])),
+        ("handoffs?site=west", json!([])),
+        ("reservations?site=north&item=salt", json!([])),
         ("tasks?site=north", json!([unload])),
         ("tasks?owner=hub", json!([count])),
         (
@@ -109,6 +109,8 @@ fn pages_concatenate_to_the_whole_list() {
         "history?from=2",
         "checkpoints?",
         "members?",
+        "sites?",
+        "stock-card?site=north&item=rice",
     ] {
         let mut items = Vec::new();
         let mut cursor = String::new();
@@ -196,36 +198,4 @@ fn status_and_metrics_describe_the_node() {
     let metrics = node.get("/metrics").expect_ok();
     let line = format!("\nkumo_confirmed_length {}\n", status["confirmed_length"]);
     assert!(metrics.as_str().unwrap().contains(&line), "{metrics}");
-}
-
-/// Opens the event stream, and yields the id, name and data of each event.
-pub fn open_events(
-    node: &TestNode,
-    last_event_id: Option<&str>,
-) -> impl Iterator<Item = (String, String, Value)> + use<> {
-    let mut request = node.build_request(Method::GET, "/v1/events");
-    if let Some(id) = last_event_id {
-        request = request.header("last-event-id", id);
-    }
-    let response = request.send().unwrap();
-    assert_eq!(response.headers()["content-type"], "text/event-stream");
-    let mut lines = BufReader::new(response).lines().map_while(Result::ok);
-    let events = std::iter::from_fn(move || {
-        let fields: Vec<String> = lines.by_ref().take_while(|line| !line.is_empty()).collect();
-        let get_field = |name: &str| {
-            fields
-                .iter()
-                .find_map(|line| line.strip_prefix(name))
-                .map(str::to_owned)
-        };
-        let event = || {
-            Some((
-                get_field("id: ")?,
-                get_field("event: ")?,
-                serde_json::from_str(&get_field("data: ")?).unwrap(),
-            ))
-        };
-        (!fields.is_empty()).then(event)
-    });
-    events.flatten()
 }

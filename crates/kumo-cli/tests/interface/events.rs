@@ -1,0 +1,138 @@
+//! `GET /v1/events`.
+
+use std::io::{BufRead, BufReader};
+use std::process::Command;
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::replication::contest_last_pallet;
+use crate::support::{TestNode, build_receive};
+
+/// Opens the event stream, and yields the id, name and data of each event.
+pub fn open_events(
+    node: &TestNode,
+    last_event_id: Option<&str>,
+) -> impl Iterator<Item = (String, String, Value)> + use<> {
+    let mut request = node.build_request(Method::GET, "/v1/events");
+    if let Some(id) = last_event_id {
+        request = request.header("last-event-id", id);
+    }
+    let response = request.send().unwrap();
+    assert_eq!(response.headers()["content-type"], "text/event-stream");
+    let mut lines = BufReader::new(response).lines().map_while(Result::ok);
+    let events = std::iter::from_fn(move || {
+        let fields: Vec<String> = lines.by_ref().take_while(|line| !line.is_empty()).collect();
+        let get_field = |name: &str| {
+            fields
+                .iter()
+                .find_map(|line| line.strip_prefix(name))
+                .map(str::to_owned)
+        };
+        let event = || {
+            Some((
+                get_field("id: ")?,
+                get_field("event: ")?,
+                serde_json::from_str(&get_field("data: ")?).unwrap(),
+            ))
+        };
+        (!fields.is_empty()).then(event)
+    });
+    events.flatten()
+}
+
+/// Reads until `length` is confirmed. Checks that the `confirmed` events are contiguous from
+/// `confirmed_length`, and returns the last id and the ids of the entries that were listed.
+fn follow_until_confirmed(
+    events: impl Iterator<Item = (String, String, Value)>,
+    mut confirmed_length: Value,
+    length: &Value,
+) -> (String, Vec<Value>) {
+    let mut entry_ids = Vec::new();
+    for (id, name, data) in events {
+        assert_eq!(data["type"], name);
+        entry_ids.extend(
+            data["items"]
+                .as_array()
+                .into_iter()
+                .flatten()
+                .map(|item| item["id"].clone()),
+        );
+        if name == "confirmed" {
+            assert_eq!(data["start"], confirmed_length);
+            confirmed_length = data["end"].clone();
+            if confirmed_length == *length {
+                return (id, entry_ids);
+            }
+        }
+    }
+    panic!("the stream ended at confirmed length {confirmed_length}");
+}
+
+#[test]
+fn stream_resumes_after_a_disconnection_and_after_a_crash() {
+    let mut node = TestNode::start_founder();
+    let (mut cursor, name, data) = open_events(&node, None).next().unwrap();
+    assert_eq!(name, "start");
+    let mut confirmed_length = data["confirmed_length"].clone();
+    for is_crash in [false, false, true, false] {
+        let receipt = node
+            .write_confirmed(&[build_receive("a", "rice", 1)])
+            .remove(0);
+        if is_crash {
+            node.kill();
+            node.start(&[]);
+            node.wait_until_ready();
+        }
+        let entry_ids;
+        (cursor, entry_ids) = follow_until_confirmed(
+            open_events(&node, Some(&cursor)),
+            confirmed_length,
+            &receipt["length"],
+        );
+        assert_eq!(entry_ids, [receipt["id"].clone()]);
+        confirmed_length = receipt["length"].clone();
+    }
+    node.get("/v1/events?after=x")
+        .assert_error(400, "bad_request", "after");
+}
+
+#[test]
+fn merge_reports_the_reorder_and_the_changed_outcome() {
+    let (mut hub, mut device, receipt) = contest_last_pallet();
+    let path = hub.get_path("bundle");
+    let file = path.to_str().unwrap();
+    hub.run_json(&["bundle", "export", file]);
+    hub.kill();
+    device.start(&["--site", "truck"]);
+    device.wait_until_ready();
+    let mut events = open_events(&device, None).map(|(_, _, data)| data);
+    device.run_json(&["bundle", "import", file]);
+    let reorder = events.find(|data| data["type"] == "reorder").unwrap();
+    assert_eq!(reorder["position"], receipt["position"]);
+    let expected = json!({"type": "outcome", "id": receipt["id"], "outcome": "rejected", "reason": "insufficient_stock"});
+    assert_eq!(
+        events.find(|data| data["type"] == "outcome"),
+        Some(expected)
+    );
+}
+
+#[test]
+fn python_example_follows_its_write_to_confirmation() {
+    let node = TestNode::start_founder();
+    let script = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../../examples/follow_write.py"
+    );
+    let output = Command::new("python3")
+        .arg(script)
+        .arg(node.data_directory())
+        .arg(&node.api_url)
+        .output()
+        .unwrap();
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        text.contains("confirmed and applied") && text.contains("north has 40 rice"),
+        "{output:?}"
+    );
+}
