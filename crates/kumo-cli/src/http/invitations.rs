@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
-use super::request::{Parameters, parse_json, read_body};
+use super::request::{Parameters, parse_json};
 
 /// The terms of a new invitation.
 #[derive(Deserialize, ToSchema)]
@@ -52,7 +52,8 @@ pub async fn post_invitation(
     _parameters: Parameters,
     body: Body,
 ) -> ApiResult<Json<InvitationItem>> {
-    let request: InvitationRequest = parse_json(&read_body(body, MAX_JSON_BYTES).await?)?;
+    let request: InvitationRequest =
+        parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
     let name: String = request.name.nfc().collect();
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
