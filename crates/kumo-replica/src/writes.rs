@@ -169,20 +169,9 @@ impl Replica {
     /// That is the case after its stored entries were lost or closed by a fork proof. The control log
     /// also starts again if its entries wait for a discarded branch, since they may be the remedy.
     pub(crate) fn get_appendable_writer(&mut self, own_log: OwnLog) -> &LogWriter {
-        let Head { log, length } = self.own_logs.writers[own_log as usize].head();
-        let is_usable =
-            self.storage
-                .graph()
-                .zip(self.storage.chain())
-                .is_none_or(|(graph, chain)| {
-                    let is_closed = chain.logs().get(&log).is_some_and(|state| state.is_closed);
-                    let usable_length = match own_log {
-                        OwnLog::Operations => graph.get_stored_length(&log),
-                        OwnLog::Control => graph.get_held_length(&log),
-                    };
-                    !is_closed && usable_length == length && !self.forks.is_forked(&log)
-                });
-        if !is_usable {
+        // A clone of this process draws the same nonces, so a new incarnation may be in use too.
+        while !self.is_appendable(own_log) {
+            let log = self.own_logs.writers[own_log as usize].head().log;
             self.own_logs.durable_lengths.insert(log, u64::MAX);
             self.own_logs.writers[own_log as usize] = LogWriter::new(
                 self.config.keypair.clone(),
@@ -191,6 +180,23 @@ impl Replica {
             );
         }
         &self.own_logs.writers[own_log as usize]
+    }
+
+    fn is_appendable(&self, own_log: OwnLog) -> bool {
+        let Some(graph) = self.storage.graph() else {
+            return true;
+        };
+        let Head { log, length } = self.own_logs.writers[own_log as usize].head();
+        let is_closed = graph
+            .chain()
+            .logs()
+            .get(&log)
+            .is_some_and(|state| state.is_closed);
+        let usable_length = match own_log {
+            OwnLog::Operations => graph.get_stored_length(&log),
+            OwnLog::Control => graph.get_held_length(&log),
+        };
+        !is_closed && usable_length == length && !self.forks.is_forked(&log)
     }
 
     /// Deletes the idempotency records that are both old and surplus.

@@ -157,6 +157,16 @@ impl Cluster {
 
     /// Adds a stopped machine with the key of `node` and a copy of its data directory.
     pub fn clone_node(&mut self, node: NodeId) -> NodeId {
+        // The original may lose an unsynced write that the clone keeps, so a retry could repeat it.
+        for write in self
+            .checker
+            .ledger
+            .writes
+            .iter_mut()
+            .filter(|write| write.node == node)
+        {
+            write.can_retry &= matches!(write.state, WriteState::Saved(_));
+        }
         let original = &self.nodes[node];
         let clone = Node {
             genesis: original.genesis.clone(),

@@ -60,6 +60,8 @@ struct PeerLog {
 struct Session {
     logs: BTreeMap<LogId, PeerLog>,
     is_sharing: bool,
+    /// Whether only anchored entries are shared.
+    is_anchored_only: bool,
     /// Logs that grew, and are to be pushed.
     unpushed: BTreeSet<LogId>,
     pushed_at: Duration,
@@ -400,6 +402,10 @@ impl EntryExchange {
             local,
         );
         let is_anchored_only = self.is_confirmer && is_downward;
+        let was_anchored_only = std::mem::replace(&mut session.is_anchored_only, is_anchored_only);
+        if session.is_sharing && was_anchored_only && !is_anchored_only {
+            session.unannounced.extend(local.list_logs());
+        }
         let get_shared = |log: &LogId| {
             let available = local.get_available(log);
             let limit = if is_anchored_only {

@@ -1,0 +1,88 @@
+//! A fixed set of random runs, the seeds that once failed, and proof that each checker can fail.
+
+use kumo_sim::{Defect, Property, run_seed, run_seed_with_defect};
+
+/// Seeds that found a bug in `journal/simulation.md`. A change of the protocol's timing changes what
+/// a seed does, so the bugs also have scripted tests in `scenarios`.
+const REGRESSION_SEEDS: &[u64] = &[26, 53, 342, 1666];
+const SEEDS_PER_TEST: u64 = 100;
+/// The most seeds that it may take to catch a defect.
+const MAX_DEFECT_SEEDS: u64 = 400;
+
+fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
+    let find_failure = |seed| run_seed(seed).err().map(|violation| (seed, violation));
+    let failures: Vec<_> = seeds.into_iter().filter_map(find_failure).collect();
+    assert_eq!(failures, [], "trace with: cargo run -p kumo-sim -- --log info --seed SEED");
+}
+
+fn check_defect_is_caught(defect: Defect, property: Property) {
+    let is_caught = |seed| run_seed_with_defect(seed, Some(defect)).is_err_and(|v| v.property == property);
+    assert!((0..MAX_DEFECT_SEEDS).any(is_caught), "{defect:?} never violates {property:?}");
+}
+
+#[test]
+fn the_first_fixed_seeds_keep_every_promise() {
+    check_seeds(0..SEEDS_PER_TEST);
+}
+
+#[test]
+fn the_next_fixed_seeds_keep_every_promise() {
+    check_seeds(SEEDS_PER_TEST..2 * SEEDS_PER_TEST);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    check_seeds(REGRESSION_SEEDS.iter().copied());
+}
+
+#[test]
+fn a_seed_reproduces_every_message_and_its_time() {
+    for seed in 1000..1015 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_write_lost_by_an_ignored_fsync_is_caught() {
+    check_defect_is_caught(Defect::IgnoredFsync, Property::ExactlyOnce);
+}
+
+#[test]
+fn a_write_that_a_retry_repeats_is_caught() {
+    check_defect_is_caught(Defect::ForgottenIdempotencyKey, Property::ExactlyOnce);
+}
+
+#[test]
+fn a_prefix_that_wiped_confirmers_change_is_caught() {
+    check_defect_is_caught(Defect::ForgedBootMarker, Property::StablePrefix);
+}
+
+#[test]
+fn a_write_ordered_before_what_its_client_saw_is_caught() {
+    check_defect_is_caught(Defect::MissingDependencies, Property::CausalOrder);
+}
+
+#[test]
+fn a_divergent_view_is_caught() {
+    check_defect_is_caught(Defect::DivergentApplication, Property::IdenticalViews);
+}
+
+#[test]
+fn a_refused_change_that_takes_effect_is_caught() {
+    check_defect_is_caught(Defect::RefusalAfterAppend, Property::Availability);
+}
+
+#[test]
+fn a_change_accepted_without_a_reachable_majority_is_caught() {
+    check_defect_is_caught(Defect::HiddenPartition, Property::Availability);
+}
+
+#[test]
+fn a_write_refused_without_a_majority_is_caught() {
+    check_defect_is_caught(Defect::RefusedOfflineWrites, Property::Availability);
+}
+
+#[test]
+fn a_node_that_never_catches_up_is_caught() {
+    check_defect_is_caught(Defect::StalledBulkLane, Property::Liveness);
+}
