@@ -151,6 +151,9 @@ pub struct Status {
     pub rss_bytes: u64,
     /// The largest resident set size.
     pub peak_rss_bytes: u64,
+    /// Internal counters, by name.
+    #[serde(default)]
+    pub counters: BTreeMap<String, u64>,
 }
 
 /// An item of `GET /v1/checkpoints`.

@@ -1,6 +1,7 @@
 //! The `kumo bench` commands, and the parts that benchmarks share.
 
 mod merge;
+mod outage;
 pub mod probe;
 pub mod statistics;
 mod throughput;
@@ -27,6 +28,11 @@ pub enum BenchCommand {
     Merge(Box<merge::MergeArgs>),
     /// Measures the sustained rate of confirmed operations.
     Throughput(Box<throughput::ThroughputArgs>),
+    /// Measures late writes, memory, restart and traffic while no confirmer majority is reachable.
+    #[command(subcommand)]
+    Tail(outage::TailCommand),
+    /// Times and verifies the end of a partition in which no side had a majority.
+    Heal(Box<outage::HealArgs>),
     /// Writes the standard workload into a directory, for `merge --workload`.
     Workload {
         /// The directory to create.
@@ -43,6 +49,8 @@ impl BenchCommand {
         match self {
             Self::Merge(args) => args.run(is_json),
             Self::Throughput(args) => args.run(is_json),
+            Self::Tail(command) => command.run(is_json),
+            Self::Heal(args) => args.run(is_json),
             Self::Workload {
                 output_directory,
                 workload,
@@ -87,4 +95,15 @@ pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
     }
     let directory = std::fs::File::open(cluster.get_directory())?;
     Ok(tokio::task::spawn_blocking(move || rustix::fs::syncfs(directory)).await??)
+}
+
+/// Makes the peak RSS of local nodes count from now. Where the kernel refuses, it stays the peak since
+/// the process started, which is an upper bound.
+fn reset_peak_memory(cluster: &Cluster) {
+    for pid in cluster
+        .list_nodes()
+        .filter_map(|node| cluster.get_pid(node))
+    {
+        let _ = std::fs::write(format!("/proc/{pid}/clear_refs"), "5");
+    }
 }

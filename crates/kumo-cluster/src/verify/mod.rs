@@ -8,6 +8,7 @@ mod operation;
 mod saved;
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::{Range, RangeTo};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -45,6 +46,16 @@ pub async fn verify_cluster(
     saved: &SavedOperations,
 ) -> anyhow::Result<Verification> {
     let digest = compare_digests(cluster).await?;
+    verify_history(cluster, cluster.list_hubs(), digest, saved).await
+}
+
+/// Verifies the latest view of `sources`, which all have `digest`, against `saved`.
+pub async fn verify_history(
+    cluster: &Cluster,
+    sources: Range<usize>,
+    digest: Digest,
+    saved: &SavedOperations,
+) -> anyhow::Result<Verification> {
     let (sender, mut receiver) = mpsc::channel::<Vec<HistoryItem>>(MAX_PAGES_IN_FLIGHT);
     let mut checker = HistoryChecker::new(saved.copy_fingerprints());
     let (length, view_hash) = (digest.length, digest.view_hash.clone());
@@ -56,7 +67,7 @@ pub async fn verify_cluster(
         }
         checker.finish(length, &view_hash)
     });
-    stream_history(cluster, length, sender).await?;
+    stream_history(cluster, sources, length, sender).await?;
     let (logs, row_count) = check.await??;
     Ok(Verification {
         digest,
@@ -68,6 +79,14 @@ pub async fn verify_cluster(
 /// Waits until every node has confirmed all that it holds, at one length, and then requires both
 /// views of all nodes to have one digest, which it returns.
 pub async fn compare_digests(cluster: &Cluster) -> anyhow::Result<Digest> {
+    compare_node_digests(cluster, ..cluster.get_nodes().len()).await
+}
+
+/// Like [`compare_digests`], for the first nodes only.
+pub async fn compare_node_digests(
+    cluster: &Cluster,
+    nodes: RangeTo<usize>,
+) -> anyhow::Result<Digest> {
     let mut length = 0;
     loop {
         let read_both_views = move |client: NodeClient| async move {
@@ -77,9 +96,7 @@ pub async fn compare_digests(cluster: &Cluster) -> anyhow::Result<Digest> {
                 repeat_until(|| client.get_digest(), |_| true).await?,
             ])
         };
-        let digests = cluster
-            .map_clients(cluster.list_nodes(), read_both_views)
-            .await?;
+        let digests = cluster.map_clients(0..nodes.end, read_both_views).await?;
         length = digests
             .iter()
             .flatten()
@@ -106,16 +123,17 @@ pub async fn compare_digests(cluster: &Cluster) -> anyhow::Result<Digest> {
     }
 }
 
-/// Reads the pages from the hubs in turn, several at a time, and sends them in order.
+/// Reads the pages from `sources` in turn, several at a time, and sends them in order.
 async fn stream_history(
     cluster: &Cluster,
+    sources: Range<usize>,
     length: u64,
     sender: mpsc::Sender<Vec<HistoryItem>>,
 ) -> anyhow::Result<()> {
     let starts = (0..length).step_by(MAX_PAGE_SIZE);
-    let mut tasks = starts.zip(cluster.list_hubs().cycle()).map(|(start, hub)| {
+    let mut tasks = starts.zip(sources.cycle()).map(|(start, node)| {
         let end = length.min(start + MAX_PAGE_SIZE as u64);
-        tokio::spawn(fetch_history(cluster.get_client(hub).clone(), start, end))
+        tokio::spawn(fetch_history(cluster.get_client(node).clone(), start, end))
     });
     let mut in_flight = VecDeque::new();
     loop {
@@ -137,10 +155,7 @@ async fn fetch_history(
 ) -> anyhow::Result<Vec<HistoryItem>> {
     let (mut items, mut position) = (Vec::new(), start);
     while position < end {
-        let path = format!(
-            "/v1/history?view=confirmed&from={position}&limit={}",
-            end - position
-        );
+        let path = format!("/v1/history?from={position}&limit={}", end - position);
         let body = client
             .fetch_body(client.build_request(Method::GET, &path))
             .await?;

@@ -10,6 +10,7 @@ use super::fault::FaultReport;
 use super::observer::{Observer, Progress, wait_for_peer};
 use super::setup::Setup;
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
+use crate::bench::reset_peak_memory;
 use crate::client::{NodeClient, Status};
 use crate::emulator::ByteCounts;
 use crate::output::print_step;
@@ -55,7 +56,7 @@ impl Benchmark {
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
         sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
-        self.reset_peak_memory();
+        reset_peak_memory(cluster);
         let before = self.read_counters().await?;
 
         print_step(format_args!(
@@ -105,18 +106,6 @@ impl Benchmark {
             saved: self.saved.clone(),
         };
         Probes::start(&self.cluster, config).await
-    }
-
-    /// Makes the peak RSS of local nodes refer to the merge. Where the kernel refuses, it stays the
-    /// peak since the process started, which is an upper bound.
-    fn reset_peak_memory(&self) {
-        for pid in self
-            .cluster
-            .list_nodes()
-            .filter_map(|node| self.cluster.get_pid(node))
-        {
-            let _ = std::fs::write(format!("/proc/{pid}/clear_refs"), "5");
-        }
     }
 
     async fn read_counters(&self) -> anyhow::Result<Vec<NodeCounters>> {

@@ -1,0 +1,234 @@
+//! `kumo bench heal`: sides without a majority each anchor a tail, then the partition ends.
+
+use anyhow::ensure;
+use serde::Serialize;
+use tokio::time::Instant;
+
+use super::{CommonArgs, Latencies, Outage, compute_max_seconds, find_max, list_increases};
+use crate::bench::reset_peak_memory;
+use crate::client::{Checkpoint, Digest, NodeClient, Status};
+use crate::launcher::ClusterPlan;
+use crate::output::print_step;
+use crate::verify::verify_cluster;
+
+/// The devices' total write rate during the heal.
+const WRITE_RATE: u32 = 28;
+
+/// The options of `kumo bench heal`.
+#[derive(Debug, clap::Args)]
+pub struct HealArgs {
+    /// The number of hubs on each side. No side may have a majority.
+    #[arg(long, value_delimiter = ',', default_value = "5,5,5")]
+    sides: Vec<usize>,
+    /// Each side's share of the operations.
+    #[arg(long, value_delimiter = ',', default_value = "5,3,2")]
+    shares: Vec<usize>,
+    /// Number of operations on all sides together.
+    #[arg(long, default_value_t = 9_600_000)]
+    operations: usize,
+    /// Number of devices on each side, each in a camp of its own.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..))]
+    devices_per_side: u16,
+    /// Operations per request.
+    #[arg(long, default_value_t = 4_000, value_parser = clap::value_parser!(u16).range(1..=10_000))]
+    batch: u16,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+#[derive(Serialize)]
+struct HealReport {
+    verified: bool,
+    /// From the heal until every node has confirmed the entries of all sides.
+    heal_seconds: f64,
+    /// From the heal until `hub-00` has confirmed an entry, and its longest pause after that.
+    first_confirmation_seconds: f64,
+    longest_confirmation_pause_seconds: f64,
+    checkpoint_count: usize,
+    max_checkpoint_entries: u64,
+    sides: Vec<SideReport>,
+    #[serde(flatten)]
+    latencies: Latencies,
+}
+
+#[derive(Serialize)]
+struct SideReport {
+    hub_count: usize,
+    tail_length: u64,
+    /// The most executions on a device during the heal beyond the entries that were new to it, as a
+    /// fraction of its tail.
+    reexecuted_fraction: f64,
+    device_peak_rss_bytes: u64,
+    hub_peak_rss_bytes: u64,
+}
+
+/// The node indexes of one side.
+struct Side {
+    hubs: Vec<usize>,
+    devices: Vec<usize>,
+}
+
+impl Side {
+    fn list_nodes(&self) -> Vec<usize> {
+        [&self.hubs[..], &self.devices].concat()
+    }
+}
+
+impl HealArgs {
+    pub(in crate::bench) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        let hub_count = self
+            .sides
+            .iter()
+            .fold(0, |sum: usize, count| sum.saturating_add(*count));
+        ensure!(
+            self.sides
+                .iter()
+                .all(|count| (1..=hub_count / 2).contains(count)),
+            "--sides is {:?}; expected each from 1 to half of all hubs",
+            self.sides
+        );
+        ensure!(
+            self.shares.len() == self.sides.len()
+                && self.shares.iter().all(|share| (1..=1000).contains(share)),
+            "--shares is {:?}; expected one number from 1 to 1000 per side",
+            self.shares
+        );
+        let per_side = usize::from(self.devices_per_side);
+        let device_count = self.sides.len() * per_side;
+        let plan = ClusterPlan::new(hub_count, device_count, device_count)?;
+        let (mut hubs, mut devices) = (0..hub_count, hub_count..);
+        let take_side = |count: &usize| Side {
+            hubs: hubs.by_ref().take(*count).collect(),
+            devices: devices.by_ref().take(per_side).collect(),
+        };
+        let sides: Vec<_> = self.sides.iter().map(take_side).collect();
+        (self.common).run(plan, is_json, async |outage| {
+            self.measure(outage, &sides).await
+        })
+    }
+
+    async fn measure(&self, outage: &Outage, sides: &[Side]) -> anyhow::Result<HealReport> {
+        let cluster = &outage.cluster;
+        let digests = self.write_tails(outage, sides).await?;
+        let tail_lengths = digests
+            .iter()
+            .map(|digest| digest.length - digest.confirmed_length);
+        let tail_lengths: Vec<u64> = tail_lengths.collect();
+        let initial_length = digests[0].confirmed_length;
+        let min_length = initial_length + tail_lengths.iter().sum::<u64>();
+        let nodes: Vec<_> = cluster.list_nodes().collect();
+        let probes = outage
+            .start_probes(&nodes[cluster.list_devices()], WRITE_RATE)
+            .await?;
+
+        print_step("the partition ends");
+        cluster.get_emulator().disconnect_partitioned();
+        reset_peak_memory(cluster);
+        let (before, start) = (outage.fetch_statuses(&nodes).await?, Instant::now());
+        cluster.get_emulator().set_partition(&[]);
+        let times = follow_confirmation(cluster.get_client(0), initial_length, min_length).await?;
+        cluster
+            .wait_for_confirmed_length(cluster.list_nodes(), min_length)
+            .await?;
+        let period = start..Instant::now();
+        let probes = probes.finish().await?;
+        let end_time = Instant::now();
+        print_step(format_args!(
+            "healed after {:.2} s",
+            (end_time - start).as_secs_f64()
+        ));
+        let after = outage.fetch_statuses(&nodes).await?;
+
+        print_step("verifying every saved operation, all digests, and a plain replay");
+        let new_count =
+            verify_cluster(cluster, &outage.saved).await?.digest.length - initial_length;
+        let path = format!("/v1/checkpoints?from={}", before[0].checkpoint_count);
+        let checkpoints: Vec<Checkpoint> = cluster.get_client(0).list_items(&path).await?;
+        let lengths = checkpoints
+            .iter()
+            .map(|checkpoint| checkpoint.confirmed_length);
+        let lengths: Vec<_> = [initial_length].into_iter().chain(lengths).collect();
+        let pauses = times
+            .windows(2)
+            .map(|pair| (pair[1] - pair[0]).as_secs_f64());
+        let report_side =
+            |(side, tail_length)| report_side(side, tail_length, new_count, &before, &after);
+        Ok(HealReport {
+            verified: true,
+            heal_seconds: compute_max_seconds(start, &[end_time]),
+            first_confirmation_seconds: compute_max_seconds(start, &times[..1]),
+            longest_confirmation_pause_seconds: pauses.fold(0.0, f64::max),
+            checkpoint_count: checkpoints.len(),
+            max_checkpoint_entries: lengths
+                .windows(2)
+                .map(|pair| pair[1] - pair[0])
+                .max()
+                .unwrap_or(0),
+            sides: sides.iter().zip(tail_lengths).map(report_side).collect(),
+            latencies: Latencies::select(&probes, &period),
+        })
+    }
+
+    /// Returns the digest of each side.
+    async fn write_tails(&self, outage: &Outage, sides: &[Side]) -> anyhow::Result<Vec<Digest>> {
+        let partition: Vec<_> = sides.iter().map(Side::list_nodes).collect();
+        outage.start_outage(&partition).await?;
+        let total_share: usize = self.shares.iter().sum();
+        let mut digests = Vec::new();
+        for ((side, nodes), share) in sides.iter().zip(&partition).zip(&self.shares) {
+            let count = (self.operations / total_share * share).max(1);
+            print_step(format_args!(
+                "a side of {} hubs writes {count} operations",
+                side.hubs.len()
+            ));
+            outage
+                .write_operations(&side.devices, nodes, count, self.batch.into())
+                .await?;
+            digests.push(outage.wait_for_equal_views(nodes).await?);
+        }
+        Ok(digests)
+    }
+}
+
+/// Returns each time at which the confirmed length of `hub` was seen to grow, up to `end_length`.
+async fn follow_confirmation(
+    hub: &NodeClient,
+    mut length: u64,
+    end_length: u64,
+) -> anyhow::Result<Vec<Instant>> {
+    let mut times = Vec::new();
+    while length < end_length {
+        length = hub
+            .wait_for_confirmed_length(length + 1)
+            .await?
+            .confirmed_length;
+        times.push(Instant::now());
+    }
+    Ok(times)
+}
+
+/// `new_count` is the number of entries that the heal confirmed. The statuses are of all nodes.
+fn report_side(
+    side: &Side,
+    tail_length: u64,
+    new_count: u64,
+    before: &[Status],
+    after: &[Status],
+) -> SideReport {
+    let select = |statuses: &[Status], nodes: &[usize]| -> Vec<Status> {
+        nodes.iter().map(|node| statuses[*node].clone()).collect()
+    };
+    let (before_devices, devices) = (select(before, &side.devices), select(after, &side.devices));
+    let apply_counts = list_increases(&before_devices, &devices, |status| status.entries_applied);
+    let repeated_count = apply_counts
+        .max()
+        .unwrap_or(0)
+        .saturating_sub(new_count - tail_length);
+    SideReport {
+        hub_count: side.hubs.len(),
+        tail_length,
+        reexecuted_fraction: repeated_count as f64 / tail_length as f64,
+        device_peak_rss_bytes: find_max(&devices, |status| status.peak_rss_bytes),
+        hub_peak_rss_bytes: find_max(&select(after, &side.hubs), |status| status.peak_rss_bytes),
+    }
+}

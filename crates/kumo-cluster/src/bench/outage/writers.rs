@@ -1,0 +1,221 @@
+//! `kumo bench tail writers`: heads and traffic with many writers and no majority.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::{CommonArgs, Latencies, Outage, list_increases};
+use crate::bench::statistics::Samples;
+use crate::client::{NodeClient, Status};
+use crate::launcher::ClusterPlan;
+use crate::names::format_camp_name;
+use crate::output::print_step;
+use crate::verify::verify_cluster;
+
+const DEVICES_PER_CAMP: usize = 30;
+/// The time for links to form after a partition.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
+
+/// The options of `kumo bench tail writers`.
+#[derive(Debug, clap::Args)]
+pub struct WritersArgs {
+    /// Number of devices, in camps of 30.
+    #[arg(long, default_value_t = 1_200, value_parser = clap::value_parser!(u16).range(1..))]
+    devices: u16,
+    /// Number of hubs, each a confirmer.
+    #[arg(long, default_value_t = 15)]
+    confirmers: usize,
+    /// Number of hubs that the devices reach during the outage. With 0, nothing is anchored.
+    #[arg(long, default_value_t = 7)]
+    reachable_hubs: usize,
+    /// Writes per second of all devices together.
+    #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u32).range(1..))]
+    write_rate: u32,
+    /// Seconds of writing without a majority.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Seconds for which idle traffic is measured, with a majority and without.
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
+    idle_seconds: u32,
+    #[command(flatten)]
+    common: CommonArgs,
+}
+
+#[derive(Serialize)]
+struct WritersReport {
+    verified: bool,
+    device_count: usize,
+    /// The mean over camps of the bytes in both directions, TLS framing included.
+    idle_uplink_bytes_per_second: f64,
+    outage_idle_uplink_bytes_per_second: f64,
+    /// Entries of the outage, anchors included, and their mean and greatest number of heads.
+    entry_count: usize,
+    heads_per_entry: f64,
+    max_heads: f64,
+    anchors_per_second: f64,
+    /// While the devices write: the mean camp uplink in both directions, and the busiest hub's output.
+    uplink_bytes_per_second: f64,
+    hub_sent_bytes_per_second: f64,
+    /// The mean over devices of executions per entry, and of CPU time per second.
+    applies_per_entry: f64,
+    device_cpu_fraction: f64,
+    /// After every uplink is closed at once: the time until all devices have confirmed the tail, and
+    /// the busiest hub's bytes in both directions.
+    reconnect_seconds: f64,
+    reconnect_hub_bytes: u64,
+    /// Acknowledgments that all hubs sent from then on, per checkpoint.
+    acknowledgments_per_checkpoint: f64,
+    #[serde(flatten)]
+    latencies: Latencies,
+}
+
+#[derive(serde::Deserialize)]
+struct HistoryItem {
+    kind: String,
+    heads: Vec<serde::de::IgnoredAny>,
+}
+
+impl WritersArgs {
+    pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        let device_count = usize::from(self.devices);
+        ensure!(
+            self.confirmers >= 2 && self.reachable_hubs <= self.confirmers / 2,
+            "--reachable-hubs is {} of --confirmers {}; expected at most half of 2 or more",
+            self.reachable_hubs,
+            self.confirmers
+        );
+        let plan = ClusterPlan::new(self.confirmers, self.count_camps(), device_count)?;
+        (self.common).run(plan, is_json, async |outage| self.measure(outage).await)
+    }
+
+    fn count_camps(&self) -> usize {
+        usize::from(self.devices).div_ceil(DEVICES_PER_CAMP)
+    }
+
+    async fn measure(&self, outage: &Outage) -> anyhow::Result<WritersReport> {
+        let cluster = &outage.cluster;
+        let (hubs, devices) = (
+            Vec::from_iter(cluster.list_hubs()),
+            Vec::from_iter(cluster.list_devices()),
+        );
+        let idle_uplink_bytes_per_second = self.measure_uplinks(outage, self.idle_seconds).await;
+        let isolated_hubs: Vec<_> = hubs[self.reachable_hubs..]
+            .iter()
+            .map(|hub| vec![*hub])
+            .collect();
+        outage.start_outage(&isolated_hubs).await?;
+        sleep(SETTLING_TIME).await;
+        let outage_idle_uplink_bytes_per_second =
+            self.measure_uplinks(outage, self.idle_seconds).await;
+
+        print_step(format_args!(
+            "writing for {} s without a majority",
+            self.seconds
+        ));
+        let (hubs_before, before) = (
+            outage.fetch_statuses(&hubs).await?,
+            outage.fetch_statuses(&devices).await?,
+        );
+        let (probes, start) = (
+            outage.start_probes(&devices, self.write_rate).await?,
+            Instant::now(),
+        );
+        let uplink_bytes_per_second = self.measure_uplinks(outage, self.seconds).await;
+        let (period, seconds) = (start..Instant::now(), start.elapsed().as_secs_f64());
+        let (hubs_after, after) = (
+            outage.fetch_statuses(&hubs).await?,
+            outage.fetch_statuses(&devices).await?,
+        );
+        let (tail, tail_end) = read_tail(cluster.get_client(devices[0])).await?;
+
+        print_step("every uplink is closed, and the majority returns");
+        let reconnect_start = Instant::now();
+        let sites = cluster.get_nodes().chunk_by(|a, b| a.site == b.site);
+        let mut nodes = cluster.list_nodes();
+        let sites: Vec<Vec<_>> = sites
+            .map(|site| nodes.by_ref().take(site.len()).collect())
+            .collect();
+        cluster.get_emulator().set_partition(&sites);
+        cluster.get_emulator().disconnect_partitioned();
+        cluster.get_emulator().set_partition(&[]);
+        cluster
+            .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
+            .await?;
+        let reconnect_seconds = reconnect_start.elapsed().as_secs_f64();
+        let hubs_reconnected = outage.fetch_statuses(&hubs).await?;
+        let probes = probes.finish().await?;
+
+        print_step("verifying every saved operation, all digests, and a plain replay");
+        verify_cluster(cluster, &outage.saved).await?;
+        let head_counts: Samples = tail.iter().map(|item| item.heads.len() as f64).collect();
+        let apply_counts = list_increases(&before, &after, |status| status.entries_applied);
+        let cpu_seconds = before
+            .iter()
+            .zip(&after)
+            .map(|(a, b)| b.cpu_seconds - a.cpu_seconds);
+        let sent_bytes = list_increases(&hubs_before, &hubs_after, |status| status.bytes_sent);
+        let count_bytes = |status: &Status| status.bytes_sent + status.bytes_received;
+        Ok(WritersReport {
+            verified: true,
+            device_count: devices.len(),
+            idle_uplink_bytes_per_second,
+            outage_idle_uplink_bytes_per_second,
+            entry_count: tail.len(),
+            heads_per_entry: head_counts.compute_mean(),
+            max_heads: head_counts.get_max(),
+            anchors_per_second: tail.iter().filter(|item| item.kind == "anchor").count() as f64
+                / seconds,
+            uplink_bytes_per_second,
+            hub_sent_bytes_per_second: sent_bytes.max().unwrap_or(0) as f64 / seconds,
+            applies_per_entry: apply_counts.sum::<u64>() as f64
+                / (devices.len() * tail.len().max(1)) as f64,
+            device_cpu_fraction: cpu_seconds.collect::<Samples>().compute_mean() / seconds,
+            reconnect_seconds,
+            reconnect_hub_bytes: list_increases(&hubs_after, &hubs_reconnected, count_bytes)
+                .max()
+                .unwrap_or(0),
+            acknowledgments_per_checkpoint: count_acknowledgments(
+                &hubs_after,
+                &outage.fetch_statuses(&hubs).await?,
+            ),
+            latencies: Latencies::select(&probes, &period),
+        })
+    }
+
+    /// Waits for `seconds`, and returns the mean rate of a camp's uplink in both directions.
+    async fn measure_uplinks(&self, outage: &Outage, seconds: u32) -> f64 {
+        let count_bytes = || -> u64 {
+            let sites = (0..self.count_camps()).map(format_camp_name);
+            let counts = sites.map(|site| outage.cluster.get_emulator().get_uplink_bytes(&site));
+            counts.map(|count| count.sent + count.received).sum()
+        };
+        let before = count_bytes();
+        sleep(Duration::from_secs(seconds.into())).await;
+        (count_bytes() - before) as f64 / f64::from(seconds) / self.count_camps() as f64
+    }
+}
+
+/// The unconfirmed entries of a node, and the position after them.
+async fn read_tail(client: &NodeClient) -> anyhow::Result<(Vec<HistoryItem>, u64)> {
+    let start = client.get_digest().await?.confirmed_length;
+    let items: Vec<HistoryItem> = client
+        .list_items(&format!("/v1/history?from={start}"))
+        .await?;
+    let end = start + items.len() as u64;
+    Ok((items, end))
+}
+
+/// The acknowledgments per checkpoint between two statuses of every hub.
+fn count_acknowledgments(before: &[Status], after: &[Status]) -> f64 {
+    let get_count = |status: &Status| {
+        status
+            .counters
+            .get("acknowledgments_sent")
+            .copied()
+            .unwrap_or(0)
+    };
+    let checkpoint_count = after[0].checkpoint_count - before[0].checkpoint_count;
+    list_increases(before, after, get_count).sum::<u64>() as f64 / checkpoint_count.max(1) as f64
+}
