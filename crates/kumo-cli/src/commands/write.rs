@@ -1,17 +1,15 @@
 //! `kumo write` and `kumo receipt`.
 
-use std::io::{self, Read};
+use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use reqwest::{Method, header};
-use serde::Serialize;
-use serde_json::Value;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::client::{Client, encode_path_segment};
 use crate::http::NDJSON_MEDIA_TYPE;
-use crate::output::{format_cell, print_result};
 
 /// Query parameters that make a request wait for confirmation.
 #[derive(Debug, clap::Args, Serialize)]
@@ -93,7 +91,7 @@ pub async fn write_operations(
     if let Some(key) = arguments.idempotency_key {
         request = request.header("idempotency-key", key);
     }
-    print_receipts(&client.fetch_json(request).await?, is_json)
+    print_receipts(&client.send_request(request).await?.text().await?, is_json)
 }
 
 pub async fn print_receipt(
@@ -105,23 +103,46 @@ pub async fn print_receipt(
     let request = client
         .build_request(Method::GET, &path)
         .query(&arguments.wait);
-    print_receipts(&client.fetch_json(request).await?, is_json)
+    print_receipts(&client.send_request(request).await?.text().await?, is_json)
 }
 
-fn print_receipts(response: &Value, is_json: bool) -> Result<()> {
-    let receipts = response["items"]
-        .as_array()
-        .map_or(std::slice::from_ref(response), Vec::as_slice);
-    let format_receipt = |receipt: &Value| {
-        let [id, status, outcome] =
-            ["id", "status", "outcome"].map(|field| format_cell(&receipt[field]));
-        let detail = match (receipt["reason"].as_str(), receipt["guaranteed"] == true) {
-            (Some(reason), _) => format!(" ({reason})"),
-            (None, true) => " (guaranteed)".to_owned(),
-            (None, false) => String::new(),
-        };
-        format!("{id} {status} {outcome}{detail}")
+#[derive(Deserialize)]
+struct Receipt<'a> {
+    id: &'a str,
+    status: &'a str,
+    outcome: &'a str,
+    reason: Option<&'a str>,
+    guaranteed: bool,
+}
+
+/// `json` is one receipt, or an object with a list of them.
+fn print_receipts(json: &str, is_json: bool) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Receipts<'a> {
+        #[serde(borrow)]
+        items: Option<Vec<Receipt<'a>>>,
+    }
+    let mut output = BufWriter::new(io::stdout().lock());
+    if is_json {
+        writeln!(output, "{json}")?;
+        return Ok(output.flush()?);
+    }
+    let receipts = match serde_json::from_str::<Receipts>(json)?.items {
+        Some(receipts) => receipts,
+        None => vec![serde_json::from_str(json)?],
     };
-    let lines: Vec<String> = receipts.iter().map(format_receipt).collect();
-    Ok(print_result(is_json, response, &lines.join("\n"))?)
+    for Receipt {
+        id,
+        status,
+        outcome,
+        reason,
+        guaranteed,
+    } in receipts
+    {
+        match reason.or(guaranteed.then_some("guaranteed")) {
+            Some(detail) => writeln!(output, "{id} {status} {outcome} ({detail})")?,
+            None => writeln!(output, "{id} {status} {outcome}")?,
+        }
+    }
+    Ok(output.flush()?)
 }

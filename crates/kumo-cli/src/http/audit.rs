@@ -6,11 +6,13 @@ use kumo_ledger::query::Page;
 use kumo_log::{EntryId, Payload};
 use kumo_view::{ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
+use super::entry_json::{EntryWriter, HistoryItem, get_writer_name};
 use super::error::{ApiError, ApiResult};
-use super::history::{HistoryItem, explain_history_error, get_writer_name};
+use super::history::explain_history_error;
 use super::limits::MAX_COMPETITOR_DISTANCE;
 use super::operations::{ReceiptStatus, read_receipt};
 use super::read::{Cost, List, respond_from_view};
@@ -126,7 +128,7 @@ fn build_card_line(
         position: item.position,
         id: item.id.to_string(),
         time: time.map(|time| format!("{time:.0}")).unwrap_or_default(),
-        writer: get_writer_name(item, reader),
+        writer: get_writer_name(reader, &item.writer),
         status: ReceiptStatus::new(item.position < reader.confirmed_length()),
         movement,
         annotations: serde_json::from_str(kumo_ledger::format_operation(operation).get())
@@ -179,7 +181,7 @@ fn find_competitors(
     conflict: &kumo_view::HistoryItem,
     mut positions: std::ops::Range<u64>,
     limit: usize,
-) -> Result<Page<HistoryItem>, ViewError> {
+) -> Result<Page<Box<RawValue>>, ViewError> {
     let mut filter = CompetitorFilter::new(get_operation(conflict).unwrap_or_default());
     let mut competitors = Vec::new();
     while !positions.is_empty() {
@@ -197,7 +199,7 @@ fn find_competitors(
             .filter(|item| item.outcome.is_applied() && item.id.log != conflict.id.log)
         {
             if get_operation(item).is_some_and(|operation| filter.is_competitor(operation)) {
-                competitors.push(HistoryItem::new(item, reader));
+                competitors.push(EntryWriter::new(reader).format_item(item));
                 if competitors.len() == limit {
                     return Ok(Page {
                         items: competitors,

@@ -13,12 +13,13 @@ use futures_util::{StreamExt, stream};
 use kumo_log::EntryId;
 use kumo_view::{Event, ViewKind, ViewReader};
 use serde::Serialize;
+use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
 use super::ApiState;
+use super::entry_json::{EntryWriter, HistoryItem};
 use super::error::{ApiError, ApiResult};
-use super::history::HistoryItem;
 use super::operations::{OutcomeName, get_reason_name};
 use super::read::{Cost, Lengths};
 use super::request::{Parameters, serialize_as_text};
@@ -40,7 +41,8 @@ pub enum EventData {
         end: u64,
         /// The entries now at those positions, if they are at most 100. Otherwise read the history.
         #[serde(skip_serializing_if = "Option::is_none")]
-        items: Option<Vec<HistoryItem>>,
+        #[schema(value_type = Option<Vec<HistoryItem>>)]
+        items: Option<Vec<Box<RawValue>>>,
     },
     /// The positions from `start` up to `end` are confirmed.
     Confirmed { start: u64, end: u64 },
@@ -69,12 +71,8 @@ impl EventData {
         let items = items
             .flatten()
             .filter(|items| items.len() as u64 == end - start);
-        let items = items.map(|items| {
-            items
-                .iter()
-                .map(|item| HistoryItem::new(item, reader))
-                .collect()
-        });
+        let mut writer = EntryWriter::new(reader);
+        let items = items.map(|items| items.iter().map(|item| writer.format_item(item)).collect());
         Self::Entries { start, end, items }
     }
 

@@ -3,22 +3,23 @@
 use std::collections::BTreeMap;
 
 use axum::extract::State;
-use kumo_chain::{Change, decode_changes};
 use kumo_ledger::query::Page;
-use kumo_log::{Anchor, EntryId, Hash, LogId, Payload};
+use kumo_log::{Hash, LogId};
 use kumo_node::Node;
-use kumo_view::{ViewError, ViewReader};
+use kumo_view::ViewError;
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
-use serde_json::{Value, json};
+use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
+use super::entry_json::{EntryWriter, HistoryItem};
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_PAGE_CUT_LENGTHS;
-use super::operations::{OutcomeName, get_reason_name};
-use super::read::{Cost, List, WithLengths, respond_from_view};
-use super::request::{PageQuery, Parameters, ReadQuery, serialize_as_text};
+use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
+use super::request::{PageQuery, Parameters, ReadQuery};
+
+/// The JSON of most history items is shorter than this.
+const TYPICAL_ITEM_BYTES: usize = 512;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -47,120 +48,6 @@ fn build_page<T>(items: Vec<T>, start: u64, total_count: u64) -> Page<T> {
     }
 }
 
-#[derive(Clone, Copy, Serialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum EntryKind {
-    Operation,
-    Membership,
-    Anchor,
-    ForkProof,
-    Empty,
-}
-
-/// One entry of the order.
-#[derive(Serialize, ToSchema)]
-pub struct HistoryItem {
-    position: u64,
-    /// `LOG:INDEX`.
-    #[serde(serialize_with = "serialize_as_text")]
-    #[schema(value_type = String)]
-    id: EntryId,
-    /// Lowercase hex, which sorts as the ordering rule sorts logs.
-    #[schema(value_type = String)]
-    log: LogId,
-    index: u64,
-    /// The writer's member name.
-    writer: String,
-    /// The writer's wall clock.
-    timestamp_ms: i64,
-    /// The number of checkpoints that the writer had.
-    checkpoint_count: u64,
-    /// The entries that the writer had seen beyond those checkpoints, as `[log, length]`.
-    #[schema(value_type = Vec<Vec<Value>>)]
-    heads: Vec<(LogId, u64)>,
-    kind: EntryKind,
-    /// The weight of an anchor.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    weight: Option<u64>,
-    /// The operation or the membership change, as it was written.
-    #[schema(required, value_type = Option<Object>)]
-    operation: Option<Box<RawValue>>,
-    /// The outcome that the writer of an operation saw.
-    #[schema(required)]
-    writer_outcome: Option<OutcomeName>,
-    outcome: OutcomeName,
-    /// Why the entry is rejected.
-    #[schema(required)]
-    reason: Option<&'static str>,
-}
-
-impl HistoryItem {
-    pub fn new(item: &kumo_view::HistoryItem, reader: &ViewReader) -> Self {
-        let entry = item.entry();
-        let (mut weight, mut operation, mut writer_outcome) = (None, None, None);
-        let kind = match entry.payload {
-            Payload::Operation {
-                bytes,
-                writer_applied,
-            } => {
-                operation = Some(kumo_ledger::format_operation(bytes));
-                writer_outcome = Some(OutcomeName::new(writer_applied));
-                EntryKind::Operation
-            }
-            Payload::Membership(body) => {
-                let changes: Vec<Value> = decode_changes(body)
-                    .iter()
-                    .flatten()
-                    .map(describe_change)
-                    .collect();
-                operation = to_raw_value(&json!({"type": "membership", "changes": changes})).ok();
-                EntryKind::Membership
-            }
-            Payload::Anchor(body) => {
-                weight = Some(
-                    kumo_log::codec::decode::<Anchor>("anchor", body)
-                        .map_or(0, |anchor| anchor.weight),
-                );
-                EntryKind::Anchor
-            }
-            Payload::ForkProof(_) => EntryKind::ForkProof,
-            Payload::Empty => EntryKind::Empty,
-        };
-        Self {
-            position: item.position,
-            id: item.id,
-            log: item.id.log,
-            index: item.id.index,
-            writer: get_writer_name(item, reader),
-            timestamp_ms: entry.timestamp_ms,
-            checkpoint_count: entry.checkpoint_count,
-            heads: entry.heads.map(|head| (head.log, head.length)).collect(),
-            kind,
-            weight,
-            operation,
-            writer_outcome,
-            outcome: OutcomeName::new(item.outcome.is_applied()),
-            reason: get_reason_name(item.outcome),
-        }
-    }
-}
-
-pub fn get_writer_name(item: &kumo_view::HistoryItem, reader: &ViewReader) -> String {
-    let member = reader.chain().membership().get_member(&item.writer);
-    member.map_or_else(|| item.writer.to_string(), |member| member.name.clone())
-}
-
-fn describe_change(change: &Change) -> Value {
-    match change {
-        Change::Put(member) => {
-            let roles: Vec<_> = member.roles.iter().collect();
-            json!({"type": "member.put", "name": member.name, "public_key": member.key, "roles": roles})
-        }
-        Change::Remove(name) => json!({"type": "member.remove", "name": name}),
-        Change::SetRulesVersion(version) => json!({"type": "rules.set", "version": version}),
-    }
-}
-
 /// Converts a failed read of history, and tells the client where this node's history starts.
 pub fn explain_history_error(node: &Node, error: ViewError) -> ApiError {
     let index = node.history().get_first_index();
@@ -183,21 +70,34 @@ pub async fn list_history(
     parameters: Parameters<RangeQuery>,
 ) -> ApiResult {
     let (start, limit) = (parameters.get_start()?, parameters.page.limit());
-    respond_from_view(
-        parameters.read.open_view(&state.node).await?,
-        Cost::Heavy,
-        move |reader| {
+    let reader = parameters.read.open_view(&state.node).await?;
+    let lengths @ Lengths {
+        confirmed_length,
+        length,
+    } = Lengths::from(&reader);
+    Cost::Heavy
+        .run(move || {
             let items = reader
                 .read_history(start, limit)
-                .map_err(|error| explain_history_error(&state.node, error))?;
-            let items = items
-                .iter()
-                .map(|item| HistoryItem::new(item, reader))
-                .collect();
-            Ok(build_page(items, start, reader.length()))
-        },
-    )
-    .await
+                .map_err(|error| explain_history_error(&state.node, error).with_lengths(lengths))?;
+            let page = build_page(items, start, length);
+            let mut json = Vec::with_capacity(TYPICAL_ITEM_BYTES * (page.items.len() + 1));
+            json.extend_from_slice(br#"{"items":["#);
+            let mut writer = EntryWriter::new(&reader);
+            for (index, item) in page.items.iter().enumerate() {
+                json.extend((index > 0).then_some(b','));
+                writer.write_item(item, &mut json);
+            }
+            let next = Value::from(page.next);
+            json.extend(
+                format!(
+                    r#"],"next":{next},"confirmed_length":{confirmed_length},"length":{length}}}"#
+                )
+                .bytes(),
+            );
+            Ok(lengths.respond_with_json(json))
+        })
+        .await
 }
 
 /// One step of confirmation.

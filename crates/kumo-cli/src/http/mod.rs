@@ -5,6 +5,7 @@ mod audit;
 mod body;
 mod bundle;
 mod console;
+mod entry_json;
 mod error;
 mod error_codes;
 mod events;

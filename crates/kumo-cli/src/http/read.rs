@@ -48,13 +48,18 @@ impl Lengths {
             lengths: self,
         })
         .map_err(ApiError::internal)?;
-        Ok(self.attach((
+        Ok(self.respond_with_json(json))
+    }
+
+    /// Returns `json`, which already has the lengths, with them in the headers too.
+    pub fn respond_with_json(self, json: Vec<u8>) -> Response {
+        self.attach((
             [(
                 header::CONTENT_TYPE,
                 HeaderValue::from_static("application/json"),
             )],
             json,
-        )))
+        ))
     }
 }
 

@@ -83,3 +83,48 @@ fn conflict_lists_the_entry_that_won() {
         "{export}"
     );
 }
+
+#[test]
+fn history_items_have_the_documented_fields() {
+    let (hub, mut device, receipt) = contest_last_pallet();
+    device.start(&["--site", "truck", "--peer", &hub.listen_address]);
+    hub.get(&format!(
+        "/v1/operations/{}?wait=confirmed&timeout_ms=80000",
+        receipt["id"].as_str().unwrap()
+    ))
+    .expect_ok();
+    let document = hub.get("/v1/openapi.json").expect_ok();
+    let required = document["components"]["schemas"]["HistoryItem"]["required"]
+        .as_array()
+        .unwrap();
+    let mut expected: Vec<&str> = required.iter().filter_map(Value::as_str).collect();
+    expected.sort();
+    let history = hub.get_items("/v1/history");
+    for item in history.as_array().unwrap() {
+        let mut fields: Vec<&str> = item
+            .as_object()
+            .unwrap()
+            .keys()
+            .map(String::as_str)
+            .filter(|field| *field != "weight")
+            .collect();
+        fields.sort();
+        assert_eq!(fields, expected, "{item}");
+        assert_eq!(item["weight"].is_u64(), item["kind"] == "anchor", "{item}");
+    }
+    let conflict = history
+        .as_array()
+        .unwrap()
+        .iter()
+        .find(|item| item["id"] == receipt["id"])
+        .unwrap();
+    let outcomes = json!([
+        conflict["writer_outcome"],
+        conflict["outcome"],
+        conflict["reason"]
+    ]);
+    assert_eq!(
+        outcomes,
+        json!(["applied", "rejected", "insufficient_stock"])
+    );
+}
