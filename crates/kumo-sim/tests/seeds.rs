@@ -12,12 +12,20 @@ const MAX_DEFECT_SEEDS: u64 = 400;
 fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     let find_failure = |seed| run_seed(seed).err().map(|violation| (seed, violation));
     let failures: Vec<_> = seeds.into_iter().filter_map(find_failure).collect();
-    assert_eq!(failures, [], "trace with: cargo run -p kumo-sim -- --log info --seed SEED");
+    assert_eq!(
+        failures,
+        [],
+        "trace with: cargo run -p kumo-sim -- --log info --seed SEED"
+    );
 }
 
 fn check_defect_is_caught(defect: Defect, property: Property) {
-    let is_caught = |seed| run_seed_with_defect(seed, Some(defect)).is_err_and(|v| v.property == property);
-    assert!((0..MAX_DEFECT_SEEDS).any(is_caught), "{defect:?} never violates {property:?}");
+    let is_caught =
+        |seed| run_seed_with_defect(seed, Some(defect)).is_err_and(|v| v.property == property);
+    assert!(
+        (0..MAX_DEFECT_SEEDS).any(is_caught),
+        "{defect:?} never violates {property:?}"
+    );
 }
 
 #[test]

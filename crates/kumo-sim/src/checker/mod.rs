@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use kumo_chain::{Certificate, ChainState};
-use kumo_log::{EntryId, Hash, Payload, pack};
+use kumo_log::{Entry, EntryId, Hash, Payload, pack};
 use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
-use kumo_view::{Outcome, Reason, Rows, ViewError, ViewReader};
+use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
 
 use crate::Violation;
 use crate::violation::{ensure, violation};
@@ -115,7 +115,15 @@ impl Checker {
         let mut lengths = model.get_lengths();
         self.ledger.record_forked_logs(&entries);
         self.ledger.check_order(lengths.clone(), &entries)?;
-        for (item, entry) in items.iter().zip(model.order_entries(entries, &[])?) {
+        let ordered = model.order_entries(entries, &[])?;
+        if !items
+            .iter()
+            .map(|item| item.id)
+            .eq(ordered.iter().map(|entry| entry.id))
+        {
+            items.iter().for_each(log_item);
+        }
+        for (item, entry) in items.iter().zip(ordered) {
             let (actual, expected) = (
                 (item.id, item.outcome),
                 (entry.id, model.apply_entry(&entry)?),
@@ -243,6 +251,21 @@ impl Checker {
         self.models.push(model);
         Ok(())
     }
+}
+
+fn log_item(item: &HistoryItem) {
+    let Entry {
+        timestamp_ms,
+        heads,
+        payload,
+        ..
+    } = item.entry();
+    let heads: Vec<_> = heads.map(|head| (head.log, head.length)).collect();
+    let anchor = matches!(payload, Payload::Anchor(_)).then_some(payload);
+    tracing::info!(
+        "in the view: {} at {timestamp_ms}, heads {heads:?}, {anchor:?}",
+        item.id
+    );
 }
 
 fn check_certificate(

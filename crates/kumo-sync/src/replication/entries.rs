@@ -171,9 +171,15 @@ impl EntryExchange {
             now
         };
         let session = self.sessions.entry(link).or_default();
-        ranges
-            .into_iter()
-            .for_each(|range| session.record_offer(range, due_at));
+        for mut range in ranges {
+            // A later batch on the bulk lane can overtake this message.
+            let offered_end = session
+                .logs
+                .get(&range.log)
+                .map_or(0, |state| state.offer.end);
+            range.indexes.end = range.indexes.end.max(offered_end);
+            session.record_offer(range, due_at);
+        }
     }
 
     /// Queues the entries that a member asked for.
