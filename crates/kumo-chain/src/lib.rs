@@ -7,6 +7,7 @@ mod certificate;
 mod checkpoint;
 mod membership;
 mod role;
+mod snapshot;
 mod state;
 
 pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote};
@@ -16,4 +17,5 @@ pub use membership::{
     decode_changes,
 };
 pub use role::{Role, Roles};
+pub use snapshot::{CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError};
 pub use state::{ChainError, ChainState, Genesis, LogState};

@@ -160,6 +160,20 @@ impl Membership {
         members.map(|member| member.key).collect()
     }
 
+    /// The checkpoint counts from which the set of confirmers differs, in ascending order.
+    pub fn list_epoch_starts(&self) -> Vec<u64> {
+        let mut counts = std::collections::BTreeSet::new();
+        for Record { history, .. } in self.records.values() {
+            let is_confirmer = |count| get_value_at(history, count).contains(Role::Confirmer);
+            let changes = history.iter().map(|(count, _)| *count);
+            counts.extend(
+                changes
+                    .filter(|&count| count > 0 && is_confirmer(count - 1) != is_confirmer(count)),
+            );
+        }
+        counts.into_iter().collect()
+    }
+
     /// Returns the membership after all of `changes`, which apply from `checkpoint_count` on.
     pub fn apply(&self, changes: &[Change], checkpoint_count: u64) -> Result<Self, ChangeError> {
         let mut next = self.clone();

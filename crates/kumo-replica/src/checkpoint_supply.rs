@@ -28,7 +28,9 @@ const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 impl Replica {
     pub(crate) fn supply_checkpoints(&mut self) {
         for (link, subscriber) in self.subscriptions.get_lagging_subscribers(&self.peers) {
-            if !self.is_due(self.get_send_time(link, &subscriber)) {
+            if self.snapshots.is_replay_withheld(link)
+                || !self.is_due(self.get_send_time(link, &subscriber))
+            {
                 continue;
             }
             let receiver = subscriber.allows_partial_packs.then_some(link);

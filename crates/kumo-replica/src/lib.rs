@@ -25,6 +25,7 @@ mod membership;
 mod readiness;
 mod records;
 mod replica;
+mod snapshots;
 mod status;
 mod writes;
 
@@ -33,6 +34,8 @@ pub use interface::{
     Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
     RequestError, RequestId, Time,
 };
+pub use kumo_sync::snapshot::ReplayLimits;
 pub use replica::Replica;
+pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};
 pub use writes::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};

@@ -27,6 +27,7 @@ impl Replica {
         self.subscriptions.remove_link(link);
         self.exchange.remove_link(link);
         self.checkpoint_intake.remove_link(link);
+        self.snapshots.remove_link(link);
     }
 
     /// Closes a link whose peer broke the protocol or exhausted its quota.
@@ -76,6 +77,9 @@ impl Replica {
             // An offer is recorded now and taken up once the peer is known.
             (Message::Have(ranges), ..) => {
                 self.exchange.handle_have(now, &self.peers, link, ranges)
+            }
+            (Message::Snapshot(message), ..) => {
+                self.handle_snapshot_message(link, key, access, message)
             }
             (Message::Batch(bytes), ..) => self.handle_batch(link, bytes),
             (Message::WantCompleted { sequence, ranges }, _, Some(logs)) => {

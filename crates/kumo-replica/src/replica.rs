@@ -15,7 +15,7 @@ use crate::{
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, forks::Forks, history_repair::HistoryRepair,
     marker::MarkerState, membership::MembershipRequests, readiness::Readiness, status::Counters,
-    writes::OwnLogs,
+snapshots::Snapshots,    writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
@@ -44,6 +44,7 @@ pub struct Replica {
     pub(crate) membership_requests: MembershipRequests,
     pub(crate) own_logs: OwnLogs,
     pub(crate) readiness: Readiness,
+    pub(crate) snapshots: Snapshots,
 
     pub(crate) outputs: VecDeque<Output>,
     /// Whether the chain or the held entries changed since the view was last given its target.
@@ -82,6 +83,7 @@ impl Replica {
             readiness: Readiness::new(time.monotonic, &config, &storage, &marker),
             anchoring: Anchoring::new(time.monotonic),
             forks: Forks::read(&storage),
+            snapshots: Snapshots::open(&storage, &view),
             key: config.keypair.public_key(),
             config,
             time,
@@ -146,6 +148,7 @@ impl Replica {
         self.advance_links();
         self.advance_checkpoint_intake();
         self.advance_entry_exchange();
+        self.advance_snapshots();
         self.supply_checkpoints();
         self.advance_history_repair();
         self.expire_idempotency_records();

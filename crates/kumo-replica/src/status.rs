@@ -27,6 +27,10 @@ pub struct Status {
     pub checkpoint_count: u64,
     /// The greatest number of checkpoints here or on a linked peer.
     pub known_checkpoint_count: u64,
+    /// The confirmed length of the certified snapshot that the node stores, or 0.
+    pub snapshot_length: u64,
+    /// The snapshot that the node is downloading.
+    pub snapshot_download: Option<crate::SnapshotProgress>,
     /// The entries that are held and not confirmed.
     pub unconfirmed_entry_count: u64,
     /// The entries of this node that are not confirmed.
@@ -113,6 +117,8 @@ impl Replica {
                 .iter()
                 .map(|peer| peer.checkpoint_count)
                 .fold(checkpoint_count, u64::max),
+            snapshot_length: self.snapshots.get_committed_length(),
+            snapshot_download: self.snapshots.get_progress(),
             unconfirmed_entry_count: counts.held,
             own_unconfirmed_count: self.count_own_unconfirmed(),
             staged_entry_count: counts.staged,
@@ -126,6 +132,7 @@ impl Replica {
                 ("entries_received", self.counters.received_entry_count),
                 ("entries_written", self.counters.written_entry_count),
                 ("links_closed", self.counters.closed_link_count),
+                ("snapshot_jumps", self.snapshots.jump_count()),
                 ("syncs", self.counters.sync_count),
             ],
         }
@@ -206,6 +213,7 @@ impl Replica {
                 indexes.end - 1
             )
         }));
+        problems.extend(self.snapshots.describe_problem());
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();
             format!(

@@ -10,6 +10,7 @@ mod frame;
 pub mod fs;
 mod history;
 mod report;
+pub mod snapshot;
 mod storage;
 mod sync_job;
 mod tail;

@@ -1,4 +1,5 @@
 //! Replication and relay selection.
 
 pub mod replication;
+pub mod snapshot;
 pub mod topology;

@@ -185,7 +185,7 @@ fn higher_promise_does_not_hide_a_lost_acceptance() {
     let backup = script.nodes[B].synced.clone();
     certify_privately(&mut script, &[A, B], X);
     let marker = script.nodes[B].host.marker;
-    script.restart(B, Restart::Restore(backup));
+    script.restart(B, Restart::Restore(Box::new(backup)));
     assert_eq!(script.nodes[B].host.marker, None);
     script.elect(&[C, B]);
     script.nodes[B].host.marker = marker;

@@ -174,7 +174,7 @@ impl Protocol {
         );
         if budget.restart_count > 0 && node.host.disk != Disk::default() {
             if others().all(|other| !state.nodes[other].1.has_lost_state) {
-                actions.push(Action::Restart(Restart::Restore(Disk::default())));
+                actions.push(Action::Restart(Restart::Restore(Box::default())));
             }
             if self.scope == Scope::Full {
                 actions.extend([Restart::Crash, Restart::TornPowerLoss].map(Action::Restart));

@@ -293,7 +293,7 @@ pub enum Restart {
     /// The same, except that the unsynced vote record reaches the disk.
     TornPowerLoss,
     /// An old or empty disk replaces the node's. The marker survives.
-    Restore(Disk),
+    Restore(Box<Disk>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -353,7 +353,7 @@ impl Node {
                 record: host.disk.record.clone(),
                 ..self.synced.clone()
             },
-            Restart::Restore(disk) => disk.clone(),
+            Restart::Restore(disk) => Disk::clone(disk),
         };
         if matches!(restart, Restart::PowerLoss | Restart::TornPowerLoss) {
             host.marker = None;

@@ -77,7 +77,7 @@ impl Scenario {
         if simulation.random.random_bool(0.3) {
             simulation.nodes[node].host.marker = None;
         }
-        simulation.restart(node, Restart::Restore(disk));
+        simulation.restart(node, Restart::Restore(Box::new(disk)));
     }
 
     fn change_confirmers(&mut self, node: usize) {

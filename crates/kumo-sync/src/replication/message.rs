@@ -9,7 +9,7 @@ use kumo_log::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::topology::Lane;
+use crate::{snapshot::SnapshotMessage, topology::Lane};
 
 /// The first byte of every encoded message.
 pub const PROTOCOL_VERSION: u8 = 1;
@@ -64,6 +64,8 @@ pub enum Message {
     HistoryRequest(Range<u64>),
     /// The answer to a `HistoryRequest`: consecutive checkpoints up to its end, or none.
     History(Vec<CheckpointItem>),
+    /// A message about snapshots.
+    Snapshot(SnapshotMessage),
 }
 
 impl Message {
@@ -74,6 +76,7 @@ impl Message {
                 Lane::Bulk
             }
             Self::History(items) if !items.is_empty() => Lane::Bulk,
+            Self::Snapshot(message) => message.lane(),
             _ => Lane::Control,
         }
     }

@@ -14,6 +14,8 @@ use crate::topology::{Lane, LinkId, LinkKind};
 
 /// The bulk bytes that may wait on one link before no more are produced for it.
 const BULK_WINDOW_BYTES: usize = 1 << 20;
+/// The bulk bytes on one link from which replies are dropped, and must be requested again.
+const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 /// A longer route counts as none, which ends a routing loop.
 const MAX_QUORUM_DISTANCE: u8 = 12;
 /// The shortest time between two reports of a changed checkpoint count.
@@ -72,6 +74,11 @@ impl Peer {
     /// Whether more bulk data may be queued for the peer.
     pub fn has_bulk_capacity(&self) -> bool {
         self.queued_bulk_bytes < BULK_WINDOW_BYTES
+    }
+
+    /// Whether a reply of bounded size may be queued, even behind a full window of other bulk data.
+    pub fn has_reply_capacity(&self) -> bool {
+        self.queued_bulk_bytes < MAX_QUEUED_REPLY_BYTES
     }
 
     fn quorum_distance(&self) -> Option<u8> {

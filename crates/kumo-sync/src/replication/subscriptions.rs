@@ -81,6 +81,11 @@ impl Subscriptions {
         self.subscribers.contains_key(&link)
     }
 
+    /// The index of the next checkpoint for the peer of `link`, if it has subscribed.
+    pub fn get_next_index(&self, link: LinkId) -> Option<u64> {
+        Some(self.subscribers.get(&link)?.next_index)
+    }
+
     /// Whether this node has subscribed to the peer of `link`.
     pub fn is_source(&self, link: LinkId) -> bool {
         [self.standing_source, self.auxiliary_source].contains(&Some(link))

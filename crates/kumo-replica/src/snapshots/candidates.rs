@@ -1,0 +1,196 @@
+//! The confirmed views from which this node could build a snapshot.
+//!
+//! A checkpoint is a **candidate** if its confirmed length reaches a new multiple of the interval. It is
+//! **major** if it does so for an interval that grows with the view, so that building every major
+//! candidate costs a constant per entry. Under sustained load, only those are built.
+
+use std::{
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use kumo_chain::{Checkpoint, Manifest};
+use kumo_log::codec;
+use kumo_view::{CheckpointObserver, ConfirmedCapture, ViewHandle};
+use rand::RngExt;
+
+use super::get_count;
+use crate::Replica;
+
+/// The major interval is at least this many entries per row of the view.
+const MAJOR_ENTRIES_PER_ROW: u64 = 1;
+/// And at least this many intervals.
+const MIN_MAJOR_INTERVAL_COUNT: u64 = 4;
+
+pub(super) struct Candidates {
+    observed: Arc<Observed>,
+    /// By ascending checkpoint count.
+    pub list: Vec<Candidate>,
+    /// The rows of the newest snapshot that this node built or knows of.
+    pub row_count: u64,
+}
+
+pub(super) struct Candidate {
+    pub capture: ConfirmedCapture,
+    pub is_major: bool,
+    pub is_built: bool,
+    pub captured_at: Duration,
+    /// Between 1 and 2. It keeps the devices of one camp from building at the same moment.
+    pub delay_factor: f64,
+}
+
+/// What the view's worker shares with the replica.
+struct Observed {
+    interval: AtomicU64,
+    /// The confirmed length before the checkpoint that is captured next.
+    previous_length: AtomicU64,
+    captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
+}
+
+struct Observer(Arc<Observed>);
+
+impl CheckpointObserver for Observer {
+    fn is_capture_due(&self, checkpoint: &Checkpoint, previous_length: u64) -> bool {
+        self.0
+            .previous_length
+            .store(previous_length, Ordering::Relaxed);
+        let interval = self.0.interval.load(Ordering::Relaxed);
+        checkpoint.confirmed_length / interval > previous_length / interval
+    }
+
+    fn handle_capture(&self, capture: ConfirmedCapture) {
+        let previous_length = self.0.previous_length.load(Ordering::Relaxed);
+        let mut captures = self.0.lock_captures();
+        // During a long replay the replica is not woken. Only the most major and the newest matter.
+        let interval = self.0.interval.load(Ordering::Relaxed);
+        let get_level = |(previous_length, capture): &(u64, ConfirmedCapture)| {
+            ((previous_length / interval) ^ (capture.point.digest.length / interval))
+                .checked_ilog2()
+        };
+        if captures.len() == 2 {
+            let index = usize::from(get_level(&captures[1]) < get_level(&captures[0]));
+            captures.remove(index);
+        }
+        captures.push((previous_length, capture));
+    }
+}
+
+impl Observed {
+    fn lock_captures(&self) -> std::sync::MutexGuard<'_, Vec<(u64, ConfirmedCapture)>> {
+        self.captures
+            .lock()
+            .unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+}
+
+impl Candidate {
+    pub fn checkpoint_count(&self) -> u64 {
+        self.capture.point.checkpoint_count
+    }
+}
+
+impl Candidates {
+    pub fn observe(view: &ViewHandle, interval: u64) -> Self {
+        let observed = Arc::new(Observed {
+            interval: interval.into(),
+            previous_length: AtomicU64::new(0),
+            captures: Mutex::default(),
+        });
+        view.set_observer(Observer(observed.clone()));
+        Self {
+            observed,
+            list: Vec::new(),
+            row_count: 0,
+        }
+    }
+
+    pub fn set_interval(&self, interval: u64) {
+        self.observed
+            .interval
+            .store(interval.max(1), Ordering::Relaxed);
+    }
+
+    /// Whether the view has captured a candidate that is not in `list` yet.
+    pub fn has_uncollected(&self) -> bool {
+        !self.observed.lock_captures().is_empty()
+    }
+
+    pub fn get_major_interval(&self) -> u64 {
+        let interval = self.observed.interval.load(Ordering::Relaxed);
+        let interval_count = (self.row_count * MAJOR_ENTRIES_PER_ROW).div_ceil(interval);
+        interval
+            * interval_count
+                .max(MIN_MAJOR_INTERVAL_COUNT)
+                .next_power_of_two()
+    }
+
+    /// The candidate from which `manifest` can be built.
+    pub fn find(&self, manifest: &Manifest) -> Option<&Candidate> {
+        self.list
+            .iter()
+            .find(|candidate| candidate.checkpoint_count() == manifest.checkpoint_count)
+    }
+}
+
+impl Replica {
+    /// Takes the new captures, compares one with the newest certified snapshot, and releases those that
+    /// will not be built.
+    pub(super) fn collect_candidates(&mut self) {
+        let snapshots = &mut self.snapshots;
+        let (intact_count, newest_count) = (
+            snapshots.get_intact_count(),
+            snapshots.newest.as_ref().map_or(0, get_count),
+        );
+        let candidates = &mut snapshots.candidates;
+        let major_interval = candidates.get_major_interval();
+        let captures = std::mem::take(&mut *candidates.observed.lock_captures());
+        for (previous_length, capture) in captures {
+            candidates
+                .list
+                .retain(|other| other.checkpoint_count() < capture.point.checkpoint_count);
+            candidates.list.push(Candidate {
+                is_major: capture.point.digest.length / major_interval
+                    > previous_length / major_interval,
+                capture,
+                is_built: false,
+                captured_at: self.time.monotonic,
+                delay_factor: self.random.random_range(1.0..2.0),
+            });
+        }
+        let last = candidates.list.last().map(Candidate::checkpoint_count);
+        let last_major = candidates
+            .list
+            .iter()
+            .rfind(|candidate| candidate.is_major)
+            .map(Candidate::checkpoint_count);
+        candidates.list.retain(|candidate| {
+            let count = candidate.checkpoint_count();
+            let is_useful = count == newest_count
+                || (count > newest_count && [last, last_major].contains(&Some(count)));
+            is_useful && count > intact_count
+        });
+        let Some(newest) = &snapshots.newest else {
+            return;
+        };
+        let candidate = candidates.find(&newest.manifest);
+        if candidate.is_some_and(|candidate| {
+            codec::encode(&candidate.capture.point) != newest.manifest.view_metadata
+        }) {
+            self.record_divergence(newest_count);
+        }
+    }
+
+    /// Has the view replaced, because it differs from the certified snapshot at `checkpoint_count`.
+    pub(super) fn record_divergence(&mut self, checkpoint_count: u64) {
+        tracing::error!(
+            checkpoint_count,
+            "the view differs from the certified snapshot"
+        );
+        self.snapshots.diverged_count = Some(checkpoint_count);
+        self.snapshots.needs_repair = true;
+        self.snapshots.candidates.list.clear();
+    }
+}

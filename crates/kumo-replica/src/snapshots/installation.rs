@@ -1,0 +1,113 @@
+//! Moving the chain, and then the view, to the committed snapshot.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use kumo_log::codec;
+use kumo_sync::snapshot::SharedSnapshot;
+use kumo_view::{SnapshotImport, ViewError};
+
+use super::get_count;
+use crate::Replica;
+
+/// A failed installation publishes no view, so its result is polled.
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub(super) struct Installation {
+    /// The snapshot that the view's worker is reading, and the result once there is one.
+    pub running: Option<(SharedSnapshot, Arc<OnceLock<Result<(), ViewError>>>)>,
+    /// Whether the chain has jumped and the view has not.
+    pub is_view_behind: bool,
+}
+
+impl Replica {
+    pub(super) fn advance_installation(&mut self) {
+        if !self.finish_installation() {
+            return;
+        }
+        let Some(snapshot) = self.snapshots.get_intact().cloned() else {
+            return;
+        };
+        if get_count(&snapshot) > self.get_checkpoint_count()
+            && let Err(error) = self.jump_chain(&snapshot)
+        {
+            return self.postpone_snapshots(&error);
+        }
+        let snapshots = &self.snapshots;
+        let can_repair =
+            snapshots.needs_repair && snapshots.diverged_count <= Some(get_count(&snapshot));
+        let is_needed = can_repair
+            || snapshots.installation.is_view_behind
+            || self.view.get_status().needs_snapshot;
+        if is_needed
+            && get_count(&snapshot) >= self.storage.history().get_first_index()
+            && !self.is_waiting_for_outcomes()
+        {
+            self.start_installation(snapshot);
+        }
+    }
+
+    fn jump_chain(&mut self, snapshot: &SharedSnapshot) -> Result<(), kumo_store::StoreError> {
+        let chain = self.snapshots.store.read_chain_state(&snapshot.manifest)?;
+        for branch in self.storage.install_chain_state(chain.clone())? {
+            self.exchange.reset_log(branch.log);
+            self.record_fork(branch.runs);
+        }
+        tracing::info!(
+            confirmed_length = chain.confirmed_length(),
+            "jumped to a snapshot"
+        );
+        self.snapshots.jump_count += 1;
+        self.snapshots.installation.is_view_behind = true;
+        self.handle_chain_change();
+        self.request_skipped_outcomes(&chain);
+        Ok(())
+    }
+
+    fn start_installation(&mut self, snapshot: SharedSnapshot) {
+        let point = match codec::decode("view metadata", &snapshot.manifest.view_metadata) {
+            Ok(point) => point,
+            Err(error) => return self.postpone_snapshots(&error),
+        };
+        let result = Arc::new(OnceLock::new());
+        self.snapshots.installation.running = Some((snapshot.clone(), result.clone()));
+        let store = self.snapshots.store.clone();
+        self.view.install_snapshot(SnapshotImport {
+            point,
+            read_rows: Box::new(move |sink| {
+                let mut hashes = snapshot.manifest.row_chunks.iter();
+                hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
+            }),
+            handle_result: Box::new(move |outcome| drop(result.set(outcome))),
+        });
+        self.wake_at(self.now() + POLL_INTERVAL);
+    }
+
+    /// Takes the result of the running installation. Returns whether another one may start.
+    fn finish_installation(&mut self) -> bool {
+        let Some((snapshot, result)) = self.snapshots.installation.running.clone() else {
+            return true;
+        };
+        let Some(result) = result.get() else {
+            self.wake_at(self.now() + POLL_INTERVAL);
+            return false;
+        };
+        self.snapshots.installation.running = None;
+        if let Err(error) = result {
+            self.postpone_snapshots(error);
+            return false;
+        }
+        tracing::info!(
+            row_count = snapshot.manifest.row_count,
+            "installed a snapshot in the view"
+        );
+        let snapshots = &mut self.snapshots;
+        snapshots.installation.is_view_behind = false;
+        snapshots.needs_repair &= snapshots.diverged_count > Some(get_count(&snapshot));
+        snapshots.outcomes.restart_scan(get_count(&snapshot));
+        true
+    }
+}

@@ -1,0 +1,311 @@
+//! Certified snapshots: building them, jumping to them, and pruning the history behind them.
+//!
+//! Every step derives from what is on disk, so a restart resumes anywhere. A committed snapshot that is
+//! ahead of the chain makes the chain jump, and a view that lacks history is replaced from it.
+
+mod building;
+mod candidates;
+mod certification;
+mod installation;
+mod outcomes;
+mod pruning;
+mod transfer;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use kumo_log::Hash;
+use kumo_store::{Storage, snapshot::SnapshotStore};
+use kumo_sync::{
+    snapshot::{Downloads, ReplayLimits, SharedSnapshot, Uploads},
+    topology::LinkId,
+};
+use kumo_view::ViewHandle;
+
+use self::{
+    candidates::Candidates, certification::Certification, installation::Installation,
+    outcomes::OutcomeRepair,
+};
+use crate::{Job, JobResult, Output, Replica};
+
+/// The delay before a step that storage refused is tried again.
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// When snapshots are made and used. `interval` must be equal on all members of a database.
+#[derive(Clone, Copy, Debug)]
+pub struct SnapshotConfig {
+    /// A checkpoint is a candidate if its confirmed length reaches a new multiple of this.
+    pub interval: u64,
+    /// A confirmer builds a candidate that has been the newest for this long.
+    pub settle_delay: Duration,
+    /// A device builds a candidate that has been the newest for one to two times this long.
+    pub device_delay: Duration,
+    /// The number of confirmed entries whose history a device keeps.
+    pub retained_entry_count: u64,
+    /// When a peer is told to jump.
+    pub replay_limits: ReplayLimits,
+}
+
+impl Default for SnapshotConfig {
+    fn default() -> Self {
+        Self {
+            interval: 65_536,
+            settle_delay: Duration::from_millis(500),
+            device_delay: Duration::from_secs(300),
+            retained_entry_count: 100_000,
+            replay_limits: ReplayLimits {
+                margin_bytes: 512 << 10,
+                streaming_margin_bytes: 16 << 20,
+            },
+        }
+    }
+}
+
+/// How far the download of a snapshot is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SnapshotProgress {
+    /// The snapshot's confirmed length.
+    pub confirmed_length: u64,
+    /// Its approximate size.
+    pub byte_count: u64,
+    /// The number of its chunks.
+    pub chunk_count: u64,
+    /// The number of those that this node stores.
+    pub stored_chunk_count: u64,
+}
+
+pub(crate) struct Snapshots {
+    config: SnapshotConfig,
+    store: SnapshotStore,
+    stored_chunks: BTreeSet<Hash>,
+    /// The snapshot that is durable on this node.
+    committed: Option<SharedSnapshot>,
+    /// Whether a chunk of that one is lost.
+    is_committed_damaged: bool,
+    /// The newest certified snapshot that this node knows of.
+    newest: Option<SharedSnapshot>,
+    /// The snapshot that a job is building or committing, if it is certified.
+    pending: Option<SharedSnapshot>,
+    /// Whether a job uses the chunk files. At most one does.
+    is_job_running: bool,
+    retry_at: Duration,
+    /// The snapshots whose chunks the last removal of unused ones kept, by checkpoint count.
+    retained_counts: BTreeSet<u64>,
+    /// The checkpoint count of the last certified snapshot that this node's view differed from.
+    diverged_count: Option<u64>,
+    /// Whether that view has not been replaced yet.
+    needs_repair: bool,
+    pruned_length: u64,
+    jump_count: u64,
+    candidates: Candidates,
+    certification: Certification,
+    installation: Installation,
+    outcomes: OutcomeRepair,
+    downloads: Downloads,
+    uploads: Uploads,
+}
+
+impl Snapshots {
+    /// Reads the committed snapshot, and has `view` capture candidates.
+    pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
+        let store = SnapshotStore::new(storage.file_system().clone());
+        let committed = store.read_committed().unwrap_or_else(|error| {
+            tracing::warn!("cannot read the stored snapshot: {error}");
+            None
+        });
+        let committed = committed.map(Arc::new);
+        let config = SnapshotConfig::default();
+        let mut snapshots = Self {
+            config,
+            store,
+            stored_chunks: BTreeSet::new(),
+            newest: committed.clone(),
+            outcomes: OutcomeRepair::new(committed.is_some()),
+            committed,
+            is_committed_damaged: false,
+            pending: None,
+            is_job_running: false,
+            retry_at: Duration::ZERO,
+            retained_counts: BTreeSet::new(),
+            diverged_count: None,
+            needs_repair: false,
+            pruned_length: 0,
+            jump_count: 0,
+            candidates: Candidates::observe(view, config.interval),
+            certification: Certification::default(),
+            installation: Installation::default(),
+            downloads: Downloads::default(),
+            uploads: Uploads::default(),
+        };
+        snapshots.list_chunks();
+        snapshots
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.downloads.remove_link(link);
+        self.uploads.remove_link(link);
+        self.certification.remove_link(link);
+    }
+
+    /// Whether the peer of `link` is to get a snapshot instead of its next checkpoints.
+    pub fn is_replay_withheld(&self, link: LinkId) -> bool {
+        self.uploads.is_replay_withheld(link)
+    }
+
+    pub fn get_progress(&self) -> Option<SnapshotProgress> {
+        let target = self.downloads.target()?;
+        let chunk_count = target.manifest.iter_chunks().count() as u64;
+        Some(SnapshotProgress {
+            confirmed_length: target.manifest.confirmed_length,
+            byte_count: target.byte_count,
+            chunk_count,
+            stored_chunk_count: chunk_count - self.downloads.count_missing() as u64,
+        })
+    }
+
+    /// The confirmed length of the snapshot that is durable on this node.
+    pub fn get_committed_length(&self) -> u64 {
+        self.committed
+            .as_ref()
+            .map_or(0, |snapshot| snapshot.manifest.confirmed_length)
+    }
+
+    /// The number of times that this process skipped checkpoints.
+    pub fn jump_count(&self) -> u64 {
+        self.jump_count
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        let action = if self.needs_repair {
+            "is being replaced"
+        } else {
+            "was replaced"
+        };
+        self.diverged_count.map(|count| {
+            format!("the view differed from the certified snapshot at checkpoint_count {count}, and {action}; check this node's memory and disk")
+        })
+    }
+
+    /// Reads which chunks are on disk, after a job or a failure has changed that.
+    fn list_chunks(&mut self) {
+        self.stored_chunks = self.store.list_chunks().unwrap_or_default();
+        self.is_committed_damaged = self
+            .committed
+            .as_ref()
+            .is_some_and(|snapshot| !self.has_chunks(snapshot));
+    }
+
+    fn has_chunks(&self, snapshot: &SharedSnapshot) -> bool {
+        snapshot
+            .manifest
+            .iter_chunks()
+            .all(|hash| self.stored_chunks.contains(hash))
+    }
+
+    /// The committed snapshot, if it is complete.
+    fn get_intact(&self) -> Option<&SharedSnapshot> {
+        self.committed
+            .as_ref()
+            .filter(|_| !self.is_committed_damaged)
+    }
+
+    /// The checkpoint count of that snapshot, or 0.
+    fn get_intact_count(&self) -> u64 {
+        self.get_intact().map_or(0, get_count)
+    }
+}
+
+fn get_count(snapshot: &SharedSnapshot) -> u64 {
+    snapshot.manifest.checkpoint_count
+}
+
+impl Replica {
+    /// Replaces the default settings. Call it before the view's worker runs.
+    pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
+        self.snapshots.candidates.set_interval(config.interval);
+        self.snapshots.config = config;
+    }
+
+    /// The index from which this node must keep every checkpoint.
+    pub fn get_first_required_index(&self) -> u64 {
+        if self.is_confirmer_key(&self.key) {
+            return 0;
+        }
+        let first_index = self.storage.history().get_first_index();
+        self.snapshots
+            .committed
+            .as_ref()
+            .map_or(first_index, get_count)
+    }
+
+    pub(crate) fn advance_snapshots(&mut self) {
+        if self.storage.chain().is_none() {
+            return;
+        }
+        self.collect_candidates();
+        self.advance_certification();
+        if self.is_due(self.snapshots.retry_at) {
+            self.advance_installation();
+            self.advance_download();
+            self.advance_building();
+            self.advance_pruning();
+        }
+        self.advance_uploads();
+        self.advance_outcome_repair();
+    }
+
+    /// Runs `work` in the background, and passes its result to `finish`.
+    fn start_job<T: Send + 'static>(
+        &mut self,
+        work: impl FnOnce() -> T + Send + 'static,
+        finish: impl FnOnce(&mut Self, T) + Send + 'static,
+    ) {
+        self.outputs.push_back(Output::Job(Job(Box::new(move || {
+            let result = work();
+            JobResult(Box::new(move |replica| finish(replica, result)))
+        }))));
+    }
+
+    /// As `start_job`, for work on the chunk files of `pending`, or of a snapshot not yet certified.
+    fn start_chunk_job<T: Send + 'static, E: std::fmt::Display + Send + 'static>(
+        &mut self,
+        pending: Option<SharedSnapshot>,
+        work: impl FnOnce(SnapshotStore) -> Result<T, E> + Send + 'static,
+        finish: impl FnOnce(&mut Self, T) + Send + 'static,
+    ) {
+        (self.snapshots.is_job_running, self.snapshots.pending) = (true, pending);
+        let store = self.snapshots.store.clone();
+        self.start_job(
+            move || work(store),
+            |replica, result| {
+                (replica.snapshots.is_job_running, replica.snapshots.pending) = (false, None);
+                replica.snapshots.list_chunks();
+                match result {
+                    Ok(value) => finish(replica, value),
+                    Err(error) => replica.postpone_snapshots(&error),
+                }
+            },
+        );
+    }
+
+    fn postpone_snapshots(&mut self, error: &dyn std::fmt::Display) {
+        tracing::warn!("a snapshot step failed, and will be retried: {error}");
+        self.snapshots.retry_at = self.now() + RETRY_DELAY;
+        self.snapshots.list_chunks();
+        self.wake_at(self.snapshots.retry_at);
+    }
+
+    /// Makes `snapshot`, whose chunks are stored, the committed one.
+    fn commit_snapshot(&mut self, snapshot: SharedSnapshot) {
+        let pending = Some(snapshot.clone());
+        let work = move |store: SnapshotStore| store.commit(&snapshot).map(|()| snapshot);
+        self.start_chunk_job(pending, work, |replica, snapshot| {
+            tracing::info!(
+                confirmed_length = snapshot.manifest.confirmed_length,
+                byte_count = snapshot.byte_count,
+                "stored a snapshot"
+            );
+            replica.snapshots.committed = Some(snapshot);
+            replica.snapshots.list_chunks();
+        });
+    }
+}

@@ -1,0 +1,98 @@
+//! Removing unused chunks, and on a device the history and outcomes behind its snapshot.
+
+use std::collections::BTreeSet;
+
+use kumo_store::StoreError;
+
+use super::get_count;
+use crate::Replica;
+
+impl Replica {
+    pub(super) fn advance_pruning(&mut self) {
+        if self.snapshots.is_job_running {
+            return;
+        }
+        if let Err(error) = self
+            .remove_unused_chunks()
+            .and_then(|()| self.prune_history())
+        {
+            self.postpone_snapshots(&error);
+        }
+    }
+
+    /// Runs when a snapshot ceases to be needed. The chunks of an interrupted download stay until a
+    /// snapshot is committed, so that the next download reuses them.
+    fn remove_unused_chunks(&mut self) -> Result<(), StoreError> {
+        let snapshots = &mut self.snapshots;
+        let installing = snapshots
+            .installation
+            .running
+            .iter()
+            .map(|(snapshot, _)| snapshot);
+        let needed = installing
+            .chain(&snapshots.committed)
+            .chain(snapshots.uploads.iter_leases());
+        let built = snapshots
+            .certification
+            .built
+            .iter()
+            .map(|built| &built.manifest);
+        let needed: Vec<_> = needed
+            .map(|snapshot| &snapshot.manifest)
+            .chain(built)
+            .collect();
+        let counts: BTreeSet<_> = needed
+            .iter()
+            .map(|manifest| manifest.checkpoint_count)
+            .collect();
+        let has_released = !snapshots.retained_counts.is_subset(&counts);
+        snapshots.retained_counts = counts;
+        if !has_released {
+            return Ok(());
+        }
+        let upcoming = snapshots.newest.iter().chain(snapshots.downloads.target());
+        let manifests = needed
+            .into_iter()
+            .chain(upcoming.map(|snapshot| &snapshot.manifest));
+        let used: BTreeSet<_> = manifests
+            .flat_map(|manifest| manifest.iter_chunks())
+            .collect();
+        let mut unused = snapshots
+            .stored_chunks
+            .extract_if(.., |hash| !used.contains(hash));
+        unused.try_for_each(|hash| snapshots.store.remove_chunk(&hash))
+    }
+
+    /// Keeps every checkpoint that the snapshot, the view's store or the retained entries need.
+    fn prune_history(&mut self) -> Result<(), StoreError> {
+        let snapshots = &self.snapshots;
+        let (Some(snapshot), Some(chain)) = (snapshots.get_intact(), self.storage.chain()) else {
+            return Ok(());
+        };
+        let config = snapshots.config;
+        let position = chain
+            .confirmed_length()
+            .saturating_sub(config.retained_entry_count);
+        let position = position.min(snapshot.manifest.confirmed_length);
+        let is_worthwhile = position >= snapshots.pruned_length + config.interval;
+        if !is_worthwhile || self.is_confirmer_key(&self.key) {
+            return Ok(());
+        }
+        let flushed_count = self.view.get_status().flushed_checkpoint_count;
+        let history = self.storage.history();
+        if flushed_count < history.get_first_index()
+            || history.durable_checkpoint_count() < get_count(snapshot)
+        {
+            return Ok(());
+        }
+        // A position without a checkpoint is among those that a jump skipped.
+        let index = history
+            .find_checkpoint_index(position)?
+            .unwrap_or(history.get_first_index());
+        self.storage
+            .prune_history(index.min(flushed_count).min(get_count(snapshot)))?;
+        self.view.prune_outcomes(position, self.key);
+        self.snapshots.pruned_length = position;
+        Ok(())
+    }
+}

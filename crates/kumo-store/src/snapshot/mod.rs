@@ -1,0 +1,155 @@
+//! Snapshots on disk: one file per chunk, named by its hash, and one certified manifest.
+//!
+//! Chunks are written without a sync, so a download resumes from whichever files exist.
+//! [`SnapshotStore::commit`] verifies and syncs them before it replaces the manifest, so a crash leaves
+//! the old snapshot or the new one.
+
+mod chunk;
+mod rows;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use bytes::Bytes;
+use kumo_chain::{CertifiedSnapshot, ChainState, Manifest};
+use kumo_log::{DecodeError, Hash, codec};
+
+use crate::{
+    FileSystem, StoreError,
+    blob::{read_blob, write_blob},
+    error::IoContext,
+    frame::{FrameBuffer, FrameFile},
+};
+pub use chunk::Chunk;
+pub use rows::RowChunker;
+
+const DIRECTORY: &str = "snapshot";
+const MANIFEST_PATH: &str = "snapshot/manifest";
+const MANIFEST_VERSION: u8 = 1;
+const CHUNK_FRAME: u8 = 0;
+const STATE_CHUNK_BYTES: usize = 1 << 20;
+
+/// The snapshot directory. Any thread may use a clone.
+#[derive(Clone, Debug)]
+pub struct SnapshotStore {
+    file_system: Arc<dyn FileSystem>,
+}
+
+impl SnapshotStore {
+    /// Uses the directory `snapshot` of `file_system`. It is created with the first chunk.
+    pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
+        Self { file_system }
+    }
+
+    /// The last committed snapshot, if there is one.
+    pub fn read_committed(&self) -> Result<Option<CertifiedSnapshot>, StoreError> {
+        match read_blob(&*self.file_system, MANIFEST_PATH)?.as_deref() {
+            None => Ok(None),
+            Some([MANIFEST_VERSION, bytes @ ..]) => Ok(Some(codec::decode("manifest", bytes)?)),
+            Some(bytes) => Err(StoreError::UnsupportedVersion {
+                path: MANIFEST_PATH.to_owned(),
+                version: bytes.first().copied().unwrap_or_default(),
+            }),
+        }
+    }
+
+    /// Makes `snapshot` and its chunks durable, and replaces the committed one. If a chunk is damaged,
+    /// it is removed and the call fails.
+    pub fn commit(&self, snapshot: &CertifiedSnapshot) -> Result<(), StoreError> {
+        for hash in snapshot.manifest.iter_chunks() {
+            self.read_compressed(hash)?;
+            FrameFile::open(&*self.file_system, &format_path(hash))?.sync()?;
+        }
+        self.file_system
+            .sync_directory(DIRECTORY)
+            .context("sync", DIRECTORY)?;
+        write_blob(
+            &*self.file_system,
+            MANIFEST_PATH,
+            &codec::encode(&(MANIFEST_VERSION, snapshot)),
+        )
+    }
+
+    /// The hashes of the chunks that have a file.
+    pub fn list_chunks(&self) -> Result<BTreeSet<Hash>, StoreError> {
+        let entries = self
+            .file_system
+            .list_directory(DIRECTORY)
+            .context("list", DIRECTORY)?;
+        Ok(entries
+            .iter()
+            .filter_map(|entry| entry.name.parse().ok())
+            .collect())
+    }
+
+    /// Stores the result of [`Chunk::compress`], which the caller has checked against `hash`.
+    pub fn write_compressed(&self, hash: &Hash, bytes: &[u8]) -> Result<(), StoreError> {
+        self.file_system
+            .create_directory(DIRECTORY)
+            .context("create", DIRECTORY)?;
+        let mut frames = FrameBuffer::new(0);
+        frames.push_frame(CHUNK_FRAME, &[bytes])?;
+        let result = FrameFile::create(&*self.file_system, &format_path(hash))?.append(&frames);
+        result
+            .map(drop)
+            .or_else(|error| self.remove_chunk(hash).and(Err(error)))
+    }
+
+    /// Reads a chunk as it is sent to a peer. A damaged one is removed.
+    pub fn read_compressed(&self, hash: &Hash) -> Result<Bytes, StoreError> {
+        match FrameFile::open(&*self.file_system, &format_path(hash))?.read_frame(0) {
+            Ok((_, bytes)) => Ok(bytes),
+            Err(error) => self.remove_chunk(hash).and(Err(error)),
+        }
+    }
+
+    /// Reads and verifies a chunk. A damaged one is removed.
+    pub fn read_chunk(&self, hash: &Hash) -> Result<Chunk, StoreError> {
+        let chunk = Chunk::decompress(&self.read_compressed(hash)?, hash);
+        chunk.or_else(|error| self.remove_chunk(hash).and(Err(error.into())))
+    }
+
+    /// Stores `chunk` unless it is already stored. Returns its hash and its compressed size.
+    pub fn write_chunk(&self, chunk: &Chunk) -> Result<(Hash, u64), StoreError> {
+        let hash = chunk.compute_hash();
+        if let Ok(bytes) = self.read_compressed(&hash) {
+            return Ok((hash, bytes.len() as u64));
+        }
+        let bytes = chunk.compress();
+        self.write_compressed(&hash, &bytes)?;
+        Ok((hash, bytes.len() as u64))
+    }
+
+    /// Removes a chunk if it exists.
+    pub fn remove_chunk(&self, hash: &Hash) -> Result<(), StoreError> {
+        let path = format_path(hash);
+        self.file_system.remove_file(&path).context("remove", &path)
+    }
+
+    /// Reads the chain state of `manifest`.
+    pub fn read_chain_state(&self, manifest: &Manifest) -> Result<ChainState, StoreError> {
+        let mut bytes = Vec::new();
+        for hash in &manifest.state_chunks {
+            bytes.extend(self.read_chunk(hash)?.columns.concat());
+        }
+        let chain: ChainState = codec::decode("chain state", &bytes)?;
+        match chain.checkpoint_count() == manifest.checkpoint_count {
+            true => Ok(chain),
+            false => Err(DecodeError::Invalid("checkpoint_count of a snapshot").into()),
+        }
+    }
+}
+
+/// Splits the encoding of `chain` into the chunks that [`SnapshotStore::read_chain_state`] joins.
+pub fn split_chain_state(chain: &ChainState) -> Vec<Chunk> {
+    let bytes = codec::encode(chain);
+    bytes
+        .chunks(STATE_CHUNK_BYTES)
+        .map(|piece| Chunk {
+            columns: vec![piece.to_vec()],
+        })
+        .collect()
+}
+
+fn format_path(hash: &Hash) -> String {
+    format!("{DIRECTORY}/{hash}")
+}

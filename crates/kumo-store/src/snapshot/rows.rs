@@ -1,0 +1,120 @@
+//! Splits sorted rows into content-defined chunks, column by column.
+
+use kumo_log::{DecodeError, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Chunk;
+
+/// A chunk ends after one key in this many, chosen by hash, so a changed row changes one chunk.
+const MEAN_CHUNK_ROWS: u64 = 32_768;
+/// A chunk of this size ends after one key in [`MEAN_OVERSIZED_ROWS`].
+const TARGET_CHUNK_BYTES: usize = 1 << 20;
+const MEAN_OVERSIZED_ROWS: u64 = 256;
+const MAX_CHUNK_BYTES: usize = 2 << 20;
+/// A value up to this length is usually a number, so each of its bytes goes to a column of its own.
+const MAX_SHORT_VALUE_BYTES: usize = 4;
+
+const SHARED_LENGTHS: usize = 0;
+const SUFFIX_LENGTHS: usize = 1;
+const SUFFIXES: usize = 2;
+const VALUE_LENGTHS: usize = 3;
+const LONG_VALUES: usize = 4;
+const FIRST_SHORT_VALUE_COLUMN: usize = 5;
+const COLUMN_COUNT: usize = FIRST_SHORT_VALUE_COLUMN + MAX_SHORT_VALUE_BYTES;
+
+/// Takes rows by ascending key, and yields their chunks.
+#[derive(Debug, Default)]
+pub struct RowChunker {
+    columns: [Vec<u8>; COLUMN_COUNT],
+    previous_key: Vec<u8>,
+    byte_count: usize,
+    is_complete: bool,
+}
+
+impl RowChunker {
+    /// Adds a row. Returns the preceding rows if this one starts a new chunk.
+    ///
+    /// Keys with different first bytes are usually of different tables, and never share a chunk.
+    pub fn push_row(&mut self, key: &[u8], value: &[u8]) -> Option<Chunk> {
+        let is_boundary = self.is_complete || key.first() != self.previous_key.first();
+        let finished = is_boundary.then(|| self.finish_chunk()).flatten();
+        let pairs = self.previous_key.iter().zip(key);
+        let shared_length = pairs.take_while(|(left, right)| left == right).count();
+        let suffix = &key[shared_length..];
+        let columns = &mut self.columns;
+        codec::write_varint(&mut columns[SHARED_LENGTHS], shared_length as u64);
+        codec::write_varint(&mut columns[SUFFIX_LENGTHS], suffix.len() as u64);
+        columns[SUFFIXES].extend_from_slice(suffix);
+        codec::write_varint(&mut columns[VALUE_LENGTHS], value.len() as u64);
+        if value.len() > MAX_SHORT_VALUE_BYTES {
+            columns[LONG_VALUES].extend_from_slice(value);
+        } else {
+            let short_columns = columns[FIRST_SHORT_VALUE_COLUMN..].iter_mut();
+            short_columns
+                .zip(value)
+                .for_each(|(column, byte)| column.push(*byte));
+        }
+        self.previous_key.truncate(shared_length);
+        self.previous_key.extend_from_slice(suffix);
+        self.byte_count += 3 + suffix.len() + value.len();
+        self.is_complete = xxh3_64(key).is_multiple_of(match self.byte_count {
+            ..TARGET_CHUNK_BYTES => MEAN_CHUNK_ROWS,
+            TARGET_CHUNK_BYTES..MAX_CHUNK_BYTES => MEAN_OVERSIZED_ROWS,
+            _ => 1,
+        });
+        finished
+    }
+
+    /// Returns the rows since the last chunk, if there are any.
+    pub fn finish_chunk(&mut self) -> Option<Chunk> {
+        let Self {
+            columns,
+            byte_count,
+            ..
+        } = std::mem::take(self);
+        (byte_count > 0).then(|| Chunk {
+            columns: columns.into(),
+        })
+    }
+}
+
+impl Chunk {
+    /// Passes each key and value of a chunk from [`RowChunker`] to `visit`.
+    pub fn visit_rows<E: From<DecodeError>>(
+        &self,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let columns: Vec<&[u8]> = self.columns.iter().map(Vec::as_slice).collect();
+        let mut columns: [&[u8]; COLUMN_COUNT] = columns
+            .try_into()
+            .map_err(|_| DecodeError::Invalid("column count of a row chunk"))?;
+        let (mut key, mut short_value) = (Vec::new(), [0; MAX_SHORT_VALUE_BYTES]);
+        while !columns[SHARED_LENGTHS].is_empty() {
+            let shared_length = codec::read_varint(&mut columns[SHARED_LENGTHS])?;
+            key.truncate(codec::check_limit(
+                "shared_length",
+                shared_length,
+                key.len(),
+            )?);
+            let suffix_length = codec::read_varint(&mut columns[SUFFIX_LENGTHS])?;
+            key.extend_from_slice(codec::read_bytes(&mut columns[SUFFIXES], suffix_length)?);
+            let value_length = codec::read_varint(&mut columns[VALUE_LENGTHS])?;
+            if value_length > MAX_SHORT_VALUE_BYTES as u64 {
+                visit(
+                    &key,
+                    codec::read_bytes(&mut columns[LONG_VALUES], value_length)?,
+                )?;
+                continue;
+            }
+            let value = &mut short_value[..value_length as usize];
+            for (byte, column) in value
+                .iter_mut()
+                .zip(&mut columns[FIRST_SHORT_VALUE_COLUMN..])
+            {
+                *byte = codec::read_byte(column)?;
+            }
+            visit(&key, value)?;
+        }
+        Ok(())
+    }
+}

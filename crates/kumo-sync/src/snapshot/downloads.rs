@@ -1,0 +1,283 @@
+//! Choosing a snapshot among the offered ones, and the peer to get its chunks from.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kumo_log::Hash;
+
+use super::{MAX_REQUESTED_CHUNKS, SharedSnapshot, SnapshotMessage, Supply, send_message};
+use crate::{
+    replication::Peers,
+    topology::{LinkId, LinkKind},
+};
+
+/// How long a peer that could replay may deliver no checkpoint before a recommendation is followed.
+const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a source may deliver no chunk before another one is asked.
+const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a source that refused or stalled is passed over.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The offers of this node's peers, and its download.
+#[derive(Debug, Default)]
+pub struct Downloads {
+    offers: BTreeMap<LinkId, Offer>,
+    download: Option<Download>,
+    /// The checkpoint count at which a recommendation was first passed over for replay, and when.
+    replay_progress: Option<(u64, Duration)>,
+}
+
+#[derive(Debug)]
+struct Offer {
+    snapshot: SharedSnapshot,
+    supply: Supply,
+    retry_at: Duration,
+}
+
+#[derive(Debug)]
+struct Download {
+    snapshot: SharedSnapshot,
+    missing: BTreeSet<Hash>,
+    source: Option<Source>,
+}
+
+#[derive(Debug)]
+struct Source {
+    link: LinkId,
+    requested: BTreeSet<Hash>,
+    progressed_at: Duration,
+}
+
+impl Downloads {
+    /// Forgets a closed link.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.offers.remove(&link);
+        self.drop_source(link);
+    }
+
+    /// Records a verified offer.
+    pub fn handle_offer(&mut self, link: LinkId, snapshot: SharedSnapshot, supply: Supply) {
+        if supply != Supply::Unavailable {
+            self.offers.insert(
+                link,
+                Offer {
+                    snapshot,
+                    supply,
+                    retry_at: Duration::ZERO,
+                },
+            );
+        }
+    }
+
+    /// Records that the peer of `link` cannot supply the requested chunks.
+    pub fn handle_refusal(&mut self, now: Duration, link: LinkId) {
+        if self.drop_source(link)
+            && let Some(offer) = self.offers.get_mut(&link)
+        {
+            offer.retry_at = now + RETRY_DELAY;
+        }
+    }
+
+    /// The snapshot that is being downloaded.
+    pub fn target(&self) -> Option<&SharedSnapshot> {
+        self.download.as_ref().map(|download| &download.snapshot)
+    }
+
+    /// The number of its chunks that are not yet stored.
+    pub fn count_missing(&self) -> usize {
+        self.download
+            .as_ref()
+            .map_or(0, |download| download.missing.len())
+    }
+
+    /// Whether the download needs the chunk with `hash`.
+    pub fn is_missing(&self, hash: &Hash) -> bool {
+        self.download
+            .as_ref()
+            .is_some_and(|download| download.missing.contains(hash))
+    }
+
+    /// Records that a chunk is stored.
+    pub fn record_chunk(&mut self, now: Duration, hash: &Hash) {
+        let Some(download) = &mut self.download else {
+            return;
+        };
+        download.missing.remove(hash);
+        if let Some(source) = &mut download.source {
+            source.requested.remove(hash);
+            source.progressed_at = now;
+        }
+    }
+
+    /// The newest offered snapshot with at least `min_count` checkpoints.
+    pub fn find_offered(&self, now: Duration, min_count: u64) -> Option<&SharedSnapshot> {
+        let offers = self.offers.values().filter(|offer| offer.retry_at <= now);
+        let newest = offers
+            .map(|offer| &offer.snapshot)
+            .max_by_key(|snapshot| get_count(snapshot));
+        newest.filter(|snapshot| get_count(snapshot) >= min_count)
+    }
+
+    /// The recommended snapshot to jump to, unless a peer replays its checkpoints. The second value
+    /// says when to ask again.
+    pub fn select_jump(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        checkpoint_count: u64,
+    ) -> (Option<SharedSnapshot>, Duration) {
+        let is_jump = |offer: &Offer| {
+            offer.supply != Supply::Available && get_count(&offer.snapshot) > checkpoint_count
+        };
+        let jumps = self.offers.values().filter(|offer| is_jump(offer));
+        let retry_at = jumps
+            .clone()
+            .map(|offer| offer.retry_at)
+            .min()
+            .unwrap_or(Duration::MAX);
+        let jumps = jumps
+            .filter(|offer| offer.retry_at <= now)
+            .map(|offer| &offer.snapshot);
+        let Some(snapshot) = jumps.max_by_key(|snapshot| get_count(snapshot)) else {
+            self.replay_progress = None;
+            return (None, retry_at);
+        };
+        let can_replay = peers.iter().any(|(link, peer)| {
+            peer.checkpoint_count() >= get_count(snapshot)
+                && peer
+                    .status
+                    .is_some_and(|status| status.first_checkpoint_index <= checkpoint_count)
+                && !self.offers.get(&link).is_some_and(is_jump)
+        });
+        self.replay_progress
+            .take_if(|(count, _)| *count != checkpoint_count);
+        let deadline = self
+            .replay_progress
+            .get_or_insert((checkpoint_count, now))
+            .1
+            + REPLAY_TIMEOUT;
+        match can_replay && now < deadline {
+            true => (None, deadline),
+            false => (Some(snapshot.clone()), Duration::MAX),
+        }
+    }
+
+    /// Starts to download the chunks of `snapshot` that are not in `stored`.
+    pub fn start(&mut self, snapshot: SharedSnapshot, stored: &BTreeSet<Hash>) {
+        let missing = snapshot
+            .manifest
+            .iter_chunks()
+            .filter(|hash| !stored.contains(hash));
+        self.download = Some(Download {
+            missing: missing.copied().collect(),
+            snapshot,
+            source: None,
+        });
+    }
+
+    /// Ends the download, complete or not, and returns its snapshot.
+    pub fn stop(&mut self, peers: &mut Peers) -> Option<SharedSnapshot> {
+        let download = self.download.take()?;
+        if let Some(source) = download
+            .source
+            .filter(|source| !source.requested.is_empty())
+        {
+            send_message(
+                peers,
+                source.link,
+                SnapshotMessage::ChunkRequest(Vec::new()),
+            );
+        }
+        Some(download.snapshot)
+    }
+
+    /// Requests the missing chunks from the best source. A download that no peer can continue is
+    /// dropped; its chunks count towards the next one. Returns when to call again.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        is_confirmer: impl Fn(LinkId) -> bool,
+    ) -> Duration {
+        let source = self
+            .download
+            .as_ref()
+            .and_then(|download| download.source.as_ref());
+        if let Some(link) = source
+            .filter(|source| now >= source.progressed_at + STALL_TIMEOUT)
+            .map(|source| source.link)
+        {
+            send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
+            self.handle_refusal(now, link);
+        }
+        let Some(download) = self
+            .download
+            .as_mut()
+            .filter(|download| !download.missing.is_empty())
+        else {
+            return Duration::MAX;
+        };
+        download
+            .source
+            .take_if(|source| source.requested.is_empty());
+        let current = download.source.as_ref().map(|source| source.link);
+        let rank = |(&link, offer): (&LinkId, &Offer)| {
+            let kind = peers.get(link)?.kind;
+            let is_usable = offer.retry_at <= now
+                && (offer.supply != Supply::Forwarded || kind == LinkKind::Upstream);
+            // A peer that offered this snapshot keeps it while this node is behind it.
+            let is_other = Some(link) != current
+                && get_count(&offer.snapshot) != get_count(&download.snapshot);
+            // A device is usually on this node's LAN, and a confirmer behind its uplink.
+            is_usable.then_some((
+                (
+                    is_other,
+                    is_confirmer(link),
+                    kind != LinkKind::Upstream,
+                    Some(link) != current,
+                ),
+                link,
+            ))
+        };
+        let Some((_, link)) = self.offers.iter().filter_map(rank).min() else {
+            self.stop(peers);
+            return now + RETRY_DELAY;
+        };
+        if Some(link) != current {
+            if let Some(previous) = current {
+                send_message(peers, previous, SnapshotMessage::ChunkRequest(Vec::new()));
+            }
+            let hashes: Vec<_> = download
+                .missing
+                .iter()
+                .take(MAX_REQUESTED_CHUNKS)
+                .copied()
+                .collect();
+            download.source = Some(Source {
+                link,
+                requested: hashes.iter().copied().collect(),
+                progressed_at: now,
+            });
+            send_message(peers, link, SnapshotMessage::ChunkRequest(hashes));
+        }
+        download
+            .source
+            .as_ref()
+            .map_or(now, |source| source.progressed_at)
+            + STALL_TIMEOUT
+    }
+
+    /// Returns whether `link` was the source.
+    fn drop_source(&mut self, link: LinkId) -> bool {
+        let source = self.download.as_mut().map(|download| &mut download.source);
+        source
+            .and_then(|source| source.take_if(|source| source.link == link))
+            .is_some()
+    }
+}
+
+fn get_count(snapshot: &SharedSnapshot) -> u64 {
+    snapshot.manifest.checkpoint_count
+}

@@ -1,0 +1,77 @@
+//! The messages that move snapshots, and the outcomes that a snapshot skips.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kumo_chain::{CertifiedSnapshot, ManifestSignature};
+use kumo_log::{Hash, PublicKey, Signature};
+use serde::{Deserialize, Serialize};
+
+use crate::{replication::LogRange, topology::Lane};
+
+/// A message about snapshots.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotMessage {
+    /// A confirmer's signature of a manifest that it computed, for the other confirmers.
+    Signature(ManifestSignature),
+    /// Announces a certified snapshot. Unless `supply` is `Unavailable`, it replaces the last offer.
+    Offer {
+        /// The snapshot.
+        snapshot: Arc<CertifiedSnapshot>,
+        /// What the sender can do for the receiver.
+        supply: Supply,
+    },
+    /// Asks for these chunks, instead of those that the last request still has outstanding.
+    ChunkRequest(Vec<Hash>),
+    /// One compressed chunk.
+    Chunk {
+        /// The hash of its content.
+        hash: Hash,
+        /// Its bytes.
+        bytes: Bytes,
+    },
+    /// The sender lacks a requested chunk, and has dropped the request.
+    ChunksRefused,
+    /// Asks the nearest confirmer for the outcomes of confirmed entries.
+    OutcomeRequest {
+        /// The link that the request came from, at each node that forwarded it.
+        return_path: Vec<u64>,
+        /// The entries.
+        ranges: Vec<LogRange>,
+    },
+    /// Answers an `OutcomeRequest`.
+    OutcomeReply {
+        /// What remains of the request's `return_path`.
+        return_path: Vec<u64>,
+        /// The confirmer.
+        signer: PublicKey,
+        /// The encoded outcomes.
+        outcomes: Bytes,
+        /// The signature of `outcomes`.
+        signature: Signature,
+    },
+}
+
+impl SnapshotMessage {
+    /// The lane that the message travels on.
+    pub fn lane(&self) -> Lane {
+        match self {
+            Self::Chunk { .. } | Self::ChunksRefused | Self::OutcomeReply { .. } => Lane::Bulk,
+            _ => Lane::Control,
+        }
+    }
+}
+
+/// What the sender of an offer can do for its receiver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Supply {
+    /// Nothing: the offer only shows which snapshot is certified.
+    Unavailable,
+    /// It supplies the chunks on request.
+    Available,
+    /// The same, and it sends none of the snapshot's checkpoints, because it lacks them or they are
+    /// larger than the snapshot.
+    Recommended,
+    /// As `Recommended`, but it is still downloading the chunks, and passes each on as it arrives.
+    Forwarded,
+}

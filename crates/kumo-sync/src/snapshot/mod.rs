@@ -1,0 +1,35 @@
+//! The transfer of certified snapshots.
+//!
+//! A supplier knows the size of both its snapshot and its history, so its [`Uploads`] choose between
+//! them for each peer. [`Downloads`] decides whether to follow such a recommendation, and where to get
+//! the chunks. Both decide what to send; the caller verifies and stores the data.
+
+mod downloads;
+mod message;
+#[cfg(test)]
+mod tests;
+mod uploads;
+
+use std::sync::Arc;
+
+use kumo_chain::CertifiedSnapshot;
+
+pub use downloads::Downloads;
+pub use message::{SnapshotMessage, Supply};
+pub use uploads::{Inventory, ReplayLimits, Uploads};
+
+use crate::{
+    replication::{Message, Peers},
+    topology::LinkId,
+};
+
+/// A verified snapshot, shared between the offers that refer to it.
+pub type SharedSnapshot = Arc<CertifiedSnapshot>;
+
+/// The most hashes in one request.
+const MAX_REQUESTED_CHUNKS: usize = 4096;
+
+/// Queues `message` for `link`.
+pub fn send_message(peers: &mut Peers, link: LinkId, message: SnapshotMessage) {
+    peers.send(link, &Message::Snapshot(message));
+}

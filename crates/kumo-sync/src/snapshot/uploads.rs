@@ -1,0 +1,231 @@
+//! Offering snapshots to peers, and queueing the chunks that they request.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
+
+use kumo_log::Hash;
+
+use super::{MAX_REQUESTED_CHUNKS, SharedSnapshot, SnapshotMessage, Supply, send_message};
+use crate::{
+    replication::{Access, Peer, Peers, Subscriptions},
+    topology::{LinkId, LinkKind},
+};
+
+/// How much larger than a snapshot the checkpoints that it replaces must be, for a jump.
+#[derive(Clone, Copy, Debug)]
+pub struct ReplayLimits {
+    /// For a peer that has just connected.
+    pub margin_bytes: u64,
+    /// For a confirmer, which must fetch the history anyway, and for a peer that already receives
+    /// checkpoints, which a burst of writes must not make jump.
+    pub streaming_margin_bytes: u64,
+}
+
+/// The snapshots that a node can offer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Inventory<'a> {
+    /// The newest certified snapshot that it knows of.
+    pub newest: Option<&'a SharedSnapshot>,
+    /// The newest one that it stores or can build, and has all later checkpoints of.
+    pub available: Option<&'a SharedSnapshot>,
+    /// The one that it is downloading in order to jump.
+    pub jump_target: Option<&'a SharedSnapshot>,
+}
+
+/// What each peer was offered and has requested.
+#[derive(Debug, Default)]
+pub struct Uploads {
+    links: BTreeMap<LinkId, Upload>,
+}
+
+#[derive(Debug, Default)]
+struct Upload {
+    /// The checkpoint count of the newest snapshot that the peer was told of.
+    announced_count: u64,
+    offer: Option<(SharedSnapshot, Supply)>,
+    /// The snapshot that the peer downloads, or was first told to. Its chunks are kept meanwhile.
+    lease: Option<SharedSnapshot>,
+    is_streaming: bool,
+    requested: Vec<Hash>,
+}
+
+impl Uploads {
+    /// Forgets a closed link.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    /// Whether the peer of `link` is to get a snapshot instead of its next checkpoints.
+    pub fn is_replay_withheld(&self, link: LinkId) -> bool {
+        let offer = self
+            .links
+            .get(&link)
+            .and_then(|upload| upload.offer.as_ref());
+        offer.is_some_and(|(_, supply)| matches!(supply, Supply::Recommended | Supply::Forwarded))
+    }
+
+    /// The snapshots that peers may be downloading.
+    pub fn iter_leases(&self) -> impl Iterator<Item = &SharedSnapshot> {
+        self.links
+            .values()
+            .filter_map(|upload| upload.lease.as_ref())
+    }
+
+    /// Replaces the request of the member on `link`.
+    pub fn handle_request(&mut self, link: LinkId, mut hashes: Vec<Hash>) {
+        hashes.truncate(MAX_REQUESTED_CHUNKS);
+        let upload = self.links.entry(link).or_default();
+        if let Some((snapshot, _)) = upload.offer.as_ref().filter(|_| !hashes.is_empty()) {
+            let offered: BTreeSet<_> = snapshot.manifest.iter_chunks().collect();
+            if hashes.iter().all(|hash| offered.contains(hash)) {
+                upload.lease = Some(snapshot.clone());
+            }
+        }
+        upload.requested = hashes;
+    }
+
+    /// Whether a peer waits for a chunk that is not in `stored`.
+    pub fn has_unstored_request(&self, stored: &BTreeSet<Hash>) -> bool {
+        self.links
+            .values()
+            .flat_map(|upload| &upload.requested)
+            .any(|hash| !stored.contains(hash))
+    }
+
+    /// Takes a requested chunk that is in `stored`, for a link that has room for it.
+    pub fn poll_chunk(&mut self, peers: &Peers, stored: &BTreeSet<Hash>) -> Option<(LinkId, Hash)> {
+        self.links.iter_mut().find_map(|(link, upload)| {
+            let index = upload
+                .requested
+                .iter()
+                .position(|hash| stored.contains(hash))?;
+            let peer = peers
+                .get(*link)
+                .filter(|peer| peer.access == Access::Member)?;
+            peer.has_bulk_capacity()
+                .then(|| (*link, upload.requested.remove(index)))
+        })
+    }
+
+    /// Drops each request whose next chunk is neither stored nor expected, and tells its peer.
+    pub fn refuse_requests(&mut self, peers: &mut Peers, can_supply: impl Fn(&Hash) -> bool) {
+        for (link, upload) in &mut self.links {
+            if !upload.requested.is_empty() && !upload.requested.iter().any(&can_supply) {
+                upload.requested.clear();
+                send_message(peers, *link, SnapshotMessage::ChunksRefused);
+            }
+        }
+    }
+
+    /// Sends each member the offers that changed for it. `estimate_bytes` gives the size of a range of
+    /// this node's checkpoints.
+    pub fn advance(
+        &mut self,
+        peers: &mut Peers,
+        subscriptions: &Subscriptions,
+        inventory: Inventory<'_>,
+        limits: ReplayLimits,
+        estimate_bytes: impl Fn(Range<u64>) -> Option<u64>,
+    ) {
+        let mut offers = Vec::new();
+        for (link, peer) in peers.iter() {
+            if peer.access != Access::Member
+                || peer.status.is_none_or(|status| status.needs_genesis)
+            {
+                continue;
+            }
+            let upload = self.links.entry(link).or_default();
+            let next_index = subscriptions.get_next_index(link);
+            let peer_count = peer.checkpoint_count().max(next_index.unwrap_or(0));
+            let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
+            let is_jump = offer.is_some_and(|(_, supply)| supply != Supply::Available);
+            upload.is_streaming |= !is_jump && next_index.is_some();
+            if upload.requested.is_empty() {
+                upload
+                    .lease
+                    .take_if(|lease| !is_jump || lease.manifest.checkpoint_count <= peer_count);
+            }
+            if let Some((snapshot, _)) = offer.filter(|_| is_jump) {
+                upload.lease.get_or_insert_with(|| snapshot.clone());
+            }
+            // A node's route to the hubs has newer snapshots than the node, unless it is behind.
+            let is_useful = peer.kind != LinkKind::Upstream;
+            let is_changed = upload.replace_offer(offer);
+            let offer = offer.filter(|_| is_changed && (is_useful || is_jump));
+            let announcement = inventory
+                .newest
+                .filter(|_| is_useful)
+                .map(|newest| (newest, Supply::Unavailable));
+            for (snapshot, supply) in offer.into_iter().chain(announcement) {
+                let checkpoint_count = snapshot.manifest.checkpoint_count;
+                if supply != Supply::Unavailable || checkpoint_count > upload.announced_count {
+                    upload.announced_count = upload.announced_count.max(checkpoint_count);
+                    offers.push((
+                        link,
+                        SnapshotMessage::Offer {
+                            snapshot: snapshot.clone(),
+                            supply,
+                        },
+                    ));
+                }
+            }
+        }
+        offers
+            .into_iter()
+            .for_each(|(link, offer)| send_message(peers, link, offer));
+    }
+}
+
+impl Upload {
+    fn select_offer<'a>(
+        &self,
+        peer: &Peer,
+        peer_count: u64,
+        inventory: Inventory<'a>,
+        limits: ReplayLimits,
+        estimate_bytes: impl Fn(Range<u64>) -> Option<u64>,
+    ) -> Option<(&'a SharedSnapshot, Supply)> {
+        let is_ahead = |snapshot: &&SharedSnapshot| snapshot.manifest.checkpoint_count > peer_count;
+        // Forwarding only away from the hubs keeps two downloaders from waiting for each other.
+        if let Some(target) = inventory.jump_target.filter(is_ahead)
+            && peer.kind == LinkKind::Downstream
+        {
+            return Some((target, Supply::Forwarded));
+        }
+        let snapshot = inventory.available?;
+        let max_replay_bytes = match self.is_streaming || peer.kind == LinkKind::Mesh {
+            true => snapshot
+                .byte_count
+                .saturating_mul(2)
+                .saturating_add(limits.streaming_margin_bytes),
+            false => snapshot.byte_count.saturating_add(limits.margin_bytes),
+        };
+        let is_recommended = is_ahead(&snapshot)
+            && estimate_bytes(peer_count..snapshot.manifest.checkpoint_count)
+                .is_none_or(|replay_bytes| replay_bytes > max_replay_bytes);
+        Some((
+            snapshot,
+            if is_recommended {
+                Supply::Recommended
+            } else {
+                Supply::Available
+            },
+        ))
+    }
+
+    /// Returns whether `offer` differs from the previous one.
+    fn replace_offer(&mut self, offer: Option<(&SharedSnapshot, Supply)>) -> bool {
+        let previous = self
+            .offer
+            .as_ref()
+            .map(|(snapshot, supply)| (snapshot.manifest.checkpoint_count, *supply));
+        let is_changed = previous
+            != offer.map(|(snapshot, supply)| (snapshot.manifest.checkpoint_count, supply));
+        if is_changed {
+            self.offer = offer.map(|(snapshot, supply)| (snapshot.clone(), supply));
+        }
+        is_changed
+    }
+}
