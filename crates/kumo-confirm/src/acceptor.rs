@@ -97,6 +97,11 @@ impl Acceptor {
         self.is_current
     }
 
+    /// Whether the node is `recovering`, and no outstanding write will end that.
+    pub(crate) fn needs_recovery(&self) -> bool {
+        !self.is_current && !self.is_recovered
+    }
+
     /// The values that votes may depend on, if any were published in this epoch.
     pub(crate) fn published(&self) -> Option<Marker> {
         self.published
@@ -142,7 +147,7 @@ impl Acceptor {
 
     /// Makes the node `current` once the present state is published.
     pub(crate) fn recover(&mut self) {
-        if !self.is_current && !self.is_recovered {
+        if self.needs_recovery() {
             self.is_recovered = true;
             self.is_dirty = true;
         }

@@ -218,6 +218,7 @@ impl Confirmer {
                 self.dispatch_message(index, message, host);
             }
         }
+        self.recover_by_certificate(host);
         self.request_fresh_entry();
         self.fetch_longer_chain();
         let (follower, role) = (&self.follower, &self.role);
@@ -347,15 +348,27 @@ impl Confirmer {
         self.acceptor.follow_chain(chain);
         self.follower.follow_chain(chain);
         self.update_leader_chain(chain);
-        let is_recovered = !self.acceptor.is_current() && host.is_fresh_entry_confirmed();
-        if (self.own_index.is_some() || is_recovered)
-            && let Some(certificate) = host.get_last_certificate()
-            && certificate.vote.hash == chain.last_hash()
+        if self.own_index.is_some() {
+            self.accept_last_certificate(host);
+        }
+    }
+
+    /// Returns false if the last checkpoint has no certificate here, as after a jump to a snapshot.
+    fn accept_last_certificate(&mut self, host: &impl Host) -> bool {
+        let certificate = host.get_last_certificate();
+        let certificate = certificate.filter(|last| last.vote.hash == host.chain().last_hash());
+        certificate
+            .map(|last| self.acceptor.accept_certified(&last))
+            .is_some()
+    }
+
+    /// Ends recovery once a certificate covers this process's fresh entry.
+    fn recover_by_certificate(&mut self, host: &impl Host) {
+        if self.acceptor.needs_recovery()
+            && host.is_fresh_entry_confirmed()
+            && self.accept_last_certificate(host)
         {
-            self.acceptor.accept_certified(&certificate);
-            if is_recovered {
-                self.acceptor.recover();
-            }
+            self.acceptor.recover();
         }
     }
 

@@ -36,13 +36,9 @@ pub(crate) struct HistoryRepair {
 impl Replica {
     /// The last checkpoints that this node should have and cannot read.
     pub(crate) fn find_missing_history(&self) -> Option<Range<u64>> {
-        let history = self.storage.history();
-        let keeps_everything = self.confirmation.is_confirmer();
-        history.find_missing_range(if keeps_everything {
-            0
-        } else {
-            history.get_first_index()
-        })
+        self.storage
+            .history()
+            .find_missing_range(self.get_first_required_index())
     }
 
     pub(crate) fn advance_history_repair(&mut self) {

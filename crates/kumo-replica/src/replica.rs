@@ -14,8 +14,8 @@ use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, forks::Forks, history_repair::HistoryRepair,
-    marker::MarkerState, membership::MembershipRequests, readiness::Readiness, status::Counters,
-snapshots::Snapshots,    writes::OwnLogs,
+    marker::MarkerState, membership::MembershipRequests, readiness::Readiness,
+    snapshots::Snapshots, status::Counters, writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.

@@ -226,15 +226,14 @@ impl Replica {
     }
 
     /// The index from which this node must keep every checkpoint.
-    pub fn get_first_required_index(&self) -> u64 {
+    pub(crate) fn get_first_required_index(&self) -> u64 {
         if self.is_confirmer_key(&self.key) {
             return 0;
         }
         let first_index = self.storage.history().get_first_index();
         self.snapshots
-            .committed
-            .as_ref()
-            .map_or(first_index, get_count)
+            .get_intact()
+            .map_or(first_index, |snapshot| get_count(snapshot).min(first_index))
     }
 
     pub(crate) fn advance_snapshots(&mut self) {
