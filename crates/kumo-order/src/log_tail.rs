@@ -105,6 +105,17 @@ impl LogTail {
         self.clear_referrers();
     }
 
+    /// Raises the confirmed length, at which the chain has `hash`. The runs are not changed.
+    pub fn raise_confirmed_length(&mut self, length: u64, hash: Hash) {
+        self.raise_held_length(length);
+        (self.lengths.confirmed, self.confirmed_hash) = (length, hash);
+        self.lengths.anchored = self.lengths.anchored.max(length);
+        self.covered_length = self.covered_length.max(length);
+        if self.lengths.stored <= length {
+            (self.lengths.stored, self.stored_hash) = (length, hash);
+        }
+    }
+
     pub fn clear_referrers(&mut self) {
         self.referrers.clear();
         self.other_writer_count = 0;

@@ -152,6 +152,40 @@ impl TailSnapshot {
         next
     }
 
+    /// The number of held entries, confirmed ones included.
+    pub fn count_entries(&self) -> u64 {
+        let counts = self
+            .iter_tails()
+            .map(|tail| tail.lengths.held - tail.lengths.confirmed);
+        self.chain.confirmed_length() + counts.sum::<u64>()
+    }
+
+    /// Returns this snapshot with the checkpoints of a `later` one, but none of its other new entries.
+    ///
+    /// There is none if either has an anchor, or if membership or a held entry changed in between.
+    pub fn with_checkpoints_of(&self, later: &Self) -> Option<Self> {
+        if !self.is_of_same_graph(later)
+            || self.generation != later.generation
+            || self.chain.last_effect_count() != later.chain.last_effect_count()
+            || self.anchors.counted_count() + later.anchors.counted_count() > 0
+        {
+            return None;
+        }
+        let mut next = self.clone();
+        next.chain = later.chain.clone();
+        for tail in self.iter_tails() {
+            let state = later.chain.logs().get(&tail.id);
+            if let Some(state) = state.filter(|state| state.length > tail.lengths.confirmed) {
+                let tail = next.get_tail_mut(tail.slot);
+                tail.raise_confirmed_length(state.length, state.hash);
+                if tail.lengths.held == state.length && tail.lengths.stored == state.length {
+                    tail.runs.clear();
+                }
+            }
+        }
+        Some(next)
+    }
+
     /// Whether a dependency on `head` is met.
     pub(crate) fn is_held(&self, head: Head) -> bool {
         match self.find_tail(&head.log) {

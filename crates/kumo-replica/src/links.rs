@@ -126,6 +126,8 @@ impl Replica {
         };
         let deadline = self.peers.advance(self.now(), local);
         self.wake_at(deadline);
+        self.view
+            .set_quorum(self.peers.local_status().quorum_distance.is_some());
         if let Some(chain) = self.storage.chain() {
             self.peers.supply_genesis(chain.genesis());
         }

@@ -60,8 +60,11 @@ pub(crate) enum Command {
 
 #[derive(Default)]
 pub(crate) struct Inbox {
-    /// The newest target that the worker has not taken. It includes every local write so far.
+    /// The newest target, until the worker takes all of it. It includes every local write so far.
     pub target: Option<TailSnapshot>,
+    /// Whether the worker has looked at `target`, and withholds its new unconfirmed entries.
+    pub is_target_withheld: bool,
+    pub has_quorum: bool,
     pub commands: VecDeque<Command>,
     is_signaled: bool,
 }
@@ -198,8 +201,19 @@ impl ViewHandle {
     /// Asks for the view of `target`: its chain, whose checkpoints must be in the history, and its
     /// unconfirmed entries. It replaces any target that the worker has not started on.
     pub fn set_target(&self, target: TailSnapshot) {
-        self.shared
-            .signal_worker(|inbox| inbox.target.replace(target));
+        self.shared.signal_worker(|inbox| {
+            inbox.is_target_withheld = false;
+            inbox.target.replace(target)
+        });
+    }
+
+    /// Says whether a confirmer majority is reachable. While one is, a large batch of other writers'
+    /// unconfirmed entries waits briefly for its checkpoint, so that it is executed only once.
+    pub fn set_quorum(&self, has_quorum: bool) {
+        if self.shared.inbox.lock().has_quorum != has_quorum {
+            self.shared
+                .signal_worker(|inbox| inbox.has_quorum = has_quorum);
+        }
     }
 
     /// The published view, or `None` until the worker has reached its first target.

@@ -146,13 +146,7 @@ impl Graph {
             self.waits.remove(slot);
         }
         let runs = self.update_log(slot, |tail| {
-            tail.raise_held_length(length);
-            (tail.lengths.confirmed, tail.confirmed_hash) = (length, hash);
-            tail.lengths.anchored = tail.lengths.anchored.max(length);
-            tail.covered_length = tail.covered_length.max(length);
-            if tail.lengths.stored <= length {
-                (tail.lengths.stored, tail.stored_hash) = (length, hash);
-            }
+            tail.raise_confirmed_length(length, hash);
             remove_runs(tail, 0..=length)
         });
         self.release_runs(runs);

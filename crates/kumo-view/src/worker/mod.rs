@@ -8,13 +8,14 @@ mod confirm;
 mod maintenance;
 mod pacing;
 mod tail;
+mod target;
 
 use std::{sync::Arc, time::Duration};
 
 use kumo_order::{OrderTracker, TailSnapshot};
 use kumo_store::view_store::ViewStoreError;
 
-use self::{maintenance::Maintenance, pacing::ReorderPacing};
+use self::{maintenance::Maintenance, pacing::ReorderPacing, target::Withholding};
 use crate::{
     Application, CheckpointSource, ViewConfig, ViewError, ViewHandle, ViewStatus, ViewStores,
     confirmed::ConfirmedView,
@@ -45,6 +46,7 @@ pub fn open_view(
         store_generation: 0,
         tracker: None,
         round: None,
+        withholding: None,
         retry_deadline: None,
         pacing: ReorderPacing::default(),
         maintenance: Maintenance::default(),
@@ -95,6 +97,7 @@ pub struct ViewWorker {
     /// The overlay is a prefix of this order, apart from what has been confirmed since.
     tracker: Option<OrderTracker>,
     round: Option<Round>,
+    withholding: Option<Withholding>,
     retry_deadline: Option<Duration>,
     pacing: ReorderPacing,
     maintenance: Maintenance,
@@ -137,58 +140,20 @@ impl ViewWorker {
                     deadline: Some(deadline),
                 });
             }
-            Some(_) => self.take_target(),
-            None if self.round.is_none() => self.take_target(),
+            Some(_) => self.take_target(now),
+            None if self.round.is_none() => self.take_target(now),
             None if self.pacing.deadline().is_some() => self.take_deferred_target(now),
             None => {}
         }
         self.retry_deadline = None;
         match self.round.as_ref().map(|round| round.phase) {
-            None => self.run_maintenance(now, None),
+            None => self.run_maintenance(
+                now,
+                self.withholding.map(|withholding| withholding.deadline),
+            ),
             Some(Phase::Confirm) => self.advance_confirmed(now),
             Some(Phase::Deferred) => self.check_deferral(now),
             Some(Phase::Apply) => self.advance_tail(now),
-        }
-    }
-
-    /// Starts a round if there is a new target.
-    fn take_target(&mut self) {
-        let mut inbox = self.shared.inbox.lock();
-        if let Some(target) = inbox.target.take() {
-            let published = self.shared.get_published();
-            drop(inbox);
-            self.round = Some(Round {
-                target,
-                local_write_count: published.map_or(0, |view| view.local_writes.len()),
-                phase: Phase::Confirm,
-            });
-        }
-    }
-
-    /// While a reorder waits, new unconfirmed entries are ordered only at each deadline.
-    fn take_deferred_target(&mut self, now: Duration) {
-        let applied_count = self.confirmed.point().checkpoint_count;
-        let has_checkpoints =
-            |target: &TailSnapshot| target.chain().checkpoint_count() != applied_count;
-        let is_deferred = self
-            .round
-            .as_ref()
-            .is_some_and(|round| round.phase == Phase::Deferred);
-        let is_due = self
-            .pacing
-            .deadline()
-            .is_some_and(|deadline| now >= deadline);
-        if is_deferred
-            && (is_due
-                || self
-                    .shared
-                    .inbox
-                    .lock()
-                    .target
-                    .as_ref()
-                    .is_some_and(has_checkpoints))
-        {
-            self.take_target();
         }
     }
 

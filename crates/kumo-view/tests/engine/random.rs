@@ -28,6 +28,7 @@ struct Run {
     world: World,
     random: ChaCha8Rng,
     time_ms: i64,
+    has_anchors: bool,
     subscriber: Subscriber,
     old_reader: Option<ViewReader>,
 }
@@ -41,6 +42,7 @@ impl Run {
             unflushed_bytes: pick_size(1000),
             cache_bytes: pick_size(1000),
             step_entry_count: pick_size(20).max(3),
+            withheld_entry_count: pick_size(10).max(1) as u64,
             rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
                 [seed as usize % 2],
         };
@@ -48,6 +50,7 @@ impl Run {
             world: World::new(config),
             random,
             time_ms: 0,
+            has_anchors: seed % 5 < 3,
             subscriber: Subscriber::default(),
             old_reader: None,
         }
@@ -135,7 +138,7 @@ impl Run {
             35..47 => self
                 .world
                 .deliver_runs(side, self.random.random_range(1..6)),
-            47..51 => self.world.append_anchor(side, self.time_ms),
+            47..51 if self.has_anchors => self.world.append_anchor(side, self.time_ms),
             51 => self.change_membership(side),
             52 => {
                 if self.random.random() {
@@ -145,8 +148,10 @@ impl Run {
                 self.world.restart_view(|_| {});
                 self.subscriber = Subscriber::default();
             }
+            47..51 => self.world.now += Duration::from_millis(400),
             53 => self.world.now += Duration::from_secs(400),
-            54..64 => self.world.set_target(),
+            54 | 55 => self.world.handle.set_quorum(self.random.random_ratio(4, 5)),
+            56..64 => self.world.set_target(),
             64..80 => {
                 for _ in 0..self.random.random_range(1..8) {
                     self.world.worker.step(self.world.now);

@@ -160,3 +160,26 @@ fn the_lighter_side_of_a_heal_replays_its_spilled_tail_behind_the_other() {
     check_converged(&mut world);
     assert!(count_applied(&world) <= 3 * 15_002);
 }
+
+#[test]
+fn with_a_quorum_a_large_batch_waits_for_its_checkpoints_but_not_forever() {
+    let mut world = World::new(ViewConfig::default());
+    world.handle.set_quorum(true);
+    world.append_operations(2, 0, &generate_operations(3000));
+    world.append_operations(3, 0, &generate_operations(3000));
+    world.deliver_runs(NEAR, 1);
+    world.confirm_entries(FAR, 3000);
+    world.set_target();
+    let deadline = world.run_until_idle();
+    assert_eq!(
+        (world.read(ViewKind::Latest).length(), count_applied(&world)),
+        (3000, 3000)
+    );
+    assert_eq!(deadline, Some(Duration::from_secs(1)));
+    world.now = Duration::from_secs(1);
+    world.run_until_idle();
+    assert_eq!(
+        (world.read(ViewKind::Latest).length(), count_applied(&world)),
+        (6000, 6000)
+    );
+}

@@ -1,0 +1,116 @@
+//! Chooses the target of the next round.
+
+use std::time::Duration;
+
+use kumo_order::TailSnapshot;
+
+use super::{Phase, Round, ViewWorker};
+use crate::published::Published;
+
+/// The longest that an entry waits, unless entries before it are being confirmed meanwhile.
+const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
+
+/// Unconfirmed entries that the node holds, and that the view does not have yet.
+#[derive(Clone, Copy)]
+pub(super) struct Withholding {
+    pub deadline: Duration,
+    /// The length of the order when the wait began. Confirming that many entries restarts it.
+    length: u64,
+}
+
+impl ViewWorker {
+    /// Starts a round if there is a new target, or if withheld entries are due.
+    pub(super) fn take_target(&mut self, now: Duration) {
+        let mut inbox = self.shared.inbox.lock();
+        let is_waiting = self
+            .withholding
+            .is_some_and(|withholding| now < withholding.deadline);
+        let may_withhold = inbox.has_quorum && self.round.is_none();
+        if inbox.is_target_withheld && is_waiting && may_withhold {
+            return;
+        }
+        let Some(mut target) = inbox.target.clone() else {
+            return;
+        };
+        inbox.is_target_withheld = true;
+        let published = self.shared.get_published();
+        drop(inbox);
+
+        let previous = self.withholding.take();
+        let base = published.as_deref().filter(|_| may_withhold);
+        if let Some((partial, withholding)) = base.and_then(|base| {
+            withhold_entries(
+                base,
+                &target,
+                previous,
+                self.config.withheld_entry_count,
+                now,
+            )
+        }) {
+            self.withholding = Some(withholding);
+            if base.is_some_and(|base| {
+                base.chain().checkpoint_count() == partial.chain().checkpoint_count()
+            }) {
+                return;
+            }
+            target = partial;
+        } else {
+            let mut inbox = self.shared.inbox.lock();
+            if std::mem::take(&mut inbox.is_target_withheld) {
+                inbox.target = None;
+            }
+        }
+        self.round = Some(Round {
+            target,
+            local_write_count: published.map_or(0, |view| view.local_writes.len()),
+            phase: Phase::Confirm,
+        });
+    }
+
+    /// While a reorder waits, new unconfirmed entries are ordered only at each deadline.
+    pub(super) fn take_deferred_target(&mut self, now: Duration) {
+        let applied_count = self.confirmed.point().checkpoint_count;
+        let has_checkpoints =
+            |target: &TailSnapshot| target.chain().checkpoint_count() != applied_count;
+        let is_deferred = self
+            .round
+            .as_ref()
+            .is_some_and(|round| round.phase == Phase::Deferred);
+        let is_due = self
+            .pacing
+            .deadline()
+            .is_some_and(|deadline| now >= deadline);
+        if is_deferred
+            && (is_due
+                || self
+                    .shared
+                    .inbox
+                    .lock()
+                    .target
+                    .as_ref()
+                    .is_some_and(has_checkpoints))
+        {
+            self.take_target(now);
+        }
+    }
+}
+
+/// Returns the entries of `published` with the checkpoints of `target`, if its other entries should wait.
+fn withhold_entries(
+    published: &Published,
+    target: &TailSnapshot,
+    previous: Option<Withholding>,
+    min_count: u64,
+    now: Duration,
+) -> Option<(TailSnapshot, Withholding)> {
+    let (length, confirmed_length) = (target.count_entries(), target.chain().confirmed_length());
+    if length < published.digest.length.max(confirmed_length) + min_count {
+        return None;
+    }
+    let deadline = now + MAX_WITHHOLDING;
+    let previous = previous.filter(|previous| previous.length > confirmed_length);
+    let withholding = previous.unwrap_or(Withholding { deadline, length });
+    let partial = published.tail.with_checkpoints_of(target)?;
+    let is_large = length >= partial.count_entries() + min_count;
+    (is_large && now < withholding.deadline).then_some((partial, withholding))
+}
