@@ -138,6 +138,10 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         counters: replica
             .counters
             .into_iter()
+            .chain([
+                ("connections", node.transport().connection_count()),
+                ("link_timeouts", node.transport().timeout_count()),
+            ])
             .map(|(name, value)| (name.to_owned(), value))
             .collect(),
     };
