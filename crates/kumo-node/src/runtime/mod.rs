@@ -8,6 +8,7 @@
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at a low priority |
 
+mod allocator;
 mod clock;
 mod core_thread;
 mod inbox;
@@ -24,6 +25,7 @@ use kumo_view::ViewHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+pub use self::allocator::limit_retained_memory;
 use self::clock::Clock;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;

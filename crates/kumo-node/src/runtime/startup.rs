@@ -259,11 +259,18 @@ fn serve_jobs<J: Send>(
 }
 
 fn run_view(shared: &Shared, mut worker: ViewWorker) -> ViewWorker {
+    let mut trim_schedule = super::allocator::TrimSchedule::new(shared.clock.read_monotonic());
     while !shared.is_stopped() {
-        if let Step::Idle { deadline } = worker.step(shared.clock.read_monotonic()) {
-            shared.view.wait_for_work(
-                deadline.map(|deadline| deadline.saturating_sub(shared.clock.read_monotonic())),
-            );
+        let start = shared.clock.read_monotonic();
+        let step = worker.step(start);
+        let now = shared.clock.read_monotonic();
+        trim_schedule.record_step(start, now);
+        if let Step::Idle { deadline } = step {
+            let trim_deadline = trim_schedule.trim_if_due(now);
+            let deadline = deadline.map_or(trim_deadline, |deadline| deadline.min(trim_deadline));
+            shared
+                .view
+                .wait_for_work(Some(deadline.saturating_sub(now)));
         }
     }
     worker
