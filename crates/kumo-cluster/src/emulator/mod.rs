@@ -18,9 +18,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use profile::{LinkArgs, LinkOverride, LinkProfile, LinkShape, ProfileName};
@@ -29,6 +30,7 @@ use route::{Bottleneck, Route};
 use crate::names::SiteKind;
 
 const MAX_THREAD_COUNT: usize = 8;
+const RESERVED_FILES_PER_NODE: usize = 5;
 const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -171,6 +173,7 @@ struct Network {
     profile: LinkProfile,
     uplinks: BTreeMap<String, Uplink>,
     counters: Vec<NodeCounters>,
+    connection_permits: Arc<Semaphore>,
     conditions: watch::Sender<Conditions>,
     /// The side of each node at the last call of `disconnect_partitioned`.
     disconnections: watch::Sender<Vec<usize>>,
@@ -194,6 +197,7 @@ impl Network {
             sources: local_nodes
                 .map(|(index, node)| (node.listen_address.ip(), index))
                 .collect(),
+            connection_permits: Arc::new(Semaphore::new(compute_connection_limit(nodes.len()))),
             profile,
             uplinks: nodes.iter().filter_map(create_uplink).collect(),
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
@@ -282,18 +286,35 @@ impl Network {
     }
 }
 
-/// Connections from an address that belongs to no node are closed.
+/// Returns how many connections fit into the limit on open files, next to the listeners and the HTTP
+/// connections of `node_count` nodes.
+fn compute_connection_limit(node_count: usize) -> usize {
+    let file_limit = getrlimit(Resource::Nofile)
+        .current
+        .unwrap_or(u64::MAX)
+        .min(1 << 24) as usize;
+    let reserved_count = (RESERVED_FILES_PER_NODE * node_count).min(file_limit / 2);
+    (file_limit - reserved_count) * 15 / 16 / 2
+}
+
+/// Connections from an address that belongs to no node are closed. Past the connection limit, new
+/// ones wait in the listener's backlog.
 async fn accept_connections(network: Arc<Network>, listener: TcpListener, target: usize) {
     loop {
         match listener.accept().await {
             Ok((client, address)) => {
                 if let Some(&source) = network.sources.get(&address.ip()) {
-                    tokio::spawn(connection::forward_connection(
-                        network.clone(),
-                        client,
-                        source,
-                        target,
-                    ));
+                    let Ok(permit) = network.connection_permits.clone().acquire_owned().await
+                    else {
+                        return;
+                    };
+                    let forward =
+                        connection::forward_connection(network.clone(), client, source, target);
+                    tokio::spawn(async move {
+                        // An error only means that one end has gone.
+                        let _ = forward.await;
+                        drop(permit);
+                    });
                 }
             }
             Err(error) => {

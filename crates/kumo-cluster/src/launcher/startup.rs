@@ -19,7 +19,7 @@ const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_DESCRIBED_GROUPS: usize = 40;
+const MAX_DESCRIBED_GROUPS: usize = 12;
 const DESCRIBED_FIELDS: [&str; 11] = [
     "state",
     "quorum",

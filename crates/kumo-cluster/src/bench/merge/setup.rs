@@ -100,9 +100,15 @@ impl Benchmark {
             .into_iter()
             .max()
             .unwrap_or(0);
-        cluster.start_nodes(nodes.iter().copied()).await?;
+        // Starting a thousand devices at once would need the memory of a thousand concurrent catch-ups.
+        for batch in nodes.chunks(MAX_FLEET_SIZE_WITHOUT_WAVES) {
+            cluster.start_nodes(batch.iter().copied()).await?;
+            cluster
+                .wait_for_confirmed_length(batch.iter().copied(), length)
+                .await?;
+        }
         cluster
-            .wait_for_confirmed_length(cluster.list_hubs().chain(nodes.iter().copied()), length)
+            .wait_for_confirmed_length(cluster.list_hubs(), length)
             .await?;
         Ok(length)
     }
