@@ -21,6 +21,8 @@ pub(crate) enum Waiter {
     OwnEntries(Head),
     /// The confirmer's vote record is persisted.
     Vote,
+    /// The pending snapshot is committed.
+    Snapshot,
 }
 
 #[derive(Debug, Default)]
@@ -100,6 +102,7 @@ impl Replica {
                     self.exchange
                         .record_stored(self.now(), &self.peers, head.log, None);
                 }
+                Waiter::Snapshot => self.commit_pending_snapshot(),
                 Waiter::Vote => self.with_confirmer(|confirmer, _| confirmer.on_persisted()),
             }
             self.wake_at(self.now());

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kumo_replica::{ReplayLimits, SnapshotConfig};
 use kumo_store::StorageConfig;
 use kumo_view::{RebaseStrategy, ViewConfig};
 use rand::{Rng, RngExt, seq::IndexedRandom};
@@ -31,6 +32,8 @@ pub struct ClusterConfig {
     pub storage: StorageConfig,
     /// Every node's view limits.
     pub view: ViewConfig,
+    /// Every node's snapshot settings.
+    pub snapshots: SnapshotConfig,
     /// A deliberate bug, to show that a checker can fail.
     pub defect: Option<Defect>,
 }
@@ -91,6 +94,7 @@ impl ClusterConfig {
             max_view_delay: Duration::from_millis(1),
             storage: StorageConfig::default(),
             view: ViewConfig::default(),
+            snapshots: SnapshotConfig::default(),
             defect: None,
         }
     }
@@ -128,6 +132,16 @@ impl ClusterConfig {
         config.view.step_entry_count = choose(random, &[2, 16, 131_072]);
         let strategies = [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix];
         config.view.rebase_strategy = choose(random, &strategies);
+        config.snapshots = SnapshotConfig {
+            interval: choose(random, &[4, 16, 65_536]),
+            settle_delay: Duration::from_millis(choose(random, &[0, 500])),
+            device_delay: Duration::from_secs(choose(random, &[0, 300])),
+            retained_entry_count: choose(random, &[0, 10]),
+            replay_limits: ReplayLimits {
+                margin_bytes: 0,
+                streaming_margin_bytes: choose(random, &[0, 16 << 20]),
+            },
+        };
         config
     }
 }

@@ -110,6 +110,19 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         matches!(cluster.get_write_state(*write), WriteState::Saved(_))
             && !cluster.is_confirmed(*write)
     };
+    let nodes = 0..cluster.nodes.len();
+    let counters = nodes
+        .clone()
+        .filter_map(|node| cluster.get_status(node))
+        .flat_map(|status| status.counters);
+    let jump_count = counters
+        .filter(|(name, _)| *name == "snapshot_jumps")
+        .map(|(_, count)| count)
+        .sum();
+    let storages = nodes.filter_map(|node| cluster.get_storage(node));
+    let pruned_count = storages
+        .filter(|storage| storage.history().get_first_index() > 0)
+        .count();
     let counts = [
         ("checkpoint", chain.checkpoint_count()),
         ("confirmed entry", chain.confirmed_length()),
@@ -122,6 +135,8 @@ fn summarize_run(cluster: Cluster) -> Statistics {
             "write lost with its only copy or a fork",
             writes.filter(is_lost).count() as u64,
         ),
+        ("snapshot jump of a running process", jump_count),
+        ("device with pruned history", pruned_count as u64),
         ("simulated second", cluster.now().as_secs()),
     ];
     let mut statistics = cluster.statistics;

@@ -1,6 +1,6 @@
 //! When and how a node turns a candidate into chunks.
 
-use std::ops::ControlFlow;
+use std::{convert::Infallible, ops::ControlFlow};
 
 use kumo_chain::{ChainState, Manifest};
 use kumo_log::{Hash, codec};
@@ -109,9 +109,17 @@ impl Replica {
             self.storage.history().clone(),
             self.now(),
         );
-        let work = move |store| build_snapshot(&store, &history, &capture);
+        let work = move |store| Ok::<_, Infallible>(build_snapshot(&store, &history, &capture));
         self.start_chunk_job(certified.clone(), work, move |replica, built| {
-            let now = replica.now();
+            let built = match built {
+ Ok(built) => built,
+ Err(error) => {
+   // The view or the history may be damaged, so the snapshot is downloaded if it is needed.
+   replica.snapshots.candidates.list.retain(|other| other.checkpoint_count() != checkpoint_count);
+   return replica.postpone_snapshots(&error);
+ }
+};
+let now = replica.now();
             tracing::debug!(confirmed_length = built.manifest.confirmed_length, duration = ?(now - started_at), "built a snapshot");
             let snapshots = &mut replica.snapshots;
             snapshots.certification.next_minor_build_at = now + (now - started_at) * MINOR_BUILD_PAUSE_FACTOR;

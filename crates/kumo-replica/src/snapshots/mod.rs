@@ -25,7 +25,7 @@ use self::{
     candidates::Candidates, certification::Certification, installation::Installation,
     outcomes::OutcomeRepair,
 };
-use crate::{Job, JobResult, Output, Replica};
+use crate::{Job, JobResult, Output, Replica, durability::Waiter};
 
 /// The delay before a step that storage refused is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -293,8 +293,17 @@ impl Replica {
         self.wake_at(self.snapshots.retry_at);
     }
 
-    /// Makes `snapshot`, whose chunks are stored, the committed one.
+    /// Makes `snapshot`, whose chunks are stored, the committed one. The history is synced first, or a
+    /// power loss would make the node jump over checkpoints that it had.
     fn commit_snapshot(&mut self, snapshot: SharedSnapshot) {
+        (self.snapshots.is_job_running, self.snapshots.pending) = (true, Some(snapshot));
+        self.wait_for_sync(Waiter::Snapshot);
+    }
+
+    pub(crate) fn commit_pending_snapshot(&mut self) {
+        let Some(snapshot) = self.snapshots.pending.clone() else {
+            return;
+        };
         let pending = Some(snapshot.clone());
         let work = move |store: SnapshotStore| store.commit(&snapshot).map(|()| snapshot);
         self.start_chunk_job(pending, work, |replica, snapshot| {

@@ -9,6 +9,7 @@ use crate::Replica;
 
 impl Replica {
     pub(super) fn advance_pruning(&mut self) {
+        self.discard_damaged_history();
         if self.snapshots.is_job_running {
             return;
         }
@@ -17,6 +18,25 @@ impl Replica {
             .and_then(|()| self.prune_history())
         {
             self.postpone_snapshots(&error);
+        }
+    }
+
+    /// A device gives up damaged checkpoints that its peers have pruned, if a snapshot can replace them.
+    fn discard_damaged_history(&mut self) {
+        let Some(missing) = self.find_missing_history() else {
+            return;
+        };
+        let is_replaceable = self
+            .snapshots
+            .newest
+            .as_ref()
+            .is_some_and(|newest| get_count(newest) >= missing.end);
+        let mut statuses = self.peers.iter().filter_map(|(_, peer)| peer.status);
+        let is_kept = statuses.any(|status| {
+            (status.first_checkpoint_index..status.checkpoint_count).contains(&(missing.end - 1))
+        });
+        if is_replaceable && !is_kept && !self.is_confirmer_key(&self.key) {
+            self.storage.history().hide_checkpoints_before(missing.end);
         }
     }
 

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use kumo_replica::ConfirmerState;
-use kumo_view::ViewKind;
+use kumo_view::{ViewError, ViewKind};
 
 use super::{Cluster, NodeId};
+use crate::checker::CheckError;
 use crate::violation::{ensure, violation};
 use crate::{Violation, WriteId, WriteState};
 
@@ -184,6 +185,10 @@ impl Cluster {
                     _ => Ok(()),
                 })
         });
+        // After a jump to a snapshot, a node fetches its own receipts.
+        if matches!(result, Err(CheckError::Read(ViewError::Pruned(_)))) {
+            return Ok(false);
+        }
         self.excuse_read_failure(node, result.map(|()| true))
     }
 

@@ -139,9 +139,11 @@ impl Node {
         let (marker, disk) = (self.marker.clone(), self.disk.clone());
         let marker = Box::new(CrashingMarker { marker, disk });
         let time = self.get_time(now);
+        let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
+        replica.set_snapshot_config(config.snapshots);
         Ok(Process {
             id,
-            replica: Replica::open(replica_config, storage, marker, view.clone(), time)?,
+            replica,
             view,
             worker,
             is_view_published,

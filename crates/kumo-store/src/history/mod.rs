@@ -130,6 +130,9 @@ impl History {
 
         let catalog = &mut *self.reader.catalog.lock();
         catalog.cache.retain(|(other, _)| *other != path);
+        if info.indexes.end >= catalog.first_visible_index {
+            catalog.first_visible_index = catalog.first_visible_index.min(info.indexes.start);
+        }
         let damaged_indexes = &mut catalog.damaged_indexes;
         damaged_indexes.retain(|index| !info.indexes.contains(index));
         let segments = &mut catalog.segments;

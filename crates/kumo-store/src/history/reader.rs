@@ -35,6 +35,8 @@ pub(super) struct Catalog {
     /// By path, the most recently used last.
     pub cache: VecDeque<(String, Arc<OpenSegment>)>,
     pub damaged_indexes: BTreeSet<u64>,
+    /// Checkpoints before this index count as pruned, although their segments may exist.
+    pub first_visible_index: u64,
     pub checkpoint_count: u64,
     pub durable_checkpoint_count: u64,
 }
@@ -85,6 +87,13 @@ impl HistoryReader {
         find_last_gap(&self.catalog.lock()).end
     }
 
+    /// Treats the checkpoints before `first_index` as pruned, until they are backfilled or the storage
+    /// is opened again. It is for damage that cannot be repaired, since pruning takes whole segments.
+    pub fn hide_checkpoints_before(&self, first_index: u64) {
+        let mut catalog = self.catalog.lock();
+        catalog.first_visible_index = catalog.first_visible_index.max(first_index);
+    }
+
     /// Reads a checkpoint with its pack.
     pub fn read_record(&self, index: u64) -> Result<HistoryRecord, StoreError> {
         self.read_with(index, segment::read_record)
@@ -119,7 +128,8 @@ impl HistoryReader {
         let Some(first_index) = damaged_index else {
             return Ok(None);
         };
-        for index in first_index..self.checkpoint_count() {
+        let first_visible_index = self.catalog.lock().first_visible_index;
+        for index in first_index.max(first_visible_index)..self.checkpoint_count() {
             if self.read_header(index)?.0.confirmed_length > position {
                 return Ok(Some(index));
             }
@@ -210,6 +220,9 @@ impl HistoryReader {
         index: u64,
         read: impl Fn(&FrameFile, u64) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
+        if index < self.catalog.lock().first_visible_index {
+            return Err(StoreError::MissingCheckpoint { index });
+        }
         let mut damage = None;
         for candidate in self.find_segments(|info| info.indexes.contains(&index)) {
             let info = candidate.0.clone();
@@ -275,5 +288,9 @@ fn find_last_gap(catalog: &Catalog) -> Range<u64> {
         }
         covered_end = covered_end.max(info.indexes.end);
     }
-    gap
+    if catalog.first_visible_index > gap.end {
+        0..catalog.first_visible_index
+    } else {
+        gap
+    }
 }

@@ -77,7 +77,10 @@ impl Uploads {
     pub fn handle_request(&mut self, link: LinkId, mut hashes: Vec<Hash>) {
         hashes.truncate(MAX_REQUESTED_CHUNKS);
         let upload = self.links.entry(link).or_default();
-        if let Some((snapshot, _)) = upload.offer.as_ref().filter(|_| !hashes.is_empty()) {
+        if let Some((snapshot, supply)) = &upload.offer
+            && *supply != Supply::Forwarded
+            && !hashes.is_empty()
+        {
             let offered: BTreeSet<_> = snapshot.manifest.iter_chunks().collect();
             if hashes.iter().all(|hash| offered.contains(hash)) {
                 upload.lease = Some(snapshot.clone());
@@ -114,6 +117,7 @@ impl Uploads {
         for (link, upload) in &mut self.links {
             if !upload.requested.is_empty() && !upload.requested.iter().any(&can_supply) {
                 upload.requested.clear();
+                upload.lease = None;
                 send_message(peers, *link, SnapshotMessage::ChunksRefused);
             }
         }
@@ -139,15 +143,27 @@ impl Uploads {
             let upload = self.links.entry(link).or_default();
             let next_index = subscriptions.get_next_index(link);
             let peer_count = peer.checkpoint_count().max(next_index.unwrap_or(0));
+            let has_passed =
+                |lease: &mut SharedSnapshot| lease.manifest.checkpoint_count <= peer_count;
+            if upload.requested.is_empty() && upload.lease.take_if(has_passed).is_some() {
+                upload.is_streaming = true;
+            }
+            let lease = upload
+                .lease
+                .clone()
+                .filter(|lease| lease.manifest.checkpoint_count > peer_count);
+            // A newer offer would make the peer jump twice, where replay usually costs less.
+            let inventory = Inventory {
+                available: lease.as_ref().or(inventory.available),
+                ..inventory
+            };
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
             let is_jump = offer.is_some_and(|(_, supply)| supply != Supply::Available);
             upload.is_streaming |= !is_jump && next_index.is_some();
-            if upload.requested.is_empty() {
-                upload
-                    .lease
-                    .take_if(|lease| !is_jump || lease.manifest.checkpoint_count <= peer_count);
-            }
-            if let Some((snapshot, _)) = offer.filter(|_| is_jump) {
+            upload
+                .lease
+                .take_if(|_| !is_jump && upload.requested.is_empty());
+            if let Some((snapshot, Supply::Recommended)) = offer {
                 upload.lease.get_or_insert_with(|| snapshot.clone());
             }
             // A node's route to the hubs has newer snapshots than the node, unless it is behind.
