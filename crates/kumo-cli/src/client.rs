@@ -1,15 +1,18 @@
 //! HTTP client of a running node, used by every client command.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use kumo_node::DataDirectory;
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a refused connection is retried, so that a command can directly follow `kumo serve &`.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 
 /// Selects the node that a client command calls.
 #[derive(Debug, Clone, clap::Args)]
@@ -28,7 +31,7 @@ pub struct ConnectionArguments {
 
 /// An error response of the API.
 #[derive(Debug, Deserialize, thiserror::Error)]
-#[error("{code}: {message}")]
+#[error("{message} ({code})")]
 pub struct ResponseError {
     /// Stable identifier of the cause, such as `insufficient_stock`.
     pub code: String,
@@ -109,16 +112,13 @@ impl Client {
 
     /// Sends `request`. A response with an error status becomes a [`ResponseError`].
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = request.send().await.map_err(|error| {
-            let hint = if error.is_connect() {
-                "; is `kumo serve` running?"
-            } else {
-                ""
-            };
-            anyhow::Error::new(error.without_url()).context(format!(
-                "no response from the node at {}{hint}",
-                self.api_url
-            ))
+        let response = send_when_listening(request).await.map_err(|error| {
+            let (url, is_refused) = (&self.api_url, error.is_connect());
+            let cause = anyhow::Error::new(error).root_cause().to_string();
+            match is_refused {
+                true => anyhow!("cannot connect to {url}: {cause}; is `kumo serve` running?"),
+                false => anyhow!("no response from the node at {url}: {cause}"),
+            }
         })?;
         let status = response.status();
         if status.is_success() {
@@ -143,6 +143,18 @@ impl Client {
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.fetch_json(self.build_request(Method::GET, path)).await
     }
+}
+
+/// Retries only while no connection opens, so the node receives the request at most once.
+async fn send_when_listening(request: RequestBuilder) -> reqwest::Result<Response> {
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
+    while let Some(attempt) = request.try_clone().filter(|_| Instant::now() < deadline) {
+        match attempt.send().await {
+            Err(error) if error.is_connect() => tokio::time::sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+    request.send().await
 }
 
 /// Percent-encodes `text` for use as one segment of a URL path.

@@ -33,26 +33,33 @@ struct Arguments {
 
 /// Runs the command on the process's command line.
 pub fn run() -> ExitCode {
-    let Arguments {
-        json: is_json,
-        command,
-    } = Arguments::parse();
-    let Err(error) = command.run(is_json) else {
+    let arguments = Arguments::try_parse().unwrap_or_else(|error| {
+        if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+            print_json_error("usage", error.to_string().trim());
+        }
+        error.exit()
+    });
+    let Err(error) = arguments.command.run(arguments.json) else {
         return ExitCode::SUCCESS;
     };
     if is_closed_output(&error) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
-    if is_json {
-        let code = error
-            .downcast_ref::<ResponseError>()
-            .map_or("failed", |error| &error.code);
-        // Standard error already has the message.
-        let _ =
-            output::print_json(&json!({"error": {"code": code, "message": format!("{error:#}")}}));
+    let message = format!("{error:#}");
+    eprintln!("error: {message}");
+    if arguments.json {
+        let response = error.downcast_ref::<ResponseError>();
+        print_json_error(
+            response.map_or("failed", |response| &response.code),
+            &message,
+        );
     }
     ExitCode::FAILURE
+}
+
+fn print_json_error(code: &str, message: &str) {
+    // Standard error has the message too, so a closed standard output loses nothing.
+    let _ = output::print_json(&json!({"error": {"code": code, "message": message}}));
 }
 
 /// Whether the reader of standard output has left, as in `kumo history | head`.

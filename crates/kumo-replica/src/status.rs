@@ -173,7 +173,7 @@ impl Replica {
         } else if self.get_own_roles().is_empty() {
             "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
         } else if self.has_confirmer_link() {
-            "the hub of this node has no confirmer majority; run `kumo status` there"
+            "the hub of this node has no confirmer majority, or this node was removed; run `kumo status` and `kumo member list` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"
         };

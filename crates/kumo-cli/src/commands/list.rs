@@ -229,7 +229,7 @@ impl Format {
                 } = end;
                 writeln!(
                     output,
-                    "\n{item_count} rows; {confirmed_length} of the view's {length} entries are confirmed"
+                    "\nRows: {item_count}. Confirmed entries: {confirmed_length} of {length}."
                 )?;
                 if let Some(cursor) = &end.next {
                     writeln!(output, "More rows follow: repeat with --after {cursor}")?;

@@ -51,8 +51,21 @@ async fn wait_until_caught_up(client: &Client) -> Result<()> {
         {
             return Ok(());
         }
-        progress.set_length(status.known_checkpoint_count);
-        progress.set_position(status.checkpoint_count);
+        let (unit, position, length) = match &status.snapshot_download {
+            Some(download) => (
+                "snapshot chunks",
+                download.stored_chunk_count,
+                download.chunk_count,
+            ),
+            None => (
+                "checkpoints",
+                status.checkpoint_count,
+                status.known_checkpoint_count,
+            ),
+        };
+        progress.set_message(unit);
+        progress.set_length(length);
+        progress.set_position(position);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
@@ -137,18 +150,28 @@ fn explain_state(status: &Status) -> Vec<String> {
                 status.public_key
             ));
         }
+    }
+    if let Some(download) = &status.snapshot_download {
+        let (size, stored_count, count) = (
+            HumanBytes(download.byte_count),
+            download.stored_chunk_count,
+            download.chunk_count,
+        );
+        sentences.push(format!(
+            "It is downloading a snapshot of {size}, and has {stored_count} of {count} chunks."
+        ));
     } else if missing_count > 0 {
         sentences.push(format!(
-            "This node is downloading {} checkpoints, and keeps working meanwhile.",
+            "It has {} checkpoints left to download.",
             HumanCount(missing_count)
         ));
     }
     match (&status.confirmation_wait, &status.leader) {
         (Some(cause), _) => sentences.push(format!("Confirmation is waiting: {cause}.")),
-        (None, Some(leader)) if status.quorum => {
+        (None, Some(leader)) => {
             sentences.push(format!("Confirmation is working, led by {leader}."))
         }
-        (None, _) => {}
+        (None, None) => sentences.push("Confirmation is working.".to_owned()),
     }
     sentences.extend(
         status

@@ -31,7 +31,7 @@ impl From<RequestError> for ApiError {
             RequestError::NotAdmin => (StatusCode::FORBIDDEN, "not_admin"),
             RequestError::Rejected { reason, .. } => {
                 let message = format!(
-                    "the latest view rejects the operation with {reason}; nothing was saved"
+                    "nothing was saved, because the latest view rejects the operation: {reason}"
                 );
                 return Self::new(StatusCode::CONFLICT, reason.name(), message);
             }

@@ -93,6 +93,11 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
             status.known_checkpoint_count,
         ),
         (
+            "snapshot_length",
+            "Confirmed length of the stored snapshot",
+            status.snapshot_length,
+        ),
+        (
             "own_unconfirmed_entries",
             "Unconfirmed entries that this node wrote",
             status.own_unconfirmed_count,

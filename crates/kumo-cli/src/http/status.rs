@@ -39,6 +39,18 @@ pub struct Peer {
     pub checkpoint_count: u64,
 }
 
+/// The progress of a snapshot's download.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct SnapshotDownload {
+    /// The snapshot's confirmed length.
+    pub confirmed_length: u64,
+    /// Its approximate size.
+    pub byte_count: u64,
+    pub chunk_count: u64,
+    /// The chunks that the node has.
+    pub stored_chunk_count: u64,
+}
+
 /// The state of the node. Counters run from the start of the process.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Status {
@@ -69,6 +81,10 @@ pub struct Status {
     pub checkpoint_count: u64,
     /// The highest checkpoint count among the peers.
     pub known_checkpoint_count: u64,
+    /// The confirmed length of the certified snapshot that the node stores, or 0.
+    pub snapshot_length: u64,
+    /// The snapshot that the node is downloading.
+    pub snapshot_download: Option<SnapshotDownload>,
     /// The unconfirmed entries that this node wrote.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -124,6 +140,13 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         problems: replica.problems,
         checkpoint_count: replica.checkpoint_count,
         known_checkpoint_count: replica.known_checkpoint_count,
+        snapshot_length: replica.snapshot_length,
+        snapshot_download: replica.snapshot_download.map(|progress| SnapshotDownload {
+            confirmed_length: progress.confirmed_length,
+            byte_count: progress.byte_count,
+            chunk_count: progress.chunk_count,
+            stored_chunk_count: progress.stored_chunk_count,
+        }),
         own_unconfirmed_count: replica.own_unconfirmed_count,
         staged_entry_count: replica.staged_entry_count,
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {

@@ -159,3 +159,41 @@ fn bundles_carry_writes_both_ways_and_import_twice() {
     device.assert_command_fails(&["bundle", "import", file], b"", "bundle");
     device.wait_for_same_view(&hub);
 }
+
+#[test]
+fn rebooted_majority_confirms_only_after_trust_disk() {
+    let mut hub = TestNode::start_founder();
+    let mut peers = ["hub-1", "hub-2"].map(|name| hub.start_member(name, &["writer"]));
+    peers[0].assert_command_fails(&["confirmer", "trust-disk"], b"", "not a confirmer");
+    for (name, peer) in ["hub-1", "hub-2"].into_iter().zip(&peers) {
+        let key = peer.identity["public_key"].as_str().unwrap();
+        hub.run_json(&["member", "add", key, "--name", name, "--role", "confirmer"]);
+        peer.wait_for_same_view(&hub);
+    }
+    peers[0].wait_for_same_view(&hub);
+    peers[1].kill();
+    let address = hub.listen_address.clone();
+    for node in [&mut hub, &mut peers[0]] {
+        node.kill();
+        std::fs::remove_dir_all(node.get_path("runtime")).unwrap();
+    }
+    hub.start(&["--site", "hub"]);
+    peers[0].start(&["--site", "hub-1", "--peer", &address]);
+    wait_until("the status names the remedy", || {
+        hub.run_text(&["status"], b"").contains("trust-disk")
+    });
+    assert_eq!(
+        hub.get("/v1/status").expect_ok()["confirmer_state"],
+        "recovering"
+    );
+    let receipt = hub.post(
+        "/v1/operations?wait=confirmed&timeout_ms=500",
+        &build_receive("a", "rice", 1),
+    );
+    assert_eq!(receipt.expect_ok()["status"], "tentative");
+    for node in [&hub, &peers[0]] {
+        node.run_json(&["confirmer", "trust-disk"]);
+    }
+    hub.write_confirmed(&[build_receive("a", "rice", 1)]);
+    assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 2);
+}
