@@ -57,6 +57,8 @@ pub(crate) struct AnchorNode {
     /// Whether it outweighs every counted anchor in its causal past. Only a confirmer that was
     /// removed and added again makes this false.
     pub is_dominant: bool,
+    /// Whether `cut` needed more than its heads, because of a fork.
+    pub is_extended: bool,
     /// The nearest counted anchors in its causal past.
     pub parents: SmallVec<[AnchorSerial; 2]>,
     /// Its causal past, itself included, is this cut, the parents' pasts and the confirmed entries.

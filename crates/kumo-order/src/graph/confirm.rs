@@ -151,14 +151,7 @@ impl Graph {
         });
         self.release_runs(runs);
         self.schedule_log(slot);
-        if let Some(anchors) = self.log_anchors.get_mut(&slot) {
-            while let Some((_, serial)) = anchors.pop_front_if(|(index, _)| *index < length) {
-                self.state.anchors.remove(serial);
-            }
-            if anchors.is_empty() {
-                self.log_anchors.remove(&slot);
-            }
-        }
+        self.remove_confirmed_anchors(slot, length);
     }
 
     /// Ends `log` at its confirmed length. Returns whether that dropped a held entry.
@@ -193,17 +186,6 @@ impl Graph {
         self.release_runs(runs);
         self.recent_transfers.clear();
         was_held
-    }
-
-    /// Whether the writer of an unconfirmed anchor has gained or lost the confirmer role.
-    fn has_miscounted_anchor(&self) -> bool {
-        self.log_anchors.iter().any(|(slot, anchors)| {
-            let is_confirmer = self.is_confirmer(&self.state.get_tail(*slot).header.writer);
-            let node = anchors
-                .front()
-                .and_then(|(_, serial)| self.state.anchors.get(*serial));
-            node.is_some_and(|node| node.is_counted != is_confirmer)
-        })
     }
 }
 

@@ -6,15 +6,12 @@ use std::{
 };
 
 use hashbrown::HashMap;
-use kumo_chain::{Role, Roles};
-use kumo_log::{Entry, EntryId, Head, LogId, PublicKey};
+use kumo_chain::Roles;
+use kumo_log::{Entry, EntryId, Head, Heads, LogId, PublicKey};
 use smallvec::SmallVec;
 
 use super::Graph;
-use crate::{
-    BatchId, LoadError, LogSlot,
-    anchor::{AnchorNode, AnchorSerial, PackedCut, decode_weight},
-};
+use crate::{BatchId, LoadError, LogSlot, anchor::decode_weight};
 
 /// Why the first staged entry of a log is not held.
 enum Wait {
@@ -167,6 +164,7 @@ impl Graph {
         }
         let slice = tail.load_run(length)?.slice.intersect(length..u64::MAX);
         let mut cached_roles: Option<(u64, Roles)> = None;
+        let mut result = Ok(());
         for entry in slice.entries.iter() {
             let count = entry.checkpoint_count;
             let roles = match cached_roles {
@@ -179,11 +177,13 @@ impl Graph {
                 self.waits.insert(slot, wait);
                 break;
             }
-            length += 1;
             if let Some(weight) = decode_weight(&entry.payload) {
-                self.update_log(slot, |tail| tail.raise_held_length(length));
-                self.register_anchor(slot, id.index, weight, entry.heads);
+                result = self.hold_anchor(slot, length, weight, entry.heads);
+                if result.is_err() {
+                    break;
+                }
             }
+            length += 1;
             for head in entry.heads {
                 self.state.record_reference(slot, head);
             }
@@ -192,6 +192,21 @@ impl Graph {
             self.update_log(slot, |tail| tail.raise_held_length(length));
             self.wake_head_waiters(log, length);
         }
+        result
+    }
+
+    fn hold_anchor(
+        &mut self,
+        slot: LogSlot,
+        index: u64,
+        weight: u64,
+        heads: Heads<'_>,
+    ) -> Result<(), LoadError> {
+        self.update_log(slot, |tail| tail.raise_held_length(index));
+        let mut anchor = self.resolve_anchor(slot, index, weight, heads);
+        self.close_cut(&mut anchor)?;
+        self.update_log(slot, |tail| tail.raise_held_length(index + 1));
+        self.register_anchor(anchor);
         Ok(())
     }
 
@@ -216,86 +231,5 @@ impl Graph {
         heads.dedup();
         let unmet_count = heads.len();
         (unmet_count > 0).then_some(Wait::Heads { heads, unmet_count })
-    }
-
-    /// Adds a held anchor. The anchors in its causal past have been added.
-    ///
-    /// Its heads list every log that it is the first to anchor, so its cut needs no walk over entries.
-    /// An anchor that does not count passes its cut and its parents on to its children.
-    pub(super) fn register_anchor(
-        &mut self,
-        slot: LogSlot,
-        index: u64,
-        weight: u64,
-        heads: impl Iterator<Item = Head>,
-    ) {
-        let mut cut: Vec<_> = heads
-            .filter_map(|head| {
-                let tail = self.state.find_tail(&head.log)?;
-                let length = head.length.min(tail.lengths.held);
-                (length > tail.lengths.confirmed).then_some((tail.slot, length))
-            })
-            .collect();
-        cut.push((slot, index));
-        let nearest = cut
-            .iter()
-            .filter_map(|(slot, length)| self.find_last_anchor(*slot, *length));
-        let mut parents = SmallVec::<[AnchorSerial; 2]>::new();
-        for serial in nearest.collect::<SmallVec<[_; 4]>>() {
-            match self.state.anchors.get(serial) {
-                Some(node) if node.is_counted => parents.push(serial),
-                Some(node) => {
-                    parents.extend_from_slice(&node.parents);
-                    cut.extend(node.cut.iter());
-                }
-                None => {}
-            }
-        }
-        parents.sort_unstable();
-        parents.dedup();
-
-        let tail = self.state.get_tail(slot);
-        let (log, writer) = (tail.id, tail.header.writer);
-        let is_counted = self.is_confirmer(&writer);
-        if is_counted {
-            for &(slot, length) in &cut {
-                self.update_log(slot, |tail| {
-                    tail.covered_length = tail.covered_length.max(length);
-                    tail.lengths.anchored = tail.lengths.anchored.max(length);
-                });
-            }
-            self.update_log(slot, |tail| {
-                tail.lengths.anchored = tail.lengths.anchored.max(index + 1)
-            });
-        }
-        cut.push((slot, index + 1));
-        let parent_nodes = parents
-            .iter()
-            .filter_map(|serial| self.state.anchors.get(*serial));
-        let max_past_weight = parent_nodes.map(|node| node.max_weight).max();
-        let serial = self.state.anchors.push(AnchorNode {
-            id: EntryId { log, index },
-            slot,
-            weight,
-            max_weight: max_past_weight.unwrap_or(0).max(weight),
-            is_counted,
-            is_dominant: max_past_weight < Some(weight),
-            parents,
-            cut: PackedCut::new(cut),
-        });
-        let anchors = self.log_anchors.entry(slot).or_default();
-        anchors.push_back((index, serial));
-    }
-
-    pub(super) fn is_confirmer(&self, writer: &PublicKey) -> bool {
-        let roles = self.chain().membership().get_roles(writer);
-        roles.contains(Role::Confirmer)
-    }
-
-    /// The last unconfirmed anchor among the first `length` entries of a log.
-    fn find_last_anchor(&self, slot: LogSlot, length: u64) -> Option<AnchorSerial> {
-        let anchors = self.log_anchors.get(&slot)?;
-        let count = anchors.partition_point(|(index, _)| *index < length);
-        Some(anchors[count.checked_sub(1)?].1)
     }
 }

@@ -1,5 +1,6 @@
 //! The mutable set of unconfirmed runs.
 
+mod anchors;
 mod confirm;
 mod hold;
 mod insert;
@@ -26,7 +27,6 @@ pub use summary::BlockSummary;
 
 use crate::{
     BatchId, LoadError, LogLengths, LogSlot, TailSnapshot,
-    anchor::AnchorSerial,
     anchor_sequence::AnchorSequence,
     log_tail::{LogTail, RunRef},
     stored_batch::{BatchCache, StoredBatch, estimate_memory_bytes},
@@ -69,8 +69,7 @@ pub struct Graph {
     active_logs: BTreeMap<LogId, LogSlot>,
     counts: EntryCounts,
     writer_usage: HashMap<PublicKey, WriterUsage>,
-    /// The index and serial number of each unconfirmed anchor of a log, in ascending order.
-    log_anchors: HashMap<LogSlot, VecDeque<(u64, AnchorSerial)>>,
+    log_anchors: HashMap<LogSlot, anchors::LogAnchors>,
     waits: hold::Waits,
     batches: BTreeMap<BatchId, BatchRecord>,
     memory_batch_ids: BTreeSet<BatchId>,

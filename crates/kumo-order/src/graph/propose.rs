@@ -139,12 +139,7 @@ impl Graph {
         if heads.len() > MAX_HEADS {
             (heads, entry_count) = self.select_anchor_heads(own_log).ok()?;
         }
-        let anchors = &self.state.anchors;
-        let last_anchors = anchors
-            .iter_last_serials()
-            .filter_map(|serial| anchors.get(serial));
-        let past_weight = last_anchors.map(|node| node.weight).max().unwrap_or(0);
-        let weight = past_weight.saturating_add(entry_count + 1);
+        let weight = self.get_max_anchor_weight().saturating_add(entry_count + 1);
         Some((Anchor { weight }, heads))
     }
 
@@ -182,8 +177,7 @@ impl Graph {
 
 /// A bounded prefix of a graph's order after `base`.
 ///
-/// It never takes an entry without its dependencies. An anchor's cut can lack one if the anchor's
-/// writer held another branch of a fork; the entry is then taken with a later segment.
+/// It takes no entry of a log of which `base` has another branch, and nothing that depends on one.
 struct OrderPrefix<'a> {
     state: &'a TailSnapshot,
     base: &'a ChainState,

@@ -34,7 +34,7 @@ pub struct SpillPlan {
     /// The first unconfirmed index of each log in these batches, and the batch and run index of each
     /// run from there on.
     logs: BTreeMap<LogId, (u64, Vec<(u32, u32)>)>,
-    /// The anchors, each after its causal past, if every entry is held.
+    /// The anchors, each after its causal past, if every entry is held and no cut is extended.
     held_anchors: Option<Vec<EntryId>>,
 }
 
@@ -206,12 +206,19 @@ impl Graph {
                 return None;
             }
             if let Some(log_anchors) = self.log_anchors.get(&tail.slot) {
+                let log_anchors = &log_anchors.serials;
                 let first = log_anchors.partition_point(|(index, _)| index < start);
                 let planned = log_anchors
                     .range(first..)
                     .take_while(|(index, _)| *index < end);
                 anchors.extend(planned.map(|&(index, serial)| (serial, EntryId { log, index })));
             }
+        }
+        let mut nodes = anchors
+            .iter()
+            .filter_map(|(serial, _)| self.state.anchors.get(*serial));
+        if nodes.any(|node| node.is_extended) {
+            return None;
         }
         anchors.sort_unstable();
         Some(anchors.into_iter().map(|(_, id)| id).collect())

@@ -17,7 +17,8 @@ use crate::{
 pub struct BlockSummary {
     /// Each run, with the size of its entries.
     runs: Vec<(RunInfo, u32)>,
-    /// Present if every entry was held, and therefore valid and on no cycle.
+    /// Present if every entry was held, and therefore valid and on no cycle, and if each anchor's
+    /// heads were its whole cut.
     dependencies: Option<Dependencies>,
 }
 
@@ -199,7 +200,8 @@ impl Graph {
                     let length = head.length.checked_sub(distance)?;
                     Some(Head { length, ..head })
                 });
-                self.register_anchor(tail.slot, anchor.id.index, anchor.weight, heads);
+                let anchor = self.resolve_anchor(tail.slot, anchor.id.index, anchor.weight, heads);
+                self.register_anchor(anchor);
             }
         }
         for reference in &dependencies.references {

@@ -19,9 +19,6 @@ pub struct Reorder {
 }
 
 /// Updates the node's tracker, and checks its order, heads and counters.
-///
-/// While a forked log is open, an anchor's writer may have held another branch of it, and the
-/// anchor's heads may not be a closed cut. The order is then compared with a fresh tracker only.
 pub fn check_node(fleet: &mut Fleet, index: usize, forked_log: Option<LogId>) -> Reorder {
     let node = &mut fleet.nodes[index];
     let first_changed = node.tracker.update(node.graph.snapshot()).unwrap() as usize;
@@ -35,15 +32,12 @@ pub fn check_node(fleet: &mut Fleet, index: usize, forked_log: Option<LogId>) ->
     assert_eq!(read_tail(fresh.order(), 0, 1000), order[confirmed_length..]);
     let held_slices = load_held_slices(&node.graph);
     slices.extend(held_slices.iter().cloned());
-    let is_open = |log| !(node.graph.chain().logs().get(&log)).is_some_and(|state| state.is_closed);
-    if !forked_log.is_some_and(is_open) {
-        assert_eq!(
-            order,
-            compute_reference_order(&node.graph, checkpoints, &slices)
-        );
-        check_seen_entries_precede(fleet, &order, forked_log);
-        check_heads(node, &held_slices);
-    }
+    assert_eq!(
+        order,
+        compute_reference_order(&node.graph, checkpoints, &slices)
+    );
+    check_seen_entries_precede(fleet, &order, forked_log);
+    check_heads(node, &held_slices);
     check_positions(node.tracker.order(), &order);
     check_staged_entries(&node.graph);
 

@@ -9,7 +9,7 @@ use super::{
 
 const HUB_COUNT: usize = 5;
 /// Hub `i` serves device `HUB_COUNT + i`.
-const NODE_COUNT: usize = 2 * HUB_COUNT;
+const MEMBER_COUNT: usize = 2 * HUB_COUNT;
 
 /// Has a hub's device write `entry_count` entries in each of `round_count` anchored rounds.
 fn write_anchored_rounds(fleet: &mut Fleet, hub: usize, round_count: i64, entry_count: usize) {
@@ -33,11 +33,11 @@ fn measure_rollback(fleet: &mut Fleet, from: usize, hub: usize) -> usize {
 
 #[test]
 fn late_writes_follow_the_anchored_tail() {
-    let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
+    let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
     write_anchored_rounds(&mut fleet, 0, 20, 5);
     let anchored_length = fleet.nodes[0].order.len();
-    let late_id = fleet.write(NODE_COUNT - 1, &[0, 1, 2]);
-    assert_eq!(measure_rollback(&mut fleet, NODE_COUNT - 1, 0), 0);
+    let late_id = fleet.write(MEMBER_COUNT - 1, &[0, 1, 2]);
+    assert_eq!(measure_rollback(&mut fleet, MEMBER_COUNT - 1, 0), 0);
     assert_eq!(fleet.nodes[0].order[anchored_length], late_id);
 }
 
@@ -56,7 +56,7 @@ fn late_write_precedes_a_tail_that_has_no_anchor() {
 #[test]
 fn heavier_side_keeps_its_order_when_it_meets_another_sides_anchors() {
     for (heavy_hub, light_hub) in [(0, 1), (1, 0)] {
-        let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
+        let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
         write_anchored_rounds(&mut fleet, heavy_hub, 10, 8);
         write_anchored_rounds(&mut fleet, light_hub, 20, 1);
         assert_eq!(
@@ -72,7 +72,7 @@ fn heavier_side_keeps_its_order_when_it_meets_another_sides_anchors() {
 /// all of the large side's entries, and some of its own.
 #[test]
 fn anchor_over_many_foreign_entries_does_not_displace_their_anchors() {
-    let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
+    let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
     write_anchored_rounds(&mut fleet, 0, 20, 5);
     write_anchored_rounds(&mut fleet, 1, 5, 5);
     fleet.send_all(0, 1);
@@ -84,7 +84,7 @@ fn anchor_over_many_foreign_entries_does_not_displace_their_anchors() {
 
 #[test]
 fn concurrent_anchors_roll_back_only_the_last_round_and_confirmation_nothing() {
-    let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
+    let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
     let round_length = HUB_COUNT * 3;
     for round in 0..12 {
         for hub in 0..HUB_COUNT {
@@ -116,8 +116,8 @@ fn concurrent_anchors_roll_back_only_the_last_round_and_confirmation_nothing() {
 
 #[test]
 fn anchor_replaces_every_head_behind_it() {
-    let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
-    for device in HUB_COUNT..NODE_COUNT {
+    let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
+    for device in HUB_COUNT..MEMBER_COUNT {
         fleet.write(device, &[0]);
         fleet.send_all(device, 0);
     }
@@ -182,7 +182,7 @@ fn dropping_a_forked_log_keeps_the_order_of_honest_entries() {
 /// The anchor of a confirmer that is removed and added again can outweigh anchors that follow it.
 #[test]
 fn anchor_that_counts_again_may_outweigh_its_descendants() {
-    let mut fleet = Fleet::new(NODE_COUNT, HUB_COUNT);
+    let mut fleet = Fleet::new(MEMBER_COUNT, HUB_COUNT);
     let toggle_hub_1 = |fleet: &mut Fleet, is_confirmer| {
         fleet.set_confirmer(1, is_confirmer);
         fleet.confirm_all(0);
@@ -212,4 +212,26 @@ fn anchor_that_counts_again_may_outweigh_its_descendants() {
         fleet.nodes[2].order[2].log,
         fleet.nodes[HUB_COUNT + 1].log()
     );
+}
+
+/// The anchor's writer held the other branch, whose entry has no head.
+#[test]
+fn anchor_covers_the_dependencies_of_the_local_branch_of_a_fork() {
+    let (hub, honest, forker, clone) = (0, 1, 2, 3);
+    let mut fleet = Fleet::new(4, 1);
+    fleet.nodes[clone].writer = fleet.nodes[forker].writer.clone();
+    fleet.write(forker, &[0]);
+    fleet.send_all(forker, hub);
+    let anchor_id = fleet.anchor(hub, 0).unwrap();
+
+    let honest_id = fleet.write(honest, &[900]);
+    fleet.send_all(honest, clone);
+    let forked_id = fleet.write(clone, &[1]);
+    fleet.send_all(hub, clone);
+    fleet.nodes[clone].spill(|_| ());
+    for _ in 0..2 {
+        check_node(&mut fleet, clone, Some(forked_id.log));
+        assert_eq!(fleet.nodes[clone].order, [honest_id, forked_id, anchor_id]);
+        fleet.nodes[clone].restart();
+    }
 }
