@@ -11,6 +11,8 @@ mod discovery;
 mod engine;
 mod enrolment;
 mod event;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod gossip;
 mod handle;
 mod resume;

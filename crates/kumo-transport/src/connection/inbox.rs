@@ -17,7 +17,7 @@ const MAX_UNBUDGETED_BYTES: usize = 64 << 10;
 
 /// A complete message.
 #[derive(Debug)]
-pub(super) struct Message {
+pub(crate) struct Message {
     pub channel: Channel,
     pub bytes: Bytes,
     pub unknown_key_share: Option<OwnedSemaphorePermit>,
@@ -25,7 +25,7 @@ pub(super) struct Message {
 
 /// One result of parsing.
 #[derive(Debug)]
-pub(super) enum Item {
+pub(crate) enum Item {
     Message(Message),
     /// A frame that belongs to no message.
     Signal(Frame),
@@ -41,7 +41,7 @@ struct Assembly {
 
 /// The incoming messages of one connection.
 #[derive(Debug)]
-pub(super) struct Inbox {
+pub(crate) struct Inbox {
     /// The bytes so far of the next header, its length included.
     header: Vec<u8>,
     /// The channel and the remaining length of the current frame's chunk.

@@ -1,7 +1,7 @@
 //! The task that runs one connection: framing, priorities, flow control and failure detection.
 
 mod frame;
-mod inbox;
+pub(crate) mod inbox;
 mod liveness;
 mod outbox;
 #[cfg(test)]

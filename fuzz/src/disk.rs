@@ -1,0 +1,197 @@
+//! Damaged write-ahead logs, history segments, snapshots and view stores.
+//!
+//! Each step edits one file. Its opcode is the kind of edit, and its payload is a file index, a 16-bit
+//! offset and bytes.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use kumo_store::view_store::{
+    DiskViewStore, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError,
+};
+use kumo_store::{FileSystem, MemoryFileSystem};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::network::{NODE_COUNT, Network};
+use crate::seeds::run_sample_network;
+use crate::{split_steps, take_byte};
+
+const FRAME_HEADER_BYTES: usize = 20;
+const MAX_EDIT_COUNT: usize = 8;
+
+type Files = Vec<(String, Vec<u8>)>;
+
+fn edit_files(files: &Files, steps: &[u8]) -> Files {
+    let mut files = files.clone();
+    for (opcode, mut payload) in split_steps(steps).take(MAX_EDIT_COUNT) {
+        let Some(index) = usize::from(take_byte(&mut payload)).checked_rem(files.len()) else {
+            break;
+        };
+        let bytes = &mut files[index].1;
+        let offset = usize::from(u16::from_le_bytes(
+            [(); 2].map(|()| take_byte(&mut payload)),
+        )) % (bytes.len() + 1);
+        match opcode % 8 {
+            0 => drop(files.remove(index)),
+            1 => bytes.truncate(offset),
+            2 => bytes[offset..]
+                .iter_mut()
+                .take(512)
+                .for_each(|byte| *byte = 0),
+            _ => bytes[offset..]
+                .iter_mut()
+                .zip(payload)
+                .for_each(|(byte, mask)| *byte ^= mask),
+        }
+    }
+    files
+}
+
+/// Recomputes the checksums of each frame, so that damage reaches the decoders behind them.
+fn repair_checksums(bytes: &mut [u8]) {
+    let mut offset = 0;
+    while let Some((header, rest)) = bytes[offset..].split_first_chunk_mut::<FRAME_HEADER_BYTES>() {
+        let length = u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize;
+        let Some(payload) = rest.get(..length) else {
+            return;
+        };
+        header[8..16].copy_from_slice(&xxh3_64(payload).to_le_bytes());
+        let checksum = xxh3_64_with_seed(&header[..16], offset as u64) as u32;
+        header[16..].copy_from_slice(&checksum.to_le_bytes());
+        offset += FRAME_HEADER_BYTES + length;
+    }
+}
+
+fn read_disk(disk: &MemoryFileSystem) -> Files {
+    let read_file = |(path, length): (String, u64)| {
+        let mut bytes = vec![0; length as usize];
+        disk.open_file(&path)
+            .unwrap()
+            .read_at(0, &mut bytes)
+            .unwrap();
+        (path, bytes)
+    };
+    disk.list_files().into_iter().map(read_file).collect()
+}
+
+fn create_disk(files: &Files) -> MemoryFileSystem {
+    let disk = MemoryFileSystem::new();
+    for (path, bytes) in files {
+        disk.create_directory(path.rsplit_once('/').unwrap_or_default().0)
+            .unwrap();
+        disk.create_file(path).unwrap().write_at(0, bytes).unwrap();
+    }
+    disk
+}
+
+/// The first byte selects a node, and whether its checksums are repaired after the edits.
+///
+/// Damage that checksums detect is within the fault model: the node must start and converge. With
+/// repaired checksums the files are wrong but not damaged, so only opening and reading them is checked.
+pub fn check_storage(mut input: &[u8]) {
+    static DISKS: LazyLock<[Files; NODE_COUNT]> =
+        LazyLock::new(|| run_sample_network().disks.each_ref().map(read_disk));
+    let selector = usize::from(take_byte(&mut input));
+    let (node, has_valid_checksums) = (selector / 2 % NODE_COUNT, selector % 2 == 1);
+    let mut files = edit_files(&DISKS[node], input);
+    if has_valid_checksums {
+        files
+            .iter_mut()
+            .for_each(|(_, bytes)| repair_checksums(bytes));
+        return read_storage(create_disk(&files));
+    }
+    let mut disks = DISKS.each_ref().map(create_disk);
+    disks[node] = create_disk(&files);
+    let mut network = Network::new(disks, 100);
+    (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
+    network.run_for(Duration::from_secs(1));
+    network.assert_converges();
+}
+
+fn read_storage(disk: MemoryFileSystem) {
+    let disk = std::sync::Arc::new(disk);
+    let snapshots = kumo_store::snapshot::SnapshotStore::new(disk.clone());
+    if let Ok(Some(snapshot)) = snapshots.read_committed() {
+        let _ = snapshots.read_chain_state(&snapshot.manifest);
+        snapshot
+            .manifest
+            .iter_chunks()
+            .for_each(|hash| drop(snapshots.read_chunk(hash)));
+    }
+    let Ok(mut storage) = kumo_store::Storage::open(disk, crate::network::STORAGE_CONFIG) else {
+        return;
+    };
+    let history = storage.history();
+    for index in 0..history.checkpoint_count().min(64) {
+        let _ = (
+            history.read_record(index),
+            history.read_chain_state(index),
+            history.find_checkpoint_index(index),
+        );
+    }
+    let _ = (storage.maintain(), storage.sync_now());
+}
+
+type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// A damaged store opens empty, or gives an error or the right row for every read.
+pub fn check_view_store(input: &[u8]) {
+    static SAMPLE: LazyLock<(Files, Rows)> = LazyLock::new(create_view_store);
+    let (files, rows) = &*SAMPLE;
+    let directory = tempfile::tempdir().unwrap();
+    for (name, bytes) in edit_files(files, input) {
+        std::fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    let snapshot = DiskViewStore::open(directory.path()).unwrap().snapshot();
+    let scanned = scan_rows(&*snapshot);
+    if scanned.as_ref().is_ok_and(Rows::is_empty) {
+        return;
+    }
+    assert!(scanned.is_err() || scanned.unwrap() == *rows);
+    for (key, expected) in rows.iter().step_by(7) {
+        assert!(
+            snapshot
+                .get(key)
+                .ok()
+                .is_none_or(|value| value.as_ref() == Some(expected))
+        );
+    }
+}
+
+fn scan_rows(snapshot: &dyn StoreSnapshot) -> Result<Rows, ViewStoreError> {
+    let (mut cursor, mut rows) = (snapshot.range(&[], None), Rows::new());
+    while let Some((key, value)) = cursor.next_row()? {
+        rows.insert(key.to_vec(), value.to_vec());
+    }
+    Ok(rows)
+}
+
+fn create_view_store() -> (Files, Rows) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = DiskViewStore::open_with_table_size(directory.path(), 2048).unwrap();
+    for stride in [1, 3, 11] {
+        let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
+        for index in (0..500_u32).step_by(stride) {
+            let value = (index % 5 != stride as u32).then_some([stride as u8; 9]);
+            ingestion
+                .write(&index.to_be_bytes(), value.as_ref().map(|value| &value[..]))
+                .unwrap();
+        }
+        ingestion.commit().unwrap();
+    }
+    store.sync().unwrap();
+    let entries = std::fs::read_dir(directory.path())
+        .unwrap()
+        .map(Result::unwrap);
+    let mut files: Files = entries
+        .map(|entry| {
+            (
+                entry.file_name().into_string().unwrap(),
+                std::fs::read(entry.path()).unwrap(),
+            )
+        })
+        .collect();
+    files.sort();
+    (files, scan_rows(&*store.snapshot()).unwrap())
+}

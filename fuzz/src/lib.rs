@@ -1,0 +1,58 @@
+//! The checks behind the fuzz targets. Each panics if the input exposes a bug.
+
+mod disk;
+mod formats;
+mod ledger;
+mod network;
+mod peers;
+pub mod seeds;
+mod transport;
+
+pub use disk::{check_storage, check_view_store};
+pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
+pub use ledger::{check_ledger_json, check_ledger_operations};
+pub use peers::{check_bundle, check_replica};
+pub use transport::check_transport;
+
+use kumo_log::codec::{read_varint, write_varint};
+
+/// Checks one input.
+pub type Check = fn(&[u8]);
+
+/// Each target's name and check.
+pub const TARGETS: [(&str, Check); 12] = [
+    ("batch", check_batch),
+    ("bundle", check_bundle),
+    ("entry", check_entry),
+    ("ledger_json", check_ledger_json),
+    ("ledger_operations", check_ledger_operations),
+    ("pack", check_pack),
+    ("records", check_records),
+    ("replica", check_replica),
+    ("snapshot_chunk", check_snapshot_chunk),
+    ("storage", check_storage),
+    ("transport", check_transport),
+    ("view_store", check_view_store),
+];
+
+/// Splits `input` into steps: an opcode byte, a varint length and a payload of at most that length.
+fn split_steps(mut input: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let opcode = *input.split_off_first()?;
+        let length = read_varint(&mut input).ok()?.min(input.len() as u64);
+        Some((opcode, input.split_off(..length as usize)?))
+    })
+}
+
+/// The inverse of [`split_steps`] for one step.
+fn encode_step(opcode: u8, payload: &[u8]) -> Vec<u8> {
+    let mut step = vec![opcode];
+    write_varint(&mut step, payload.len() as u64);
+    step.extend_from_slice(payload);
+    step
+}
+
+/// Reads a byte, or 0 at the end of `input`.
+fn take_byte(input: &mut &[u8]) -> u8 {
+    input.split_off_first().copied().unwrap_or_default()
+}

@@ -1,0 +1,272 @@
+//! Valid inputs from which each target starts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kumo_ledger::parse_operation;
+use kumo_log::batch::Batch;
+use kumo_log::{
+    DatabaseId, EntriesBuilder, EntryFields, Head, LogId, LogWriter, Payload, Run, codec, pack,
+};
+use kumo_replica::{Reply, Request};
+use kumo_store::snapshot::{RowChunker, SnapshotStore};
+use kumo_sync::replication::{Envelope, Message};
+
+use crate::encode_step;
+use crate::network::{NODE_COUNT, Network, create_genesis, get_keypair};
+use crate::peers::{ACTION_COUNT, action};
+
+/// Operations of every type, which apply in this order.
+pub(crate) const OPERATIONS: [&str; 19] = [
+    r#"{"type":"stock.receive","site":"north","item":"rice","quantity":900,"note":"水","operator":"e\u0301"}"#,
+    r#"{"type":"stock.reserve","reservation":"r","site":"north","item":"rice","quantity":9,"holder":"0"}"#,
+    r#"{"type":"stock.issue","site":"north","item":"rice","lot":"","quantity":1,"reservation":"r"}"#,
+    r#"{"type":"stock.move","from":"north","to":"south","item":"rice","quantity":2}"#,
+    r#"{"type":"stock.adjust","site":"north","item":"rice","delta":-3}"#,
+    r#"{"type":"stock.count","site":"north","item":"rice","counted":40}"#,
+    r#"{"type":"stock.release","reservation":"r"}"#,
+    r#"{"type":"task.create","task":"300c33b0-afb1-42a4-ae70-983c4dad33cb","site":"north","title":"Unload"}"#,
+    r#"{"type":"task.claim","task":"300c33b0-afb1-42a4-ae70-983c4dad33cb"}"#,
+    r#"{"type":"task.handoff","task":"300c33b0-afb1-42a4-ae70-983c4dad33cb","to":"0"}"#,
+    r#"{"type":"task.release","task":"300c33b0-afb1-42a4-ae70-983c4dad33cb"}"#,
+    r#"{"type":"task.complete","task":"t"}"#,
+    r#"{"type":"handoff.offer","handoff":"h","from":"north","to":"south","item":"rice","quantity":5}"#,
+    r#"{"type":"handoff.accept","handoff":"h","quantity":4}"#,
+    r#"{"type":"kv.put","key":"k","value":{"a": [1.50e1, "\ud83d\ude00\\"], "b": null}}"#,
+    r#"{"type":"kv.transact","conditions":[{"key":"k","equals":{"b":null,"a":[15,"😀\\"]}}],"mutations":[]}"#,
+    r#"{"type":"kv.transact","conditions":[{"key":"j","absent":true}],"mutations":[{"key":"j","add":2}]}"#,
+    r#"{"type":"batch","operations":[{"type":"kv.delete","key":"k"},{"type":"handoff.cancel","handoff":"h"}]}"#,
+    r#"{"type":"conflict.resolve","id":"00000000000000000000000000000000:11"}"#,
+];
+
+/// Returns the seeds of each target.
+pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
+    let mut network = run_sample_network();
+    let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
+    let runs = [1, 20, 120].map(|entry_count| sign_runs(&operations, entry_count));
+    let packs = runs
+        .each_ref()
+        .map(|runs| pack::encode(&[runs[0].slice.clone()]).bytes.to_vec());
+    // One message of each type and size.
+    let messages =
+        (network.sent_messages.iter()).map(|bytes| ((bytes[1], bytes.len() / 16), bytes.to_vec()));
+    let messages: Vec<_> = messages.collect::<BTreeMap<_, _>>().into_values().collect();
+    let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
+    let frames = [
+        &[5, 0, 3, 4, 2, 0, 1, 2][..],
+        &[2, 2, 9],
+        &[3, 1, 3, 2, 3, 4],
+    ]
+    .concat();
+    BTreeMap::from([
+        (
+            "entry",
+            runs[1][0]
+                .slice
+                .entries
+                .iter_bytes()
+                .map(<[u8]>::to_vec)
+                .collect(),
+        ),
+        (
+            "pack",
+            packs
+                .iter()
+                .flat_map(|bytes| [bytes.clone(), decompress_pack(bytes)])
+                .collect(),
+        ),
+        (
+            "batch",
+            runs.iter()
+                .map(|runs| Batch::encode(runs.clone()).bytes().to_vec())
+                .collect(),
+        ),
+        (
+            "ledger_json",
+            OPERATIONS
+                .map(Vec::from)
+                .into_iter()
+                .chain([OPERATIONS.join("\n").into()])
+                .collect(),
+        ),
+        (
+            "ledger_operations",
+            vec![
+                operations
+                    .iter()
+                    .flat_map(|bytes| encode_step(0, bytes))
+                    .collect(),
+            ],
+        ),
+        ("records", generate_records(&network, &messages)),
+        ("replica", generate_scripts(&operations, &messages)),
+        ("bundle", vec![export_bundle(&mut network)]),
+        (
+            "storage",
+            (0..)
+                .zip(edits())
+                .map(|(selector, edit)| [vec![selector], edit].concat())
+                .collect(),
+        ),
+        ("view_store", edits().collect()),
+        ("snapshot_chunk", generate_chunks(&operations)),
+        ("transport", generate_transport_steps(&frames)),
+    ])
+}
+
+/// Returns nodes with history, a snapshot, and an anchored tail that is not confirmed.
+pub(crate) fn run_sample_network() -> Network {
+    let mut network = Network::start();
+    for is_partitioned in [false, true] {
+        network.set_partitioned(is_partitioned);
+        for (index, json) in OPERATIONS.iter().enumerate() {
+            network.write_operation(index % NODE_COUNT, json).unwrap();
+            network.run_for(Duration::from_millis(400));
+        }
+    }
+    network
+}
+
+fn sign_runs(operations: &[Vec<u8>], entry_count: usize) -> Vec<Run> {
+    let mut builder = EntriesBuilder::default();
+    for (index, bytes) in (0..).zip(operations.iter().cycle().take(entry_count)) {
+        let head = Head {
+            log: LogId([index as u8 % 3; 16]),
+            length: index,
+        };
+        builder.push(&EntryFields {
+            timestamp_ms: (index * index * 9) as i64,
+            checkpoint_count: index / 50,
+            heads: &[head][..usize::from(index % 4 == 1)],
+            payload: Payload::from_parts(if index % 7 == 6 { 3 } else { 0 }, bytes).unwrap(),
+        });
+    }
+    LogWriter::new(get_keypair(0).clone(), DatabaseId::default(), [0; 16]).append(&builder.finish())
+}
+
+fn decompress_pack(bytes: &[u8]) -> Vec<u8> {
+    let (input, mut content) = (&mut &bytes[1..], Vec::new());
+    while let Ok(header) = codec::read_varint(input) {
+        if header % 2 == 0 {
+            content.extend(codec::read_bytes(input, header / 2).unwrap());
+        } else {
+            let length = codec::read_varint(input).unwrap();
+            content.extend(zstd::decode_all(codec::read_bytes(input, length).unwrap()).unwrap());
+        }
+    }
+    content
+}
+
+fn generate_records(network: &Network, messages: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let storage = network.nodes[&0].replica.storage();
+    let snapshot = SnapshotStore::new(storage.file_system().clone()).read_committed();
+    let mut records = vec![
+        codec::encode(&(3_u8, storage.chain().unwrap())),
+        codec::encode(&(4_u8, create_genesis())),
+        codec::encode(&(5_u8, snapshot.unwrap().unwrap())),
+    ];
+    records.extend(
+        storage
+            .iter_records(&[])
+            .map(|(_, value)| [&[2], &value[..]].concat()),
+    );
+    for bytes in messages {
+        records.push([&[0], &bytes[..]].concat());
+        if let Ok(Message::Confirmer(Envelope::Direct(body))) = Message::decode(bytes) {
+            records.push([&[1], &body[..]].concat());
+        }
+    }
+    records
+}
+
+fn generate_scripts(operations: &[Vec<u8>], messages: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let step =
+        |action, node: u8, payload: &[u8]| encode_step(action + ACTION_COUNT * node, payload);
+    let mut scripts = Vec::new();
+    for (index, bytes) in (0..=u8::MAX).cycle().zip(messages) {
+        let actions = [action::WRITER_MESSAGE, action::STRANGER_MESSAGE];
+        scripts.push(
+            actions
+                .map(|action| step(action, index % 3, bytes))
+                .concat(),
+        );
+    }
+    for (index, bytes) in (0..).zip(operations) {
+        let entry = |writer| {
+            [
+                &[writer, index % 6, index, index % 3, 1, index, 1],
+                &bytes[..],
+            ]
+            .concat()
+        };
+        let steps = [
+            step(action::PARTITION, index % 2, &[]),
+            step(action::SIGNED_ENTRY, 2, &[index % 4, 0, 0, 0, 0, 7]),
+            step(action::SIGNED_ENTRY, 1, &entry(1)),
+            step(action::HONEST_WRITE, 2, &[index]),
+            step(action::WAIT, 0, &[200]),
+            step(action::SIGNED_ENTRY, 0, &entry(index)),
+            step(action::RESTART, index % 3, &[]),
+        ];
+        scripts.push(steps.concat());
+    }
+    scripts
+}
+
+fn export_bundle(network: &mut Network) -> Vec<u8> {
+    let request = Request::ExportRecords {
+        cursor: None,
+        first_checkpoint: None,
+    };
+    let Some(Ok(Reply::Records { records, .. })) = network.send_request(0, request) else {
+        panic!("the sample network exports no bundle");
+    };
+    records
+        .iter()
+        .flat_map(|record| encode_step(0, record))
+        .collect()
+}
+
+fn generate_chunks(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut chunker = RowChunker::default();
+    for (index, value) in operations.iter().enumerate() {
+        chunker.push_row(
+            format!("s{index:03}").as_bytes(),
+            &value[..value.len().min(index)],
+        );
+    }
+    let compressed = chunker.finish_chunk().unwrap().compress().to_vec();
+    let columns = (1..16).map(|count| {
+        (0..count)
+            .flat_map(|_| encode_step(0, &[0, 1, 1, 9]))
+            .collect()
+    });
+    columns.chain([compressed]).collect()
+}
+
+fn generate_transport_steps(frames: &[u8]) -> Vec<Vec<u8>> {
+    use kumo_sync::topology::{Action, LinkId, MemberSet, SiteId, Topology};
+
+    let keys = [0, 1, 3].map(|member| get_keypair(member).public_key());
+    let members = MemberSet {
+        members: keys.into(),
+        confirmers: [keys[0], keys[1]].into(),
+    };
+    let mut topology = Topology::new(keys[0], SiteId::from_name("hub"), members);
+    topology.handle_connected(Duration::ZERO, LinkId(0), keys[2], None);
+    let statuses = std::iter::from_fn(|| topology.poll_action(Duration::ZERO)).filter_map(
+        |action| match action {
+            Action::SendStatus(_, status) => Some(encode_step(3, &codec::encode(&status))),
+            _ => None,
+        },
+    );
+    let gossip = [&[1, 1][..], &keys[0].0, &[1; 100]].concat();
+    let others = [
+        (0, frames),
+        (1, b"hub=127.0.0.1:7400\n[::1]:7 # comment"),
+        (2, &gossip),
+    ];
+    statuses
+        .chain(others.map(|(opcode, payload)| encode_step(opcode, payload)))
+        .collect()
+}
