@@ -35,6 +35,8 @@ pub(crate) struct Confirmation {
     /// The chain state after the last uncertified checkpoint that was examined.
     pub uncertified_state: Option<ChainState>,
     pub has_new_entries: bool,
+    /// Whether storage refused a peer's entries, so that a leader must let another one confirm them.
+    pub has_refused_entries: bool,
     /// When the chain last grew, or no entry last waited for confirmation.
     pub progress_at: Duration,
     was_idle: bool,

@@ -3,9 +3,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::Head;
-use kumo_store::SyncResult;
+use kumo_store::{StoreError, SyncResult};
 
-use crate::{Output, Replica, Reply, RequestId};
+use crate::{Job, JobResult, Output, Replica, Reply, RequestId};
 
 /// How long data that peers can supply again may stay unsynced.
 const BACKGROUND_SYNC_DELAY: Duration = Duration::from_secs(5);
@@ -75,14 +75,30 @@ impl Replica {
     }
 
     fn maintain_storage(&mut self) {
+        if let Some(job) = self.storage.begin_spill() {
+            self.outputs.push_back(Output::Job(Job(Box::new(|| {
+                let result = job.run();
+                JobResult(Box::new(|replica| {
+                    let result = replica.storage.finish_spill(result);
+                    replica.handle_maintenance_result(result.map(|()| true));
+                }))
+            }))));
+        }
         let sequence = self.storage.sequence();
-        match self.storage.maintain() {
-            Ok(has_more) if has_more || self.storage.sequence() != sequence => {
+        let result = self.storage.maintain();
+        let has_written = self.storage.sequence() != sequence;
+        self.handle_maintenance_result(result.map(|has_more| has_more || has_written));
+    }
+
+    /// `result` says whether the step changed anything.
+    fn handle_maintenance_result(&mut self, result: Result<bool, StoreError>) {
+        match result {
+            Ok(true) => {
                 // The view's snapshot of the graph would keep spilled entries in memory.
                 self.is_target_stale = true;
                 self.wake_at(self.now());
             }
-            Ok(_) => {}
+            Ok(false) => {}
             Err(error) => {
                 tracing::warn!("storage maintenance failed: {error}");
                 self.durability.maintain_at = self.now() + MAINTENANCE_RETRY_DELAY;
@@ -113,7 +129,7 @@ impl Replica {
         for (_, waiter) in std::mem::take(&mut self.durability.waiters) {
             if let Waiter::Reply(id, _) = waiter {
                 let cause = cause.clone();
-                self.reply(id, Err(kumo_store::StoreError::Stopped { cause }.into()));
+                self.reply(id, Err(StoreError::Stopped { cause }.into()));
             }
         }
     }

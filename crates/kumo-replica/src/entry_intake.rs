@@ -76,7 +76,11 @@ impl Replica {
             });
         match result {
             Ok(()) => {}
-            Err(BatchError::Store(error)) => tracing::warn!("cannot store a batch: {error}"),
+            Err(BatchError::Store(error)) => {
+                tracing::warn!("cannot store a batch: {error}");
+                self.confirmation.has_refused_entries = true;
+                self.confirmation.has_new_entries = true;
+            }
             Err(error) => self.close_link(link, &error),
         }
     }
@@ -107,6 +111,7 @@ impl Replica {
             .iter()
             .try_for_each(|run| run.verify(&self.config.database))?;
         let insertion = self.storage.append_batch(batch, Vec::new())?;
+        self.confirmation.has_refused_entries = false;
         for (log, indexes) in insertion.stored {
             self.counters.received_entry_count += indexes.end - indexes.start;
             self.exchange

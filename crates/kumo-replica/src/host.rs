@@ -120,6 +120,9 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {
+        if std::mem::take(&mut self.0.confirmation.has_refused_entries) {
+            return Proposal::Failed;
+        }
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };

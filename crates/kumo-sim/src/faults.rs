@@ -159,7 +159,7 @@ impl FaultInjector {
         Ok(())
     }
 
-    fn back_up_disks(&mut self, cluster: &Cluster) {
+    fn back_up_disks(&mut self, cluster: &mut Cluster) {
         let nodes = 0..cluster.nodes.len();
         self.backups = nodes
             .map(|node| (node, cluster.back_up_disk(node)))

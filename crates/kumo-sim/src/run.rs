@@ -3,7 +3,10 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use rand::{RngExt, SeedableRng, seq::IteratorRandom};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IteratorRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 
 use crate::config::choose;
@@ -13,6 +16,8 @@ use crate::workload::draw_operation;
 use crate::{Cluster, ClusterConfig, Defect, NodeId, Statistics, Violation, WriteId, WriteState};
 
 const STEP_COUNTS: std::ops::Range<u32> = 30..120;
+/// How long a majority may take to replace its leader and confirm a write.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
@@ -65,6 +70,7 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     }
     cluster.converge()?;
     retry_writes(&mut cluster, random)?;
+    check_progress_without_minority(&mut cluster, random)?;
     for node in 0..cluster.nodes.len() {
         if cluster.nodes[node].is_responsive() {
             write_randomly(&mut cluster, node, random)?;
@@ -91,6 +97,54 @@ fn write_randomly(
     cluster
         .write_operations(node, &operations, random.random_bool(0.2))
         .map(drop)
+}
+
+/// Disables a minority of the confirmers for good, and requires the others to confirm a write.
+fn check_progress_without_minority(
+    cluster: &mut Cluster,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let is_confirmer = |hub: &NodeId| {
+        cluster
+            .chain()
+            .confirmers()
+            .find_index(&cluster.nodes[*hub].key)
+            .is_some()
+    };
+    let mut confirmers: Vec<_> = (0..cluster.config.hub_count).filter(is_confirmer).collect();
+    confirmers.shuffle(random);
+    let (minority, majority) = confirmers.split_at((confirmers.len() - 1) / 2);
+    // A hub with undiscovered damage may yet stop, and would then be one failure too many.
+    if majority.iter().any(|hub| cluster.nodes[*hub].is_damaged) {
+        return Ok(());
+    }
+    for &hub in minority {
+        match random.random_range(0..6) {
+            0 => cluster.stop_node(hub, false),
+            1 => cluster.pause_node(hub),
+            2 => cluster.set_free_bytes(hub, Some(choose(random, &[0, 300]))),
+            3 => majority
+                .iter()
+                .for_each(|other| cluster.block_direction(hub, *other)),
+            4 => majority
+                .iter()
+                .for_each(|other| cluster.block_direction(*other, hub)),
+            _ => cluster.block_direction(hub, majority[0]),
+        }
+    }
+    let write = cluster.write_operations(majority[0], &[draw_operation(random)], false)?;
+    let deadline = cluster.now() + PROGRESS_TIMEOUT;
+    while !cluster.is_confirmed(write) {
+        if cluster.now() >= deadline {
+            cluster.log_statuses();
+            return Err(violation!(
+                Liveness,
+                "hubs {majority:?} do not confirm {write:?}"
+            ));
+        }
+        cluster.run_for(Duration::from_millis(100))?;
+    }
+    Ok(())
 }
 
 /// Retries every write without a reply, and a few with one.

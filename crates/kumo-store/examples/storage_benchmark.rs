@@ -65,11 +65,8 @@ fn measure_commits(
         storage.sync_now()?;
         totals.push(start.elapsed());
     }
-    for (name, mut samples) in [("append", appends), ("append and sync", totals)] {
-        samples.sort();
-        let [p50, p99] = [50, 99].map(|percent| samples[samples.len() * percent / 100]);
-        println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}");
-    }
+    print_percentiles("append", appends);
+    print_percentiles("append and sync", totals);
     Ok(())
 }
 
@@ -78,21 +75,34 @@ fn fill_tail(
     source: &mut EntrySource,
     entry_count: u64,
 ) -> Result<(), StoreError> {
-    let mut longest_step = Duration::ZERO;
+    let (mut encodings, mut steps) = (Vec::new(), Vec::new());
     for number in 1..=entry_count {
         storage.append_batch(source.build_batch(), Vec::new())?;
-        if number % CHANGES_PER_SYNC == 0 {
-            storage.sync_now()?;
-            let mut has_work = true;
-            while has_work {
-                let start = Instant::now();
-                has_work = storage.maintain()?;
-                longest_step = longest_step.max(start.elapsed());
-            }
+        if number % CHANGES_PER_SYNC != 0 {
+            continue;
         }
+        storage.sync_now()?;
+        let start = Instant::now();
+        if let Some(job) = storage.begin_spill() {
+            let planning_time = start.elapsed();
+            let result = job.run();
+            let encoding_time = start.elapsed() - planning_time;
+            storage.finish_spill(result)?;
+            encodings.push(encoding_time);
+            steps.push(start.elapsed() - encoding_time);
+        }
+        while storage.maintain()? {}
     }
-    println!("longest maintenance step: {longest_step:.1?}");
+    print_percentiles("spill job", encodings);
+    print_percentiles("spill on the caller's thread", steps);
     storage.sync_now()
+}
+
+fn print_percentiles(name: &str, mut samples: Vec<Duration>) {
+    samples.sort();
+    let get_sample = |percent| samples.get(samples.len() * percent / 100).copied();
+    let [p50, p99] = [50, 99].map(|percent| get_sample(percent).unwrap_or_default());
+    println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}");
 }
 
 fn fill_history(storage: &mut Storage, checkpoint_count: u64) -> Result<(), StoreError> {

@@ -25,4 +25,5 @@ pub use history::{CertifiedHeader, HistoryReader, HistoryRecord};
 pub use report::{DamagedRange, RecoveryReport};
 pub use storage::{Storage, StorageConfig};
 pub use sync_job::{SyncJob, SyncResult};
+pub use tail::{SpillJob, SpillResult};
 pub use wal::RecordChange;

@@ -14,11 +14,14 @@ use crate::fs::FileSystem;
 use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
-use crate::tail::Tail;
+use crate::tail::{SpillJob, SpillResult, Tail};
 use crate::wal::{RecordChange, Wal, WalScan};
 
 /// The record that holds a second copy of the genesis record. Callers' keys must not start with 0.
 const GENESIS_KEY: &[u8] = b"\0genesis";
+
+/// At this multiple of `tail_memory_bytes`, maintenance spills without waiting for a [`SpillJob`].
+const FORCED_SPILL_RATIO: usize = 3;
 
 /// Size limits of [`Storage`]. The simulator makes them small, to reach every path often.
 #[derive(Clone, Copy, Debug)]
@@ -334,6 +337,17 @@ impl Storage {
         self.finish_sync(result).map(drop)
     }
 
+    /// Returns a job if the unconfirmed batches exceed their memory limit and none is outstanding.
+    pub fn begin_spill(&mut self) -> Option<SpillJob> {
+        let tail = self.tail.as_mut().filter(|tail| !tail.is_spilling())?;
+        tail.begin_spill(self.tail_memory_bytes)
+    }
+
+    /// Writes a job's block to the WAL, and frees the memory of its batches.
+    pub fn finish_spill(&mut self, result: SpillResult) -> Result<(), StoreError> {
+        self.change_tail(|tail, wal, _| tail.finish_spill(wal, result))
+    }
+
     /// Does one bounded step of background work, and returns whether more is ready. It is cheap
     /// when there is none; call it after each sync.
     pub fn maintain(&mut self) -> Result<bool, StoreError> {
@@ -345,7 +359,12 @@ impl Storage {
             tail.release_unused_batches(&mut storage.wal);
             storage.wal.write_watermark()?;
             storage.sequence += u64::from(tail.reattach_runs(&mut storage.wal)?);
-            tail.spill_block(&mut storage.wal, storage.tail_memory_bytes)
+            let limit = storage.tail_memory_bytes.saturating_mul(FORCED_SPILL_RATIO);
+            let Some(job) = tail.begin_spill(limit) else {
+                return Ok(false);
+            };
+            tail.finish_spill(&mut storage.wal, job.run())
+                .map(|()| true)
         })?;
         self.sequence += u64::from(has_spilled);
         if !has_spilled && self.wal.needs_compaction() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kumo_chain::ChainState;
 use kumo_log::batch::{self, Batch, RunInfo};
 use kumo_log::{LogId, codec};
-use kumo_order::{BatchId, BatchLoader, BlockSummary, Graph, Insertion};
+use kumo_order::{BatchId, BatchLoader, Block, BlockSummary, Graph, Insertion, SpillPlan};
 
 use crate::error::StoreError;
 use crate::wal::{BlockHeader, RecordChange, StoredBatch, Wal};
@@ -22,8 +22,38 @@ pub(crate) struct Tail {
     /// The batches that have a detached run, by WAL id.
     pins: BTreeMap<u64, Pin>,
     reattached_ranges: Vec<(LogId, Range<u64>)>,
+    spill_count: u64,
+    is_spilling: bool,
     /// The first failure to read a block, on any thread.
     load_failure: Arc<OnceLock<String>>,
+}
+
+/// Merges and compresses the oldest unconfirmed batches, on any thread.
+#[must_use = "pass the job's result to Storage::finish_spill"]
+pub struct SpillJob {
+    number: u64,
+    plan: SpillPlan,
+}
+
+/// The block that a [`SpillJob`] encoded.
+#[derive(Debug)]
+pub struct SpillResult {
+    number: u64,
+    block: Block,
+    summary: Bytes,
+}
+
+impl SpillJob {
+    /// Encodes the block.
+    pub fn run(self) -> SpillResult {
+        let (number, block) = (self.number, self.plan.encode());
+        let summary = codec::encode(&block.summary).into();
+        SpillResult {
+            number,
+            block,
+            summary,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -56,6 +86,8 @@ impl Tail {
             detached_runs: BTreeMap::new(),
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
+            spill_count: 0,
+            is_spilling: false,
             load_failure: Arc::default(),
         };
         for stored in wal.iter_batches().cloned().collect::<Vec<_>>() {
@@ -85,25 +117,42 @@ impl Tail {
         }
     }
 
-    /// Replaces the oldest batches in memory with one block, if they exceed `memory_bytes`.
-    /// Returns whether it did.
-    pub fn spill_block(&mut self, wal: &mut Wal, memory_bytes: usize) -> Result<bool, StoreError> {
-        let Some(plan) = self.graph.plan_spill(memory_bytes) else {
-            return Ok(false);
-        };
-        let block = plan.encode();
+    /// Chooses the oldest batches for one block, if those in memory exceed `memory_bytes`. It
+    /// supersedes any outstanding job.
+    pub fn begin_spill(&mut self, memory_bytes: usize) -> Option<SpillJob> {
+        let plan = self.graph.plan_spill(memory_bytes)?;
+        let number = self.spill_count;
+        (self.spill_count, self.is_spilling) = (number + 1, true);
+        Some(SpillJob { number, plan })
+    }
+
+    pub fn is_spilling(&self) -> bool {
+        self.is_spilling
+    }
+
+    /// Replaces the batches of a job with their block, unless the job is superseded.
+    pub fn finish_spill(&mut self, wal: &mut Wal, result: SpillResult) -> Result<(), StoreError> {
+        let SpillResult {
+            number,
+            block,
+            summary,
+        } = result;
+        if number + 1 != self.spill_count {
+            return Ok(());
+        }
+        self.is_spilling = false;
         let ids = block.first_id.0..=block.id.0;
         let header = BlockHeader {
             first_id: block.first_id.0,
             retained_ids: self.pins.range(ids.clone()).map(|(id, _)| *id).collect(),
-            summary: codec::encode(&block.summary).into(),
+            summary,
         };
         let stored = wal.append_block(block.id.0, header, &block.bytes)?;
         for (_, pin) in self.pins.range_mut(ids) {
             pin.is_released = true;
         }
         self.graph.finish_spill(&block, self.create_loader(stored));
-        Ok(true)
+        Ok(())
     }
 
     /// Appends each detached run whose gap has been filled. Returns whether it wrote anything.

@@ -105,6 +105,14 @@ impl WriteLedger {
         }
     }
 
+    /// Notes that the disk of `node` was copied. The copy may keep an unsynced write that the
+    /// original loses together with its idempotency key, so a retry could repeat it.
+    pub fn record_disk_copy(&mut self, node: NodeId) {
+        for write in self.writes.iter_mut().filter(|write| write.node == node) {
+            write.can_retry &= matches!(write.state, WriteState::Saved(_));
+        }
+    }
+
     /// Checks an order that follows `lengths` and every entry confirmed within them.
     pub fn check_order(
         &self,

@@ -1,10 +1,12 @@
 //! Clients' requests, and the checks on their replies (P1 and P5).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use kumo_chain::{Change, Member, Role};
-use kumo_log::{Hash, Keypair};
+use kumo_log::{Hash, Keypair, batch::Batch};
 use kumo_replica::{Idempotency, Input, Reply, Request, RequestError, RequestId};
+use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use rand::RngExt;
 
@@ -13,6 +15,9 @@ use super::{Cluster, NodeId};
 use crate::checker::{Write, format_tag};
 use crate::violation::{ensure, violation};
 use crate::{Defect, Violation, WriteId, WriteState};
+
+const COMMAND_ID: RequestId = RequestId(0);
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request that awaits its reply.
 #[derive(Debug)]
@@ -100,6 +105,33 @@ impl Cluster {
         self.send_request(write)
     }
 
+    /// Vouches for the disk of the running `node`, as its operator would.
+    pub fn trust_disk(&mut self, node: NodeId) -> Result<(), Violation> {
+        self.run_command(node, Request::TrustDisk).map(drop)
+    }
+
+    /// Gives `batch` to the running `node` as a record of a bundle, and returns the reply.
+    pub fn import_batch(
+        &mut self,
+        node: NodeId,
+        batch: &Batch,
+    ) -> Result<Result<(), RequestError>, Violation> {
+        let record = Message::Batch(batch.bytes().clone()).encode();
+        self.run_command(node, Request::ImportRecord(record))
+    }
+
+    /// Sends a request that is not a write, and runs until its reply.
+    fn run_command(
+        &mut self,
+        node: NodeId,
+        request: Request,
+    ) -> Result<Result<(), RequestError>, Violation> {
+        let id = COMMAND_ID;
+        self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))?;
+        self.run_until(COMMAND_TIMEOUT, |cluster| cluster.command_reply.is_some())?;
+        Ok(self.command_reply.take().unwrap_or(Ok(())))
+    }
+
     /// What the client of `write` knows.
     pub fn get_write_state(&self, write: WriteId) -> &WriteState {
         &self.checker.ledger.get(write).state
@@ -132,6 +164,10 @@ impl Cluster {
         id: RequestId,
         reply: Result<Reply, RequestError>,
     ) -> Result<(), Violation> {
+        if id == COMMAND_ID {
+            self.command_reply = Some(reply.map(drop));
+            return Ok(());
+        }
         let request = self.get_process(node).requests.remove(&id);
         let request = request.ok_or_else(|| violation!(Robustness, "{id:?} is answered twice"))?;
         let write = request.write;

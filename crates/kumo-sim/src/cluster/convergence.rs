@@ -192,7 +192,7 @@ impl Cluster {
         self.excuse_read_failure(node, result.map(|()| true))
     }
 
-    fn log_statuses(&self) {
+    pub(crate) fn log_statuses(&self) {
         for (node, state) in self.nodes.iter().enumerate() {
             let Some(process) = &state.process else {
                 continue;

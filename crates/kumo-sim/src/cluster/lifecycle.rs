@@ -86,7 +86,8 @@ impl Cluster {
     }
 
     /// Copies the data directory of `node` at one instant.
-    pub fn back_up_disk(&self, node: NodeId) -> Backup {
+    pub fn back_up_disk(&mut self, node: NodeId) -> Backup {
+        self.checker.ledger.record_disk_copy(node);
         let state = &self.nodes[node];
         let writes = self.checker.ledger.writes.iter().enumerate();
         let saved = writes
@@ -157,16 +158,7 @@ impl Cluster {
 
     /// Adds a stopped machine with the key of `node` and a copy of its data directory.
     pub fn clone_node(&mut self, node: NodeId) -> NodeId {
-        // The original may lose an unsynced write that the clone keeps, so a retry could repeat it.
-        for write in self
-            .checker
-            .ledger
-            .writes
-            .iter_mut()
-            .filter(|write| write.node == node)
-        {
-            write.can_retry &= matches!(write.state, WriteState::Saved(_));
-        }
+        self.checker.ledger.record_disk_copy(node);
         let original = &self.nodes[node];
         let clone = Node {
             genesis: original.genesis.clone(),

@@ -15,7 +15,7 @@ use std::time::Duration;
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, Keypair};
-use kumo_replica::Status;
+use kumo_replica::{RequestError, Status};
 use kumo_store::Storage;
 use kumo_view::{Application, ViewHandle};
 use rand::{RngExt, SeedableRng};
@@ -73,6 +73,7 @@ pub struct Cluster {
     queue: BTreeMap<(Duration, u64), Event>,
     /// Orders events of equal time, and numbers processes and requests.
     event_number: u64,
+    command_reply: Option<Result<(), RequestError>>,
 }
 
 impl Cluster {
@@ -111,6 +112,7 @@ impl Cluster {
             now: Duration::ZERO,
             queue: BTreeMap::new(),
             event_number: 0,
+            command_reply: None,
         };
         cluster.schedule_at(Duration::ZERO, Event::UpdateTopology);
         (0..node_count).try_for_each(|node| cluster.start_node(node))?;
@@ -130,6 +132,11 @@ impl Cluster {
     /// What has happened so far.
     pub fn statistics(&self) -> &Statistics {
         &self.statistics
+    }
+
+    /// The key of `node`, with which a test can sign what no honest node would.
+    pub fn get_keypair(&self, node: NodeId) -> &Keypair {
+        &self.nodes[node].keypair
     }
 
     /// The status of `node`, if it runs.

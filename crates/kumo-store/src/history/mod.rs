@@ -236,7 +236,8 @@ impl History {
             return Ok(());
         };
         let file_system = &*self.reader.file_system;
-        if self.reader.durable_checkpoint_count() < info.indexes.end || info.indexes.is_empty() {
+        let is_empty = info.indexes.is_empty();
+        if self.reader.durable_checkpoint_count() < info.indexes.end || is_empty {
             let file = SyncTarget::File(active.file.clone());
             for target in [file, SyncTarget::Directory(DIRECTORY)] {
                 target.sync(file_system).map_err(StoreError::into_stopped)?;
@@ -255,6 +256,14 @@ impl History {
             .retain(|other| other.get_sort_key() != info.get_sort_key());
         catalog.segments.push(info);
         catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
+        drop(catalog);
+        // The next segment may reuse the name of an empty one, and must not replace it on disk.
+        if is_empty {
+            let directory = SyncTarget::Directory(DIRECTORY);
+            directory
+                .sync(file_system)
+                .map_err(StoreError::into_stopped)?;
+        }
         Ok(())
     }
 

@@ -109,22 +109,27 @@ impl Recovery<'_> {
             return self.keep_earlier_segment(info);
         }
         let file = FrameFile::open(self.file_system, &info.format_path())?;
+        let is_active = info.kind == SegmentKind::Active;
         let chain = self.chain.clone().filter(|_| {
             info.indexes.start == checkpoint_count && info.kind != SegmentKind::Backfilled
         });
         let Some(chain) = chain else {
-            return self.quarantine_segment(&info);
+            return self.quarantine_file(file.get_path(), is_active);
         };
-        let is_active = info.kind == SegmentKind::Active;
         let replay = replay_frames(&file, chain, self.durable_count.max(info.indexes.end))?;
         info.indexes.end = replay.chain.checkpoint_count();
         info.positions.end = replay.chain.confirmed_length();
         self.catalog.damaged_indexes.extend(replay.damaged_indexes);
         self.chain = Some(replay.chain);
 
+        let has_state = segment::read_state(&file)?.is_some();
+        if info.indexes.is_empty() && !has_state {
+            // Sealing it could replace an equally named segment that has the only chain state.
+            return self.quarantine_file(file.get_path(), is_active);
+        }
         // After damage the file is sealed whole, because the rest of it may be the only copy.
         let is_intact = info.indexes.end >= self.durable_count;
-        if !(is_active && is_last && is_intact && segment::read_state(&file)?.is_some()) {
+        if !(is_active && is_last && is_intact && has_state) {
             return self.seal_segment(&file, info);
         }
         if replay.end_offset < info.byte_count {
@@ -151,14 +156,13 @@ impl Recovery<'_> {
     }
 
     /// Takes a segment that does not connect to the chain out of use. An unsynced one is removed.
-    fn quarantine_segment(&mut self, info: &SegmentInfo) -> Result<(), StoreError> {
-        let path = info.format_path();
-        if self.get_checkpoint_count() >= self.durable_count && info.kind == SegmentKind::Active {
-            return self.file_system.remove_file(&path).context("remove", &path);
+    fn quarantine_file(&self, path: &str, is_active: bool) -> Result<(), StoreError> {
+        if self.get_checkpoint_count() >= self.durable_count && is_active {
+            return self.file_system.remove_file(path).context("remove", path);
         }
         let new_path = format!("{path}.damaged");
-        let renaming = self.file_system.rename_file(&path, &new_path);
-        renaming.context("rename", &path)
+        let renaming = self.file_system.rename_file(path, &new_path);
+        renaming.context("rename", path)
     }
 }
 

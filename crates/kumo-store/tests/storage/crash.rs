@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kumo_store::{MemoryFileSystem, RecordChange, Storage, StoreError, SyncJob};
+use kumo_store::{MemoryFileSystem, RecordChange, SpillJob, Storage, StoreError, SyncJob};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -28,7 +28,7 @@ fn capture_state(storage: &Storage) -> State {
 
 fn run_random_step(
     storage: &mut Storage,
-    job: &mut Option<SyncJob>,
+    (job, spill_job): &mut (Option<SyncJob>, Option<SpillJob>),
     random: &mut ChaCha8Rng,
 ) -> Result<(), StoreError> {
     let key = [b'k', random.random_range(0..6)];
@@ -48,7 +48,14 @@ fn run_random_step(
         15 => storage.prune_history(count.saturating_sub(4)),
         16..20 => storage.change_records(vec![put]),
         20..23 => storage.delete_record(&key),
-        23..31 => storage.maintain().map(drop),
+        23..26 => match spill_job.take() {
+            Some(job) => storage.finish_spill(job.run()),
+            None => {
+                *spill_job = storage.begin_spill();
+                Ok(())
+            }
+        },
+        26..32 => storage.maintain().map(drop),
         _ => match job.take() {
             Some(job) => storage.finish_sync(job.run()).map(drop),
             None => {
@@ -66,14 +73,14 @@ fn run_until_crash(
     random: &mut ChaCha8Rng,
 ) -> Vec<State> {
     let mut states = BTreeMap::from([(0, capture_state(&storage))]);
-    let mut job = None;
+    let mut jobs = (None, None);
     for _ in 0..300 {
         disk.set_free_bytes(
             random
                 .random_bool(0.05)
                 .then(|| random.random_range(0..200)),
         );
-        let result = run_random_step(&mut storage, &mut job, random);
+        let result = run_random_step(&mut storage, &mut jobs, random);
         states.insert(storage.sequence(), capture_state(&storage));
         if disk.has_crashed() {
             break;

@@ -152,6 +152,9 @@ pub fn save_checkpoints(storage: &mut Storage, indexes: Range<u64>) {
 }
 
 pub fn finish_maintenance(storage: &mut Storage) {
+    while let Some(job) = storage.begin_spill() {
+        storage.finish_spill(job.run()).unwrap();
+    }
     while storage.maintain().unwrap() || storage.needs_sync() {
         storage.sync_now().unwrap();
     }

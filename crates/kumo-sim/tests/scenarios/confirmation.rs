@@ -1,0 +1,158 @@
+//! Quorums, idle clusters and confirmers that lose state (Autobase, etcd).
+
+use kumo_replica::ConfirmerState;
+use kumo_sim::Cluster;
+
+use crate::support::*;
+
+#[test]
+fn the_last_write_is_confirmed_and_afterwards_no_log_grows() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    for node in [3, 0] {
+        confirm_write(&mut cluster, node)?;
+        run_seconds(&mut cluster, 2)?;
+        let chain = cluster.chain().clone();
+        run_seconds(&mut cluster, 60)?;
+        assert_eq!(cluster.chain(), &chain);
+        for node in 0..4 {
+            assert_eq!(read_view(&cluster, node).length(), chain.confirmed_length());
+            assert_eq!(
+                cluster
+                    .get_storage(node)
+                    .unwrap()
+                    .graph()
+                    .unwrap()
+                    .memory_bytes(),
+                0
+            );
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn each_majority_of_five_confirms_while_the_rest_are_offline() -> TestResult {
+    let mut cluster = start_cluster(5, 1)?;
+    for round in 0..5 {
+        let offline = [round, (round + 1) % 5];
+        cluster.heal_network();
+        cluster.isolate_nodes(&offline);
+        let minority_write = save_operations(&mut cluster, round, &[PUT])?;
+        confirm_write(&mut cluster, 5)?;
+        assert!(!cluster.is_confirmed(minority_write));
+    }
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn separated_minorities_confirm_nothing_and_converge_after_healing() -> TestResult {
+    let mut cluster = start_cluster(4, 2)?;
+    cluster.isolate_nodes(&[0, 1, 4]);
+    let count = cluster.chain().checkpoint_count();
+    for node in 0..6 {
+        save_operations(&mut cluster, node, &[PUT])?;
+        run_seconds(&mut cluster, 3)?;
+    }
+    assert_eq!(cluster.chain().checkpoint_count(), count);
+    assert!((0..6).all(|node| !get_status(&cluster, node).has_quorum));
+    assert_eq!(
+        read_view(&cluster, 4).digest(),
+        read_view(&cluster, 0).digest()
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn fifteen_confirmers_confirm_with_seven_stopped_and_not_with_eight() -> TestResult {
+    let mut cluster = start_cluster(15, 1)?;
+    (0..7).for_each(|hub| cluster.stop_node(hub, false));
+    confirm_write(&mut cluster, 15)?;
+    cluster.stop_node(7, false);
+    let write = save_operations(&mut cluster, 15, &[PUT])?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(!cluster.is_confirmed(write));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn the_hub_shared_by_two_quorums_does_not_vote_after_a_wipe_or_a_restore() -> TestResult {
+    for is_wipe in [true, false] {
+        let mut cluster = start_cluster(3, 0)?;
+        let backup = cluster.back_up_disk(1);
+        cluster.isolate_nodes(&[2]);
+        confirm_write(&mut cluster, 0)?;
+        if is_wipe {
+            cluster.wipe_disk(1)
+        } else {
+            cluster.restore_disk(1, &backup)
+        }
+        cluster.heal_network();
+        cluster.isolate_nodes(&[0]);
+        cluster.start_node(1)?;
+        let write = save_operations(&mut cluster, 2, &[PUT])?;
+        run_seconds(&mut cluster, 20)?;
+        assert!(!cluster.is_confirmed(write) && cluster.get_view(1).is_none());
+        assert_eq!(
+            get_status(&cluster, 1).confirmer_state,
+            Some(ConfirmerState::Recovering)
+        );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn after_every_hub_reboots_confirmation_waits_for_all_or_for_trusted_disks() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    confirm_write(&mut cluster, 0)?;
+    (0..3).for_each(|hub| cluster.stop_node(hub, true));
+    (0..2).try_for_each(|hub| restart_node(&mut cluster, hub, true))?;
+    let write = save_operations(&mut cluster, 0, &[PUT])?;
+    run_seconds(&mut cluster, 20)?;
+    assert!(!cluster.is_confirmed(write) && get_status(&cluster, 0).confirmation_wait.is_some());
+    (0..2).try_for_each(|hub| cluster.trust_disk(hub))?;
+    wait_until_confirmed(&mut cluster, write)?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_leader_with_a_full_disk_does_not_stop_confirmation() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    let leader = find_leader(&cluster);
+    cluster.set_free_bytes(leader, Some(0));
+    confirm_write(&mut cluster, (leader + 1) % 3)?;
+    assert!(cluster.get_view(leader).is_some());
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_whose_hub_has_a_full_disk_is_confirmed_once_space_returns() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    cluster.set_free_bytes(0, Some(0));
+    let write = save_operations(&mut cluster, 1, &[PUT])?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(!cluster.is_confirmed(write));
+    cluster.set_free_bytes(0, None);
+    wait_until_confirmed(&mut cluster, write)
+}
+
+#[test]
+fn a_leader_that_cannot_hear_is_replaced() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    let leader = find_leader(&cluster);
+    let followers = [(leader + 1) % 3, (leader + 2) % 3];
+    followers
+        .iter()
+        .for_each(|follower| cluster.block_direction(*follower, leader));
+    confirm_write(&mut cluster, followers[0])?;
+    assert_ne!(
+        get_status(&cluster, followers[0]).leader,
+        Some(format!("node-{leader}"))
+    );
+    finish_scenario(&mut cluster)
+}
+
+fn find_leader(cluster: &Cluster) -> usize {
+    let name = get_status(cluster, 0).leader.unwrap();
+    name.strip_prefix("node-").unwrap().parse().unwrap()
+}

@@ -1,0 +1,128 @@
+//! Wiped, restored, cloned and forked writers (SSB, Hypercore, Mapeo, go-ssb, ODK).
+
+use std::time::Duration;
+
+use kumo_sim::{ClusterConfig, WriteState};
+
+use crate::support::*;
+
+#[test]
+fn a_wiped_device_writes_again_and_its_earlier_writes_stay() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    let first = confirm_write(&mut cluster, 3)?;
+    cluster.wipe_disk(3);
+    restart_node(&mut cluster, 3, true)?;
+    cluster.isolate_nodes(&[3]);
+    let second = save_operations(&mut cluster, 3, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    assert!(cluster.is_confirmed(first) && cluster.is_confirmed(second));
+    Ok(())
+}
+
+#[test]
+fn a_restored_device_writes_offline_and_both_branches_are_kept() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    confirm_write(&mut cluster, 3)?;
+    let backup = cluster.back_up_disk(3);
+    let lost_locally = confirm_write(&mut cluster, 3)?;
+    cluster.isolate_nodes(&[3]);
+    cluster.restore_disk(3, &backup);
+    restart_node(&mut cluster, 3, false)?;
+    assert_eq!(find_receipt(&cluster, 3, lost_locally), None);
+    let offline = save_operations(&mut cluster, 3, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    assert!(find_receipt(&cluster, 3, lost_locally).is_some() && cluster.is_confirmed(offline));
+    assert!(cluster.is_member(3));
+    Ok(())
+}
+
+#[test]
+fn a_copied_data_directory_writes_through_another_hub_and_both_branches_are_kept() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    confirm_write(&mut cluster, 3)?;
+    let clone = cluster.clone_node(3);
+    cluster.isolate_nodes(&[0, clone]);
+    restart_node(&mut cluster, clone, false)?;
+    let on_clone = save_operations(&mut cluster, clone, &[PUT, PUT])?;
+    confirm_write(&mut cluster, 3)?;
+    assert!(!cluster.is_confirmed(on_clone));
+    finish_scenario(&mut cluster)?;
+    assert!(cluster.is_confirmed(on_clone) && cluster.is_member(3));
+    Ok(())
+}
+
+#[test]
+fn a_forked_writer_is_removed_and_writes_that_depend_on_either_branch_stay() -> TestResult {
+    let mut cluster = start_cluster(3, 3)?;
+    cluster.stop_node(3, false);
+    let clone = cluster.fork_node(3)?;
+    cluster.isolate_nodes(&[0, 4, clone]);
+    wait_until_readable(&mut cluster, 3)?;
+    wait_until_readable(&mut cluster, clone)?;
+    run_seconds(&mut cluster, 6)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, 3)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, 4, losing).is_some()
+    })?;
+    let dependents = [
+        save_operations(&mut cluster, 4, &[PUT])?,
+        save_operations(&mut cluster, 5, &[PUT])?,
+    ];
+    finish_scenario(&mut cluster)?;
+    assert!(dependents.iter().all(|write| cluster.is_confirmed(*write)));
+    assert!(!cluster.is_confirmed(losing) && !cluster.is_member(3));
+    assert_eq!(
+        cluster
+            .chain()
+            .logs()
+            .values()
+            .filter(|log| log.is_closed)
+            .count(),
+        1
+    );
+    Ok(())
+}
+
+#[test]
+fn no_entry_reaches_a_peer_before_its_fsync() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.max_sync_delay = Duration::from_millis(500);
+    let mut cluster = start_cluster_with(config)?;
+    for _ in 0..20 {
+        let writes: Vec<_> = (0..32)
+            .map(|_| cluster.write_operations(1, &[PUT], false))
+            .collect::<Result<_, _>>()?;
+        cluster.run_for(Duration::from_millis(100))?;
+        for write in writes {
+            assert!(
+                !cluster.is_confirmed(write)
+                    || *cluster.get_write_state(write) != WriteState::Pending
+            );
+        }
+        restart_node(&mut cluster, 1, true)?;
+    }
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_retry_after_a_crash_at_any_call_saves_the_write_once() -> TestResult {
+    // Node 0 is a leader, which may propose its own entries before they are durable.
+    for (hub_count, node) in [(1, 0), (1, 1), (3, 0), (3, 1), (3, 2)] {
+        let mut cluster = start_cluster(hub_count, 1)?;
+        let mut expected_quantity = 0;
+        for (call_count, is_power_loss) in (0..12).flat_map(|count| [(count, false), (count, true)])
+        {
+            cluster.crash_after_calls(node, call_count, is_power_loss);
+            let write =
+                cluster.write_operations(node, &[format_stock_operation("receive", 1)], false)?;
+            run_seconds(&mut cluster, 1)?;
+            cluster.converge()?;
+            cluster.retry_write(write)?;
+            cluster.converge()?;
+            expected_quantity += 1;
+            assert_eq!(sum_stock(&cluster, node, "north"), expected_quantity);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,12 @@
+//! Scripted scenarios, from public bug reports of similar systems and from Autobase's test suite.
+//!
+//! The cluster checks every promise after each step, so a test asserts only what is specific to it.
+
+mod confirmation;
+mod identity;
+mod ledger;
+mod membership;
+mod ordering;
+mod replication;
+mod restart;
+mod support;

@@ -1,0 +1,149 @@
+//! Restarts, power loss and damaged disks (Autobase, etcd).
+
+use kumo_replica::{ConfirmerState, RequestError};
+use kumo_sim::{ClusterConfig, WriteState};
+
+use crate::support::*;
+
+#[test]
+fn repeated_restarts_keep_confirmed_unconfirmed_and_cross_linked_entries_in_order() -> TestResult {
+    let mut cluster = start_cluster(1, 2)?;
+    confirm_write(&mut cluster, 1)?;
+    cluster.isolate_nodes(&[1, 2]);
+    for round in 0..6 {
+        save_operations(&mut cluster, 2, &[PUT; 2])?;
+        run_seconds(&mut cluster, 6)?;
+        save_operations(&mut cluster, 1, &[PUT])?;
+        let digest = read_view(&cluster, 1).digest();
+        restart_node(&mut cluster, 1, round % 2 == 0)?;
+        assert_eq!(read_view(&cluster, 1).digest(), digest);
+    }
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_write_directly_after_the_start_is_refused_as_catching_up_and_saves_nothing() -> TestResult {
+    let mut cluster = start_cluster(1, 0)?;
+    confirm_write(&mut cluster, 0)?;
+    cluster.stop_node(0, false);
+    cluster.start_node(0)?;
+    let write = cluster.write_operations(0, &[PUT], false)?;
+    assert_eq!(
+        wait_for_reply(&mut cluster, write)?,
+        WriteState::Refused(RequestError::CatchingUp)
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_power_loss_at_any_call_while_applying_gives_the_view_of_a_full_replay() -> TestResult {
+    for call_count in 0..40 {
+        let mut config = ClusterConfig::new(1, 1);
+        (
+            config.view.unflushed_bytes,
+            config.view.overlay_bytes,
+            config.view.step_entry_count,
+        ) = (0, 300, 2);
+        (
+            config.storage.history_segment_checkpoints,
+            config.storage.tail_memory_bytes,
+        ) = (2, 0);
+        let mut cluster = start_cluster_with(config)?;
+        cluster.isolate_nodes(&[1]);
+        save_operations(
+            &mut cluster,
+            1,
+            &vec![format_stock_operation("receive", 1); 10],
+        )?;
+        for _ in 0..10 {
+            save_operations(&mut cluster, 0, &[format_stock_operation("receive", 1)])?;
+        }
+        cluster.crash_after_calls(1, call_count, true);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 7)?;
+        finish_scenario(&mut cluster)?;
+        assert_eq!(sum_stock(&cluster, 1, "north"), 20);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_corrupt_view_store_is_rebuilt_offline() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.view.unflushed_bytes = 0;
+    let mut cluster = start_cluster_with(config)?;
+    save_operations(&mut cluster, 0, &[format_stock_operation("receive", 7)])?;
+    cluster.converge()?;
+    run_seconds(&mut cluster, 10)?;
+    cluster.isolate_nodes(&[1]);
+    cluster.stop_node(1, false);
+    cluster.corrupt_view(1);
+    restart_node(&mut cluster, 1, false)?;
+    assert_eq!(sum_stock(&cluster, 1, "north"), 7);
+    Ok(())
+}
+
+#[test]
+fn damaged_history_is_refetched_on_a_hub_and_on_a_device() -> TestResult {
+    for (seed, node) in (0..12).flat_map(|seed| [(seed, 0), (seed, 3)]) {
+        let mut config = ClusterConfig {
+            seed,
+            ..ClusterConfig::new(3, 1)
+        };
+        config.storage.history_segment_checkpoints = 2;
+        let mut cluster = start_cluster_with(config)?;
+        for _ in 0..8 {
+            confirm_write(&mut cluster, node)?;
+        }
+        cluster.flip_bit(node, "history/");
+        if seed % 2 == 0 {
+            cluster.stop_node(node, false);
+        }
+        finish_scenario(&mut cluster)?;
+        let view = read_view(&cluster, node);
+        assert_eq!(
+            view.read_history(0, 1000).unwrap().len() as u64,
+            view.length()
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_confirmer_with_a_damaged_wal_reports_it_and_is_recovering() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    for _ in 0..20 {
+        confirm_write(&mut cluster, 0)?;
+    }
+    cluster.isolate_nodes(&[0]);
+    cluster.stop_node(0, false);
+    cluster.flip_bit(0, "wal/");
+    cluster.start_node(0)?;
+    run_seconds(&mut cluster, 1)?;
+    let status = get_status(&cluster, 0);
+    assert_eq!(status.confirmer_state, Some(ConfirmerState::Recovering));
+    assert!(
+        status
+            .problems
+            .iter()
+            .any(|problem| problem.contains("damaged")),
+        "{status:?}"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_with_a_full_disk_refuses_writes_and_still_starts_and_serves_reads() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    let saved = confirm_write(&mut cluster, 1)?;
+    cluster.set_free_bytes(1, Some(0));
+    let write = cluster.write_operations(1, &[PUT], false)?;
+    let state = wait_for_reply(&mut cluster, write)?;
+    assert!(
+        matches!(state, WriteState::Refused(RequestError::Storage(_))),
+        "{state:?}"
+    );
+    restart_node(&mut cluster, 1, false)?;
+    assert!(find_receipt(&cluster, 1, saved).is_some());
+    finish_scenario(&mut cluster)
+}
