@@ -421,13 +421,19 @@ impl Engine {
     }
 
     fn offer_partial_messages(&self, link: LinkId) {
-        if self.topology.is_mutual(link) {
+        let is_member = |link: &Link| self.topology.members().members.contains(&link.peer);
+        if self.links.get(&link).is_some_and(is_member) {
             let prefixes = self
                 .resources
                 .partial_messages
                 .lock()
                 .list_prefixes(self.get_time());
             for prefix in prefixes {
+                tracing::debug!(
+                    link = link.0,
+                    length = prefix.length,
+                    "offering a partial message"
+                );
                 self.send_command(link, Command::Offer(prefix));
             }
         }

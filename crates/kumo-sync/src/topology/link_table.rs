@@ -23,6 +23,8 @@ const UNKNOWN_LINK_MIN_LIFETIME: Duration = Duration::from_secs(5);
 const LINGER_TIME: Duration = Duration::from_millis(200);
 /// Two connections between the same nodes that open within this time are simultaneous dials.
 const SIMULTANEOUS_DIAL_TIME: Duration = Duration::from_secs(3);
+/// How long a peer's first status may take before it counts as late.
+const FIRST_STATUS_DELAY: Duration = Duration::from_secs(3);
 /// A link that ends sooner than this counts as a failed dial.
 const MIN_USEFUL_LIFETIME: Duration = Duration::from_secs(1);
 /// The most links that a confirmer with no majority keeps to the devices of one better group.
@@ -60,6 +62,11 @@ impl Link {
             && other.path.len() > 1
             && !other.contains(&route.path[0].key);
         is_bridge.then_some(other.group)
+    }
+
+    /// Whether the peer's first status is so late that an equal route on another link is preferable.
+    pub fn is_status_late(&self, now: Duration) -> bool {
+        self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY
     }
 
     pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
@@ -142,7 +149,8 @@ impl LinkTable {
     pub fn find_duplicate(&self, link: LinkId, own_key: PublicKey) -> Option<LinkId> {
         let state = self.get(link)?;
         let other = self.iter().find(|(other_link, other)| {
-            *other_link != link && other.peer == state.peer && other.received.is_some()
+            let is_established = other.received.is_some() || other.kind.is_some();
+            *other_link != link && other.peer == state.peer && is_established
         })?;
         let mut pair = [(link, state), other];
         pair.sort_by_key(|(link, state)| (state.connected_at, *link));
@@ -212,8 +220,8 @@ impl Topology {
             *count <= MAX_BRIDGE_LINKS
         });
         let need = match &state.received {
+            _ if self.upstream == Some(link) => Need::Upstream,
             None => Need::Undecided,
-            Some(_) if self.upstream == Some(link) => Need::Upstream,
             Some(_) if is_mesh => Need::Other,
             // A peer that knows this node as a member may have the checkpoints that enrol itself.
             Some(status) if !is_member && status.route.is_some() => Need::Other,

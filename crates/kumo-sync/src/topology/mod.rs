@@ -15,7 +15,7 @@ mod route;
 mod search;
 mod targets;
 
-use std::{collections::VecDeque, time::Duration};
+use std::{borrow::Cow, collections::VecDeque, time::Duration};
 
 use kumo_log::PublicKey;
 
@@ -24,7 +24,7 @@ pub use link_table::{MAX_UNKNOWN_INBOUND_LINKS, UNKNOWN_LINK_LIFETIME};
 pub use route::{Group, MAX_PATH_LENGTH, SiteId, Status};
 pub use targets::AddressSource;
 
-use dialer::Dialer;
+use dialer::{Dialer, Purpose};
 use link_table::LinkTable;
 use route::{Hop, Route};
 use search::Search;
@@ -218,7 +218,7 @@ impl Topology {
                 false => state.get_dial_result(now, &self.members),
             };
             self.targets.record_result(now, address, result);
-            if result == DialResult::Redundant && state.purpose == Some(dialer::Purpose::Probe) {
+            if result == DialResult::Redundant && state.purpose == Some(Purpose::Probe) {
                 self.dialer.charge_redundant_probe(now);
             }
         }
@@ -286,13 +286,6 @@ impl Topology {
         }
     }
 
-    fn get_preferred_hub(&mut self) -> Option<Address> {
-        let hubs = self
-            .hubs
-            .get_or_insert_with(|| self.targets.list_hubs(self.node.site));
-        hubs.first().cloned()
-    }
-
     fn restart_probing(&mut self) {
         self.targets.forget_results(DialResult::Redundant);
         self.dialer.reset_probe_debt();
@@ -301,7 +294,7 @@ impl Topology {
     fn select_route(&mut self, now: Duration) {
         let (upstream, route) = match self.is_confirmer() {
             true => (None, self.build_confirmer_route()),
-            false => self.select_device_route(),
+            false => self.select_device_route(now),
         };
         if route.group != self.route.group {
             // Peers that were in this node's group may not be in the new one.
@@ -331,19 +324,44 @@ impl Topology {
         Route { group, path }
     }
 
-    fn select_device_route(&mut self) -> (Option<LinkId>, Route) {
-        let preferred_hub = self.get_preferred_hub();
+    fn select_device_route(&self, now: Duration) -> (Option<LinkId>, Route) {
         let is_relay = self.is_relay();
         let candidates = self.links.iter().filter_map(|(link, state)| {
-            let route = state.get_route(&self.members)?;
+            let route = match state.get_route(&self.members) {
+                Some(route) => Cow::Borrowed(route),
+                None => Cow::Owned(self.assume_hub_route(link)?),
+            };
             let rank = route.rank_for(&self.node, is_relay)?;
-            let is_preferred = state.dialed.is_some() && state.dialed == preferred_hub;
+            // Between equal routes, only a deliberate move to the preferred hub is worth a change.
+            let is_rebalance = state.purpose == Some(Purpose::Shortcut);
             let is_current = self.upstream == Some(link);
-            Some(((rank, !is_preferred, !is_current), link, route))
+            let is_late = state.is_status_late(now);
+            Some(((rank, is_late, !is_rebalance, !is_current), link, route))
         });
         match candidates.min_by_key(|(order, ..)| *order) {
             Some((_, link, route)) => (Some(link), route.extend(self.node.clone())),
             None => (None, Route::start_group(self.node.clone())),
         }
+    }
+
+    /// The route that a hub is expected to announce on `link`. A device that has no hub uses the
+    /// link at once, which saves one round trip whenever its uplink returns.
+    fn assume_hub_route(&self, link: LinkId) -> Option<Route> {
+        let state = self.links.get(link)?;
+        let has_no_hub = matches!(self.route.group, Group::Hubless(_));
+        let is_expected = state.received.is_none()
+            && (has_no_hub || self.upstream == Some(link))
+            && self.members.confirmers.contains(&state.peer)
+            && self.links.by_peer.get(&state.peer) == Some(&link);
+        let address = state.dialed.as_ref().filter(|_| is_expected)?;
+        let hub = Hop {
+            key: state.peer,
+            site: self.targets.by_address.get(address)?.site?,
+            address: None,
+        };
+        Some(Route {
+            group: Group::Majority,
+            path: vec![hub],
+        })
     }
 }

@@ -85,6 +85,8 @@ impl Topology {
     }
 
     pub(super) fn update_dials(&mut self, now: Duration) {
+        self.hubs
+            .get_or_insert_with(|| self.targets.list_hubs(self.node.site));
         let shortcut = self.find_shortcut(now);
         let mut purposes = self.list_purposes();
         if shortcut.is_some() {
@@ -125,7 +127,9 @@ impl Topology {
             };
             purposes.insert(Purpose::Site, delay);
         }
-        if is_searching || (self.is_relay() && !self.route.has_hub_uplink()) {
+        let is_uplink_confirmed =
+            self.route.has_hub_uplink() && self.upstream.is_some_and(|link| self.is_mutual(link));
+        if is_searching || (self.is_relay() && !is_uplink_confirmed) {
             let delay = match self.route.group {
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
                 _ => HUB_DELAY,
@@ -143,7 +147,7 @@ impl Topology {
                 self.schedule_update_at(self.search.rebalance_at);
                 return None;
             }
-            return self.get_preferred_hub();
+            return self.hubs.as_ref()?.first().cloned();
         }
         let index = match self.is_relay() {
             true => 0,
