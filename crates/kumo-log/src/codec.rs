@@ -96,6 +96,19 @@ pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
     Err(DecodeError::Invalid("varint"))
 }
 
+/// Advances `input` past a varint that is known to be valid.
+#[inline(always)]
+pub(crate) fn skip_varint(input: &mut &[u8]) -> Result<(), DecodeError> {
+    let word = input
+        .first_chunk()
+        .map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
+    match !word & 0x8080_8080_8080_8080 {
+        0 => drop(read_varint(input)?),
+        last_bytes => *input = &input[last_bytes.trailing_zeros() as usize / 8 + 1..],
+    }
+    Ok(())
+}
+
 /// Reads one byte and advances `input`.
 #[inline]
 pub fn read_byte(input: &mut &[u8]) -> Result<u8, DecodeError> {

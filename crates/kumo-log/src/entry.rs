@@ -59,6 +59,19 @@ impl<'a> Entry<'a> {
         })
     }
 
+    /// Reads only the payload of bytes that [`Entry::parse`] accepts.
+    #[inline(always)]
+    pub fn parse_payload(mut bytes: &'a [u8]) -> Result<Payload<'a>, DecodeError> {
+        let input = &mut bytes;
+        codec::skip_varint(input)?;
+        codec::skip_varint(input)?;
+        for _ in 0..read_varint(input)? {
+            read_array::<16>(input)?;
+            codec::skip_varint(input)?;
+        }
+        Payload::from_parts(read_byte(input)?, bytes)
+    }
+
     /// Reads only the timestamp and the heads of bytes that [`Entry::parse`] accepts, in one pass.
     #[inline(always)]
     pub fn parse_ordering_fields(mut bytes: &'a [u8]) -> Result<(i64, Heads<'a>), DecodeError> {
@@ -236,6 +249,7 @@ mod tests {
         assert_eq!((entry.timestamp_ms, entry.checkpoint_count), (-5, 9));
         assert_eq!(entry.heads.collect::<Vec<_>>(), heads);
         assert_eq!(entry.payload, Payload::Empty);
+        assert_eq!(Entry::parse_payload(&bytes), Ok(Payload::Empty));
         for length in 0..bytes.len() {
             assert!(Entry::parse(&bytes[..length]).is_err());
         }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use crate::{Entry, EntryFields, EntryId, LogId};
+use crate::{Entry, EntryFields, EntryId, LogId, Payload};
 
 /// A list of valid entries in one shared buffer. Cloning and slicing copy no entry.
 #[derive(Clone, Default)]
@@ -40,6 +40,13 @@ impl Entries {
     #[inline]
     pub fn get(&self, offset: usize) -> Entry<'_> {
         Entry::parse(self.get_bytes(offset)).expect("a builder is given valid entries only")
+    }
+
+    /// The payload of the entry at `offset`, which is faster than parsing all of it.
+    #[inline]
+    pub fn get_payload(&self, offset: usize) -> Payload<'_> {
+        let payload = Entry::parse_payload(self.get_bytes(offset));
+        payload.expect("a builder is given valid entries only")
     }
 
     /// The canonical bytes of each entry.

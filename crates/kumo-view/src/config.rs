@@ -28,7 +28,7 @@ pub struct ViewConfig {
 impl Default for ViewConfig {
     fn default() -> Self {
         Self {
-            overlay_bytes: 32 << 20,
+            overlay_bytes: 48 << 20,
             unflushed_bytes: 12 << 20,
             cache_bytes: 12 << 20,
             step_entry_count: 131_072,

@@ -123,7 +123,7 @@ impl ConfirmedView {
         for chunk in items.chunks(PREFETCH_COUNT) {
             append_entries(&mut self.point.digest, batch, chunk);
             executor.declare_slots(
-                chunk.iter().map(|&item| batch.get_entry(item).payload),
+                chunk.iter().map(|&item| batch.get_payload(item)),
                 &mut declared,
             );
         }
@@ -138,7 +138,7 @@ impl ConfirmedView {
                 .prefetch_values(declared.iter_slots(start..start + chunk.len()));
             for (&item, offset) in chunk.iter().zip(start..) {
                 let slots = declared.iter_slots(offset..offset + 1);
-                let (context, payload) = (batch.get_context(item), batch.get_entry(item).payload);
+                let (context, payload) = (batch.get_context(item), batch.get_payload(item));
                 outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
                 self.tracker
                     .record_accesses(&executor.table, executor.accesses());

@@ -1,7 +1,7 @@
 //! Loads confirmed and unconfirmed entries in their order.
 
 use kumo_chain::{ChainState, Checkpoint};
-use kumo_log::{DecodeError, Slice, pack};
+use kumo_log::{DecodeError, PublicKey, Slice, pack};
 use kumo_order::{EntryLocation, OrderReader, order_checkpoint};
 use kumo_store::{HistoryReader, StoreError};
 
@@ -92,25 +92,16 @@ impl OrderedBatch {
         self.slices.extend(slices);
         Ok(())
     }
+}
 
-    /// Reads up to `max_count` unconfirmed entries from `reader`, which is at position `start`.
-    pub fn read_tail(
-        reader: &mut OrderReader,
-        start: u64,
-        max_count: usize,
-        chain: &ChainState,
-    ) -> Result<Self, ViewError> {
+impl OrderedBatch<PublicKey> {
+    /// Reads up to `max_count` unconfirmed entries from `reader`, which must not be at its end.
+    pub fn read_tail(reader: &mut OrderReader, max_count: usize) -> Result<Self, ViewError> {
+        let start = reader.position();
         let entries = reader.read_entries(max_count)?;
-        if entries.order.is_empty() {
-            return Err(ViewError::Load(format!(
-                "the order ends early, at position {start}"
-            )));
-        }
-        let describe_writer =
-            |&key| Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
         Ok(Self {
             start,
-            writers: entries.writers.iter().map(describe_writer).collect(),
+            writers: entries.writers,
             slices: entries.slices,
             order: entries.order,
         })

@@ -230,7 +230,8 @@ impl ViewReader {
                 .next()
                 .unwrap_or_default()
                 .outcome;
-            items.push(self.build_item(&batch, item, position, outcome));
+            let writer = batch.writers[item.slice as usize].key;
+            items.push(self.build_item(&batch, item, writer, position, outcome));
         }
         Ok(())
     }
@@ -243,10 +244,11 @@ impl ViewReader {
         let base = &self.published.base;
         let count = (positions.end - positions.start) as usize;
         let mut reader = base.order.open_reader(positions.start);
-        let batch = OrderedBatch::read_tail(&mut reader, positions.start, count, self.chain())?;
+        let batch = OrderedBatch::read_tail(&mut reader, count)?;
         for (position, &item) in positions.zip(&batch.order) {
             let outcome = base.outcomes.get(position).unwrap_or_default();
-            items.push(self.build_item(&batch, item, position, outcome));
+            let writer = batch.writers[item.slice as usize];
+            items.push(self.build_item(&batch, item, writer, position, outcome));
         }
         Ok(())
     }
@@ -269,10 +271,11 @@ impl ViewReader {
         }
     }
 
-    fn build_item(
+    fn build_item<W>(
         &self,
-        batch: &OrderedBatch,
+        batch: &OrderedBatch<W>,
         item: kumo_order::EntryLocation,
+        writer: PublicKey,
         position: u64,
         outcome: OutcomeCode,
     ) -> HistoryItem {
@@ -280,7 +283,7 @@ impl ViewReader {
         HistoryItem {
             position,
             id: batch.get_id(item),
-            writer: batch.writers[slice].key,
+            writer,
             outcome: outcome.decode(self.application()),
             entries: batch.slices[slice].entries.slice(offset..offset + 1),
         }

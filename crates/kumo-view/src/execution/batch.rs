@@ -1,25 +1,35 @@
 //! A range of the order, with everything that executing it needs.
 
-use kumo_log::{Entry, EntryId, Slice};
+use kumo_log::{EntryId, Payload, Slice};
 use kumo_order::EntryLocation;
 
 use super::prefetch::{prefetch, read_ends};
 use crate::{Context, Writer};
 
 /// Consecutive entries of the order.
-#[derive(Default)]
-pub(crate) struct OrderedBatch {
+pub(crate) struct OrderedBatch<W = Writer> {
     /// The position of the first entry.
     pub start: u64,
     /// The entries. A log may have several slices.
     pub slices: Vec<Slice>,
-    /// The writer of each slice.
-    pub writers: Vec<Writer>,
+    /// The writer of each slice, or only its key.
+    pub writers: Vec<W>,
     /// The location of each entry, by position.
     pub order: Vec<EntryLocation>,
 }
 
-impl OrderedBatch {
+impl<W> Default for OrderedBatch<W> {
+    fn default() -> Self {
+        Self {
+            start: 0,
+            slices: Vec::new(),
+            writers: Vec::new(),
+            order: Vec::new(),
+        }
+    }
+}
+
+impl<W> OrderedBatch<W> {
     /// The position after the last entry.
     pub fn end(&self) -> u64 {
         self.start + self.order.len() as u64
@@ -44,10 +54,14 @@ impl OrderedBatch {
     }
 
     #[inline]
-    pub fn get_entry(&self, EntryLocation { slice, offset }: EntryLocation) -> Entry<'_> {
-        self.slices[slice as usize].entries.get(offset as usize)
+    pub fn get_payload(&self, EntryLocation { slice, offset }: EntryLocation) -> Payload<'_> {
+        self.slices[slice as usize]
+            .entries
+            .get_payload(offset as usize)
     }
+}
 
+impl OrderedBatch {
     #[inline]
     pub fn get_context(&self, item: EntryLocation) -> Context<'_> {
         Context {

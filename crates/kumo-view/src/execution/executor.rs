@@ -80,6 +80,10 @@ impl Executor {
         Self::new(self.application.clone())
     }
 
+    pub fn application(&self) -> &dyn Application {
+        &*self.application
+    }
+
     /// Interns the keys that each of `payloads` declares, and appends their slots to `declared`.
     #[inline]
     pub fn declare_slots<'a>(

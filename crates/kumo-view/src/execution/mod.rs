@@ -11,5 +11,5 @@ mod table;
 pub(crate) use batch::OrderedBatch;
 pub(crate) use changes::{ChangeTracker, LayerBuilder, RowChanges};
 pub(crate) use executor::{Access, DeclaredSlots, Executor};
-pub(crate) use prefetch::PREFETCH_COUNT;
+pub(crate) use prefetch::{PREFETCH_COUNT, prefetch};
 pub(crate) use table::{KeyKind, SlotId, SlotTable, Value};

@@ -41,9 +41,15 @@ impl Value {
         Self((u64::from(start) | length << 32 | u64::from(BUFFERED_TAG) << 56).to_le_bytes())
     }
 
+    /// The inline length, or what the value is instead.
+    #[inline]
+    pub fn get_tag(self) -> u8 {
+        self.0[7]
+    }
+
     #[inline]
     fn is_buffered(self) -> bool {
-        self.0[7] == BUFFERED_TAG
+        self.get_tag() == BUFFERED_TAG
     }
 }
 
@@ -139,7 +145,7 @@ impl SlotTable {
     #[inline]
     pub fn prefetch_values(&self, slots: impl Iterator<Item = SlotId> + Clone) {
         let values = slots.map(|slot| self.get_value(slot));
-        prefetch(values.clone().map(|value| value.0[0]));
+        prefetch(values.clone().map(Value::get_tag));
         prefetch(values.map(|value| {
             let start = u64::from_le_bytes(value.0) as u32 as usize;
             let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
@@ -244,7 +250,7 @@ impl SlotTable {
             let length = (bits >> 32) as usize & 0xff_ffff;
             return Some(&self.values[bits as u32 as usize..][..length]);
         }
-        value.0[..MAX_INLINE_BYTES].get(..usize::from(value.0[7]))
+        value.0[..MAX_INLINE_BYTES].get(..usize::from(value.get_tag()))
     }
 
     #[inline]

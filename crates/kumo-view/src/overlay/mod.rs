@@ -4,22 +4,21 @@
 
 mod outcomes;
 mod segment;
-mod slots;
 mod spill;
 mod window;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, LogId, Payload, PublicKey};
-use kumo_order::TailOrder;
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_order::{OrderReader, TailOrder};
 use kumo_store::{FileSystem, view_store::ViewStore};
 
 pub(crate) use self::outcomes::OutcomeList;
 use self::{
     segment::Segment,
     spill::{SegmentBounds, Spill, SpillInputs},
-    window::Window,
+    window::{ApplyOutput, Window},
 };
 use crate::{
     Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
@@ -62,7 +61,6 @@ impl OutcomeChanges {
 }
 
 pub(crate) struct Overlay {
-    application: Arc<dyn Application>,
     spill: Spill,
     window: Window,
     outcomes: OutcomeList,
@@ -79,8 +77,7 @@ impl Overlay {
     ) -> Self {
         Self {
             spill: Spill::new(store, file_system),
-            window: Window::new(Executor::new(application.clone()), 0),
-            application,
+            window: Window::new(Executor::new(application), 0),
             outcomes: OutcomeList::default(),
             writers: BTreeMap::new(),
             changes: OutcomeChanges::default(),
@@ -216,33 +213,47 @@ impl Overlay {
         Ok(())
     }
 
-    /// Applies the unconfirmed entries that follow the overlay's end. Returns how many were executed.
-    pub fn append_batch(
+    /// Applies up to `max_count` entries of `order` from `reader`, which is at the overlay's end. Returns how
+    /// many were executed rather than reused.
+    pub fn append_entries(
         &mut self,
-        batch: &OrderedBatch,
+        order: &TailOrder,
+        reader: &mut OrderReader,
+        max_count: usize,
         confirmed: &ConfirmedView,
         strategy: RebaseStrategy,
     ) -> Result<u64, ViewError> {
-        for writer in &batch.writers {
-            self.writers
-                .entry(writer.key)
-                .or_insert_with(|| writer.clone());
-        }
+        assert_eq!(
+            reader.position(),
+            self.end(),
+            "the reader is not at the overlay's end"
+        );
+        let chain = order.snapshot().chain();
+        let get_writer = |key| {
+            let describe =
+                || Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+            self.writers.entry(key).or_insert_with(describe).clone()
+        };
+        // Ordering anchored entries loads them anyway. Loose ones are ordered without their bytes.
+        let logs = if self.window.has_undone_records()
+            && reader.position() >= order.anchored_length()
+        {
+            self.window
+                .find_records(&reader.read_ids(max_count)?, order.snapshot(), get_writer)?
+        } else {
+            self.window
+                .create_records(&OrderedBatch::read_tail(reader, max_count)?, get_writer)
+        };
         let base = self.spill.stack_on(confirmed.build_stack());
-        let mut outcomes = Vec::with_capacity(batch.order.len());
-        let window = &mut self.window;
-        let executed_count =
-            window.append_batch(batch, &base, strategy, &mut outcomes, &mut self.changes)?;
+        let ApplyOutput {
+            outcomes,
+            executed_count,
+            escrow_rejections,
+        } = self
+            .window
+            .apply_records(&logs, &base, strategy, &mut self.changes)?;
         self.outcomes.extend(&outcomes);
-        for ((&item, outcome), position) in batch.order.iter().zip(outcomes).zip(batch.start..) {
-            if !outcome.is_applied()
-                && let Payload::Operation { bytes, .. } = batch.get_entry(item).payload
-                && self.application.may_use_escrow(bytes)
-            {
-                let writer = batch.get_context(item).writer.key;
-                self.outcomes.escrow_rejections.insert(position, writer);
-            }
-        }
+        self.outcomes.escrow_rejections.extend(escrow_rejections);
         Ok(executed_count)
     }
 

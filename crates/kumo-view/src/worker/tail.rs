@@ -7,7 +7,6 @@ use kumo_order::{OrderTracker, TailOrder};
 use super::{Phase, Round, Step, ViewWorker, pacing::SHALLOW_ENTRY_COUNT};
 use crate::{
     Event, ViewError,
-    execution::OrderedBatch,
     overlay::OutcomeChanges,
     published::{Published, WorkerView},
 };
@@ -91,16 +90,15 @@ impl ViewWorker {
         let mut reader = order.open_reader(start);
         while self.overlay.end() < end {
             let count = MAX_BATCH_ENTRIES.min((end - self.overlay.end()) as usize);
-            let batch = OrderedBatch::read_tail(
+            let strategy = self.config.rebase_strategy;
+            let executed_count = self.overlay.append_entries(
+                &order,
                 &mut reader,
-                self.overlay.end(),
                 count,
-                order.snapshot().chain(),
+                &self.confirmed,
+                strategy,
             )?;
-            let executed_count =
-                self.overlay
-                    .append_batch(&batch, &self.confirmed, self.config.rebase_strategy)?;
-            let reused_count = batch.order.len() as u64 - executed_count;
+            let reused_count = count as u64 - executed_count;
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
             self.pacing.record_work(executed_count, reused_count);

@@ -21,7 +21,7 @@ pub(super) struct WindowSlots {
     states: Vec<SlotState>,
     /// Includes every slot whose value or base changed since the last publication.
     touched: Vec<SlotId>,
-    /// Whether `touched` stopped growing at the length of `states`, so that any slot may have changed.
+    /// Whether `touched` has stopped growing, so that any slot may have changed.
     has_overflowed: bool,
     base_changes: ChangeTracker,
     layers: LayerList,
@@ -53,11 +53,18 @@ impl WindowSlots {
     /// Records that the slot's value changed.
     #[inline]
     pub fn touch_slot(&mut self, slot: SlotId) {
-        if self.touched.len() < self.states.len() {
+        if !self.has_overflowed {
             self.touched.push(slot);
-        } else {
-            self.has_overflowed = true;
+            self.has_overflowed = self.touched.len() > self.states.len();
         }
+    }
+
+    /// Gives every slot its base value.
+    pub fn reset_values(&mut self, table: &mut SlotTable) {
+        for (slot, state) in (0..).zip(&self.states) {
+            table.set_value(slot, state.base);
+        }
+        self.has_overflowed = true;
     }
 
     /// Moves a write of the window's first entry into the base.
