@@ -8,7 +8,7 @@ use kumo_log::{
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
 use kumo_store::RecordChange;
-use kumo_view::{Outcome, WriteGuard};
+use kumo_view::{Outcome, ViewKind, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -166,8 +166,8 @@ impl Replica {
 
     /// The writer of `own_log`, in a new incarnation if the current one cannot be continued.
     ///
-    /// That is the case after its stored entries were lost or closed by a fork proof. The control log
-    /// also starts again if its entries wait for a discarded branch, since they may be the remedy.
+    /// That is the case after its stored entries were lost or closed by a fork proof. A log also starts
+    /// again if its entries wait for a discarded branch, since writes and the fork proof must not wait.
     pub(crate) fn get_appendable_writer(&mut self, own_log: OwnLog) -> &LogWriter {
         // A clone of this process draws the same nonces, so a new incarnation may be in use too.
         while !self.is_appendable(own_log) {
@@ -196,7 +196,11 @@ impl Replica {
             OwnLog::Operations => graph.get_stored_length(&log),
             OwnLog::Control => graph.get_held_length(&log),
         };
-        !is_closed && usable_length == length && !self.forks.is_forked(&log)
+        // A write is evaluated on the view, which drops entries that wait for a discarded branch.
+        let is_in_view = own_log == OwnLog::Control
+            || (self.view.read(ViewKind::Latest))
+                .is_none_or(|view| view.get_log_length(&log) == length);
+        !is_closed && usable_length == length && is_in_view && !self.forks.is_forked(&log)
     }
 
     /// Deletes the idempotency records that are both old and surplus.

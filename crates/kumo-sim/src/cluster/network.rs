@@ -112,10 +112,10 @@ impl Cluster {
     }
 
     pub(super) fn send_message(&mut self, sender: NodeId, link: LinkId, lane: Lane, bytes: Bytes) {
-        self.statistics.record_message(self.now, &bytes);
         let Some(nodes) = self.network.links.get(&link).map(|link| link.nodes) else {
             return;
         };
+        self.statistics.record_message(self.now, &bytes);
         let end = usize::from(nodes[0] == sender);
         tracing::trace!(
             "{link:?} to {}: {:.600}",

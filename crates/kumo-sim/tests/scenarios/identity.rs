@@ -85,6 +85,31 @@ fn a_forked_writer_is_removed_and_writes_that_depend_on_either_branch_stay() -> 
 }
 
 #[test]
+fn a_device_accepts_writes_while_its_earlier_ones_wait_for_a_discarded_branch() -> TestResult {
+    let mut cluster = start_cluster(3, 2)?;
+    let clone = cluster.fork_node(3)?;
+    cluster.isolate_nodes(&[4, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, 3)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, 4, losing).is_some()
+    })?;
+    let dependent = save_operations(&mut cluster, 4, &[PUT])?;
+    run_seconds(&mut cluster, 1)?;
+    // Without a majority the fork is not closed, but hub 0 supplies the confirmed branch.
+    (1..3).for_each(|hub| cluster.stop_node(hub, false));
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, 4, dependent).is_none()
+    })?;
+    let later = save_operations(&mut cluster, 4, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    assert!(cluster.is_confirmed(dependent) && cluster.is_confirmed(later));
+    Ok(())
+}
+
+#[test]
 fn no_entry_reaches_a_peer_before_its_fsync() -> TestResult {
     let mut config = ClusterConfig::new(1, 1);
     config.max_sync_delay = Duration::from_millis(500);

@@ -72,7 +72,7 @@ fn run_until_crash(
     mut storage: Storage,
     random: &mut ChaCha8Rng,
 ) -> Vec<State> {
-    let mut states = BTreeMap::from([(0, capture_state(&storage))]);
+    let mut states = BTreeMap::from([(storage.sequence(), capture_state(&storage))]);
     let mut jobs = (None, None);
     for _ in 0..300 {
         disk.set_free_bytes(
