@@ -1,5 +1,6 @@
 //! The `kumo bench` commands, and the parts that benchmarks share.
 
+mod bootstrap;
 mod merge;
 mod outage;
 pub mod probe;
@@ -26,6 +27,8 @@ const QUIET_CPU_FRACTION: f64 = 0.05;
 pub enum BenchCommand {
     /// Times and verifies the truck merge.
     Merge(Box<merge::MergeArgs>),
+    /// Times and verifies the start of empty and of restarted devices on a long history.
+    Bootstrap(Box<bootstrap::BootstrapArgs>),
     /// Measures the sustained rate of confirmed operations.
     Throughput(Box<throughput::ThroughputArgs>),
     /// Measures late writes, memory, restart and traffic while no confirmer majority is reachable.
@@ -48,6 +51,7 @@ impl BenchCommand {
     pub fn run(self, is_json: bool) -> anyhow::Result<()> {
         match self {
             Self::Merge(args) => args.run(is_json),
+            Self::Bootstrap(args) => args.run(is_json),
             Self::Throughput(args) => args.run(is_json),
             Self::Tail(command) => command.run(is_json),
             Self::Heal(args) => args.run(is_json),
@@ -70,14 +74,17 @@ impl BenchCommand {
     }
 }
 
-/// Waits until no node of `cluster` uses the CPU and the setup's writes have reached the disk, so
+/// Waits until no running node of `cluster` uses the CPU and the setup's writes have reached the disk, so
 /// that background work of the setup is not measured.
 pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
     let deadline = Instant::now() + QUIET_TIMEOUT;
-    let mut previous = cluster.fetch_statuses(cluster.list_nodes()).await?;
+    let is_running =
+        |node: &usize| !cluster.get_nodes()[*node].is_local() || cluster.get_pid(*node).is_some();
+    let nodes: Vec<usize> = cluster.list_nodes().filter(is_running).collect();
+    let mut previous = cluster.fetch_statuses(nodes.clone()).await?;
     loop {
         sleep(QUIET_INTERVAL).await;
-        let current = cluster.fetch_statuses(cluster.list_nodes()).await?;
+        let current = cluster.fetch_statuses(nodes.clone()).await?;
         let cpu_seconds = current
             .iter()
             .zip(&previous)

@@ -1,0 +1,362 @@
+//! `kumo bench bootstrap`: how long an empty or restarted device takes to serve the whole view.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Serialize;
+use tokio::time::{Instant, sleep};
+
+use super::probe::{ProbeConfig, ProbeKind, Probes};
+use super::statistics::Samples;
+use super::wait_until_quiet;
+use crate::client::Status;
+use crate::emulator::LinkArgs;
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
+use crate::output::{print_result, print_step};
+use crate::tasks::{map_concurrently, run_command};
+use crate::verify::{SavedOperations, compare_digests, verify_cluster};
+use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
+
+const WRITE_RATE: u32 = 28;
+/// How long confirmation latency is measured before the devices join, for comparison.
+const WARMUP_DURATION: Duration = Duration::from_secs(3);
+
+/// The options of `kumo bench bootstrap`.
+#[derive(Debug, clap::Args)]
+pub struct BootstrapArgs {
+    /// Operations of history, after the initial stock.
+    #[arg(long, default_value_t = 5_000_000)]
+    operations: usize,
+    /// Number of hubs, each a confirmer.
+    #[arg(long, default_value_t = 3)]
+    confirmers: usize,
+    /// Number of camps. Each has one resident device, which writes a share of the history.
+    #[arg(long, default_value_t = 4)]
+    camps: usize,
+    /// Empty devices that join each camp, all at once.
+    #[arg(long, default_value_t = 1)]
+    joiners_per_camp: usize,
+    /// Number of items. The view has 450 stock rows per item.
+    #[arg(long, default_value_t = 2_000)]
+    items: usize,
+    /// Seed of the generated workload.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Compares the digests of all nodes, but does not replay the history, which takes minutes.
+    #[arg(long)]
+    digests_only: bool,
+    #[command(flatten)]
+    links: LinkArgs,
+    /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// The limit for the whole run.
+    #[arg(long, default_value_t = 3_600)]
+    timeout_seconds: u32,
+}
+
+#[derive(Serialize)]
+struct BootstrapReport {
+    verified: bool,
+    history_length: u64,
+    /// Empty devices in camps that have a resident device.
+    camp_join: JoinReport,
+    /// Empty devices in a camp that has no other, so that everything crosses its uplink.
+    uplink_join: JoinReport,
+    confirm_latency_ms_p99: f64,
+    warmup_confirm_latency_ms_p99: f64,
+    /// From the start of a killed process until it serves the view that it had.
+    device_restart_seconds: f64,
+    hub_restart_seconds: f64,
+    resident_disk_bytes: u64,
+    hub_disk_bytes: u64,
+}
+
+/// Times are from the start of a device's process until it serves the whole confirmed view. The other
+/// values are those of the worst device.
+#[derive(Serialize)]
+struct JoinReport {
+    device_count: usize,
+    seconds_p50: f64,
+    seconds_max: f64,
+    bytes_received: u64,
+    /// What the joining devices together exchanged with other sites.
+    uplink_bytes: u64,
+    entries_applied: u64,
+    peak_rss_bytes: u64,
+    disk_bytes: u64,
+}
+
+struct Benchmark<'a> {
+    args: &'a BootstrapArgs,
+    cluster: Arc<Cluster>,
+    workload: StandardWorkload,
+    saved: SavedOperations,
+    residents: Vec<usize>,
+    joiners: Vec<usize>,
+}
+
+impl BootstrapArgs {
+    pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        ensure!(self.camps > 0, "--camps is 0; expected at least 1");
+        ensure!(
+            self.joiners_per_camp > 0,
+            "--joiners-per-camp is 0; expected at least 1"
+        );
+        let camp_size = self.joiners_per_camp.saturating_add(1);
+        let plan = ClusterPlan::new(
+            self.confirmers,
+            self.camps,
+            self.camps.saturating_mul(camp_size),
+        )?;
+        // The workload always has a truck; it gets one device with no operations, outside the cluster.
+        let workload = StandardWorkload::new(&WorkloadArgs {
+            seed: self.seed,
+            devices: Some(self.camps + 1),
+            truck_devices: Some(1),
+            backlog: Some(0),
+            missed_operations: Some(self.operations),
+            items: Some(self.items),
+            ..WorkloadArgs::default()
+        })?;
+        let (directory, links) = (self.directory.clone(), self.links.build_profile());
+        let report = run_command(async {
+            let cluster = Cluster::create_new(ClusterConfig {
+                directory,
+                links,
+                ..ClusterConfig::new(plan)?
+            })?;
+            let is_resident = |node: &usize| (node - self.confirmers).is_multiple_of(camp_size);
+            let (residents, joiners) = cluster.list_devices().partition(is_resident);
+            let saved = SavedOperations::default();
+            let benchmark = Benchmark {
+                args: &self,
+                cluster: cluster.clone(),
+                workload,
+                saved,
+                residents,
+                joiners,
+            };
+            let timeout = Duration::from_secs(self.timeout_seconds.into());
+            cluster
+                .supervise(cluster.run_stage(timeout, "the benchmark", benchmark.measure()))
+                .await
+        })?;
+        print_result(is_json, &report, &report)
+    }
+}
+
+impl Benchmark<'_> {
+    async fn measure(&self) -> anyhow::Result<BootstrapReport> {
+        let (cluster, resident) = (&self.cluster, self.residents[0]);
+        let history_length = self.write_history().await?;
+        cluster.get_emulator().set_shaping(true);
+        let config = ProbeConfig {
+            nodes: self.residents.clone(),
+            write_rate: WRITE_RATE,
+            workload: self.workload.clone(),
+            saved: self.saved.clone(),
+        };
+        let (probes, warmup_start) = (Probes::start(cluster, config).await?, Instant::now());
+        sleep(WARMUP_DURATION).await;
+        print_step(format_args!(
+            "{} empty devices join their camps",
+            self.joiners.len()
+        ));
+        let join_start = Instant::now();
+        let camp_join = self.measure_join(&self.joiners, history_length).await?;
+        let join_period = join_start..Instant::now();
+        let latencies = probes.finish().await?;
+        let get_p99 = |period| {
+            latencies
+                .select_latencies(ProbeKind::Confirmation, period, None)
+                .get_percentile(99)
+        };
+
+        print_step("one camp's devices are wiped, and join through the uplink");
+        let camp_joiners = &self.joiners[..self.args.joiners_per_camp];
+        let length = compare_digests(cluster).await?.length;
+        cluster.stop_nodes(camp_joiners.iter().copied().chain([resident]));
+        for &node in camp_joiners {
+            std::fs::remove_dir_all(cluster.get_nodes()[node].data_directory.join("data"))?;
+        }
+        let uplink_join = self.measure_join(camp_joiners, length).await?;
+
+        print_step("restarting a device and a hub");
+        let device_restart_seconds = self.measure_restart(resident, length).await?;
+        let hub_restart_seconds = self
+            .measure_restart(cluster.list_hubs().end - 1, length)
+            .await?;
+        let (resident_disk_bytes, hub_disk_bytes) =
+            (self.measure_disk(resident), self.measure_disk(0));
+        cluster.get_emulator().set_shaping(false);
+        print_step("verifying");
+        match self.args.digests_only {
+            true => drop(compare_digests(cluster).await?),
+            false => drop(verify_cluster(cluster, &self.saved).await?),
+        }
+        Ok(BootstrapReport {
+            verified: true,
+            history_length,
+            camp_join,
+            uplink_join,
+            confirm_latency_ms_p99: get_p99(&join_period),
+            warmup_confirm_latency_ms_p99: get_p99(&(warmup_start..join_start)),
+            device_restart_seconds,
+            hub_restart_seconds,
+            resident_disk_bytes,
+            hub_disk_bytes,
+        })
+    }
+
+    /// Returns the confirmed length that the hubs and the residents then have.
+    async fn write_history(&self) -> anyhow::Result<u64> {
+        let cluster = &self.cluster;
+        print_step("writing the initial stock");
+        cluster.start_hubs().await?;
+        let admin = cluster.get_client(0);
+        self.saved
+            .write_confirmed(admin, self.workload.open_setup()?)
+            .await?;
+        let length = admin.get_digest().await?.length;
+        cluster.start_nodes(self.residents.iter().copied()).await?;
+        let running_nodes = || cluster.list_hubs().chain(self.residents.iter().copied());
+        cluster
+            .wait_for_confirmed_length(running_nodes(), length)
+            .await?;
+        print_step(format_args!("writing {} operations", self.args.operations));
+        let write = |(index, &node): (usize, &usize)| {
+            let (client, saved) = (cluster.get_client(node).clone(), self.saved.clone());
+            let lines = Box::new(self.workload.generate_device(index).map(Ok));
+            async move { saved.write_confirmed(&client, lines).await }
+        };
+        let counts = map_concurrently(self.residents.iter().enumerate(), usize::MAX, write).await?;
+        let length = length + counts.iter().sum::<u64>();
+        cluster
+            .wait_for_confirmed_length(running_nodes(), length)
+            .await?;
+        wait_until_quiet(cluster).await?;
+        Ok(length)
+    }
+
+    async fn measure_join(&self, nodes: &[usize], length: u64) -> anyhow::Result<JoinReport> {
+        let cluster = &self.cluster;
+        let count_uplink_bytes = || {
+            nodes
+                .iter()
+                .map(|&node| cluster.get_emulator().get_node_uplink_bytes(node))
+                .sum::<u64>()
+        };
+        let earlier_uplink_bytes = count_uplink_bytes();
+        let start = |&node: &usize| start_until_readable(cluster.clone(), node, length);
+        let seconds: Samples = map_concurrently(nodes, usize::MAX, start)
+            .await?
+            .into_iter()
+            .collect();
+        let statuses = cluster.fetch_statuses(nodes.iter().copied()).await?;
+        let get_max =
+            |get_value: fn(&Status) -> u64| statuses.iter().map(get_value).max().unwrap_or(0);
+        Ok(JoinReport {
+            device_count: nodes.len(),
+            seconds_p50: seconds.get_percentile(50),
+            seconds_max: seconds.get_max(),
+            bytes_received: get_max(|status| status.bytes_received),
+            uplink_bytes: count_uplink_bytes() - earlier_uplink_bytes,
+            entries_applied: get_max(|status| status.entries_applied),
+            peak_rss_bytes: get_max(|status| status.peak_rss_bytes),
+            disk_bytes: nodes
+                .iter()
+                .map(|&node| self.measure_disk(node))
+                .max()
+                .unwrap_or(0),
+        })
+    }
+
+    async fn measure_restart(&self, node: usize, length: u64) -> anyhow::Result<f64> {
+        self.cluster.stop_nodes([node]);
+        start_until_readable(self.cluster.clone(), node, length).await
+    }
+
+    fn measure_disk(&self, node: usize) -> u64 {
+        measure_directory(&self.cluster.get_nodes()[node].data_directory)
+    }
+}
+
+/// Starts `node`, and returns the seconds until it serves a confirmed view of `length` entries.
+async fn start_until_readable(
+    cluster: Arc<Cluster>,
+    node: usize,
+    length: u64,
+) -> anyhow::Result<f64> {
+    let start = Instant::now();
+    cluster.start_nodes([node]).await?;
+    cluster
+        .get_client(node)
+        .wait_for_confirmed_length(length)
+        .await?;
+    Ok(start.elapsed().as_secs_f64())
+}
+
+/// The total length of the files below `path`. A file that the node removes meanwhile counts as empty.
+fn measure_directory(path: &Path) -> u64 {
+    let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+    let lengths = entries.map(|entry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => measure_directory(&entry.path()),
+        metadata => metadata.map_or(0, |metadata| metadata.len()),
+    });
+    lengths.sum()
+}
+
+fn to_megabytes(byte_count: u64) -> f64 {
+    byte_count as f64 / 1e6
+}
+
+impl fmt::Display for JoinReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "{} devices, p50 {:.2} s, max {:.2} s; {:.1} MB received, {:.1} MB over uplinks, {} entries replayed, {:.0} MB RSS, {:.0} MB disk",
+            self.device_count,
+            self.seconds_p50,
+            self.seconds_max,
+            to_megabytes(self.bytes_received),
+            to_megabytes(self.uplink_bytes),
+            self.entries_applied,
+            to_megabytes(self.peak_rss_bytes),
+            to_megabytes(self.disk_bytes),
+        )
+    }
+}
+
+impl fmt::Display for BootstrapReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(
+            formatter,
+            "{} entries of history, verified.\n",
+            self.history_length
+        )?;
+        writeln!(formatter, "Join from the camp  {}", self.camp_join)?;
+        writeln!(formatter, "Join from a hub     {}", self.uplink_join)?;
+        let (during, before) = (
+            self.confirm_latency_ms_p99,
+            self.warmup_confirm_latency_ms_p99,
+        );
+        writeln!(
+            formatter,
+            "Write to confirmed  p99 {during:.1} ms during the first join, {before:.1} ms before"
+        )?;
+        let (device, hub) = (self.device_restart_seconds, self.hub_restart_seconds);
+        write!(
+            formatter,
+            "Restart             {device:.2} s device, {hub:.2} s hub"
+        )?;
+        let [device, hub] = [self.resident_disk_bytes, self.hub_disk_bytes].map(to_megabytes);
+        write!(
+            formatter,
+            "\nDisk                {device:.0} MB resident device, {hub:.0} MB hub"
+        )
+    }
+}
