@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint};
-use kumo_confirm::{Config, Confirmer, HashedCheckpoint, Output, Startup, VoteRecord};
+use kumo_confirm::{Body, Config, Confirmer, HashedCheckpoint, Output, Startup, VoteRecord};
 use kumo_log::{Hash, Payload, PublicKey, codec, pack};
 use kumo_sync::{
     replication::{Envelope, Message},
@@ -239,6 +239,10 @@ impl Replica {
                 recipients,
                 message,
             } => {
+                if matches!(&message.body, Body::Acknowledge { signatures, .. } if !signatures.is_empty())
+                {
+                    self.counters.acknowledgment_count += recipients.len() as u64;
+                }
                 self.send_to_confirmers(&recipients, codec::encode(&message).into());
             }
             Output::Persist(record) => self.confirmation.unsaved_vote = Some(record),

@@ -123,6 +123,9 @@ impl Host for ConfirmerHost<'_> {
         if std::mem::take(&mut self.0.confirmation.has_refused_entries) {
             return Proposal::Failed;
         }
+        if self.0.must_delay_proposal() {
+            return Proposal::Idle;
+        }
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };

@@ -15,6 +15,7 @@ mod confirmation;
 mod durability;
 mod entry_intake;
 mod forks;
+mod healing;
 mod history_repair;
 mod host;
 mod interface;

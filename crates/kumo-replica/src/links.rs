@@ -121,6 +121,7 @@ impl Replica {
             is_catching_up: !self.readiness.is_readable(),
             checkpoint_count: self.get_checkpoint_count(),
             first_checkpoint_index: self.storage.history().get_first_index(),
+            anchor_weight: self.compute_reported_weight(),
             quorum_distance: has_majority.then_some(0),
             leader: self.confirmation.get_leader().filter(|_| has_majority),
         };

@@ -13,9 +13,9 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
-    durability::Durability, entry_intake::EntryIntake, forks::Forks, history_repair::HistoryRepair,
-    marker::MarkerState, membership::MembershipRequests, readiness::Readiness,
-    snapshots::Snapshots, status::Counters, writes::OwnLogs,
+    durability::Durability, entry_intake::EntryIntake, forks::Forks, healing::Healing,
+    history_repair::HistoryRepair, marker::MarkerState, membership::MembershipRequests,
+    readiness::Readiness, snapshots::Snapshots, status::Counters, writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
@@ -34,6 +34,7 @@ pub struct Replica {
     pub(crate) probes: ProbeRouter,
 
     pub(crate) anchoring: Anchoring,
+    pub(crate) healing: Healing,
     pub(crate) checkpoint_intake: CheckpointIntake,
     pub(crate) confirmation: Confirmation,
     pub(crate) counters: Counters,
@@ -81,6 +82,7 @@ impl Replica {
         let mut replica = Self {
             own_logs: OwnLogs::new(open_log(), open_log()),
             readiness: Readiness::new(time.monotonic, &config, &storage, &marker),
+            healing: Healing::default(),
             anchoring: Anchoring::new(time.monotonic),
             forks: Forks::read(&storage),
             snapshots: Snapshots::open(&storage, &view),
@@ -139,6 +141,7 @@ impl Replica {
     pub fn advance(&mut self, time: Time) {
         self.time = time;
         self.deadline = Duration::MAX;
+        self.advance_healing();
         self.advance_confirmation();
         self.advance_anchoring();
         self.advance_forks();

@@ -69,6 +69,7 @@ pub struct PeerStatus {
 
 #[derive(Debug, Default)]
 pub(crate) struct Counters {
+    pub acknowledgment_count: u64,
     pub anchor_count: u64,
     pub closed_link_count: u64,
     pub received_entry_count: u64,
@@ -128,6 +129,7 @@ impl Replica {
                 .or_else(|| RecordKind::HubContact.read(&self.storage, &[])),
             peers,
             counters: vec![
+                ("acknowledgments_sent", self.counters.acknowledgment_count),
                 ("anchors_written", self.counters.anchor_count),
                 ("entries_received", self.counters.received_entry_count),
                 ("entries_written", self.counters.written_entry_count),

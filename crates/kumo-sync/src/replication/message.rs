@@ -109,6 +109,8 @@ pub struct Status {
     pub checkpoint_count: u64,
     /// The index from which it can supply checkpoints.
     pub first_checkpoint_index: u64,
+    /// On a confirmer, the greatest weight of an unconfirmed anchor, rounded down.
+    pub anchor_weight: u64,
     /// The number of links between the node and a confirmer that has a majority.
     pub quorum_distance: Option<u8>,
     /// That confirmer's leader.

@@ -4,7 +4,9 @@ use anyhow::ensure;
 use serde::Serialize;
 use tokio::time::Instant;
 
-use super::{CommonArgs, Latencies, Outage, compute_max_seconds, find_max, list_increases};
+use super::{
+    CommonArgs, Latencies, Outage, compute_max_seconds, find_max, list_increases, read_id,
+};
 use crate::bench::reset_peak_memory;
 use crate::client::{Checkpoint, Digest, NodeClient, Status};
 use crate::launcher::ClusterPlan;
@@ -55,6 +57,10 @@ struct HealReport {
 struct SideReport {
     hub_count: usize,
     tail_length: u64,
+    /// Whether the last entry of its tail was confirmed at the position that it had.
+    is_order_kept: bool,
+    /// The most executions on a device during the heal, per confirmed entry.
+    applies_per_entry: f64,
     /// The most executions on a device during the heal beyond the entries that were new to it, as a
     /// fraction of its tail.
     reexecuted_fraction: f64,
@@ -116,6 +122,7 @@ impl HealArgs {
         let tail_lengths: Vec<u64> = tail_lengths.collect();
         let initial_length = digests[0].confirmed_length;
         let min_length = initial_length + tail_lengths.iter().sum::<u64>();
+        let old_last_ids = read_last_ids(outage, sides, &digests).await?;
         let nodes: Vec<_> = cluster.list_nodes().collect();
         let probes = outage
             .start_probes(&nodes[cluster.list_devices()], WRITE_RATE)
@@ -151,8 +158,17 @@ impl HealArgs {
         let pauses = times
             .windows(2)
             .map(|pair| (pair[1] - pair[0]).as_secs_f64());
-        let report_side =
-            |(side, tail_length)| report_side(side, tail_length, new_count, &before, &after);
+        let last_ids = read_last_ids(outage, sides, &digests).await?;
+        let report_side = |(index, side): (usize, &Side)| {
+            let is_order_kept = last_ids[index] == old_last_ids[index];
+            report_side(
+                side,
+                is_order_kept,
+                tail_lengths[index],
+                new_count,
+                [&before, &after],
+            )
+        };
         Ok(HealReport {
             verified: true,
             heal_seconds: compute_max_seconds(start, &[end_time]),
@@ -164,7 +180,7 @@ impl HealArgs {
                 .map(|pair| pair[1] - pair[0])
                 .max()
                 .unwrap_or(0),
-            sides: sides.iter().zip(tail_lengths).map(report_side).collect(),
+            sides: sides.iter().enumerate().map(report_side).collect(),
             latencies: Latencies::select(&probes, &period),
         })
     }
@@ -190,6 +206,19 @@ impl HealArgs {
     }
 }
 
+/// The id that a hub of each side now has at the last position of that side's digest.
+async fn read_last_ids(
+    outage: &Outage,
+    sides: &[Side],
+    digests: &[Digest],
+) -> anyhow::Result<Vec<String>> {
+    let mut ids = Vec::new();
+    for (side, digest) in sides.iter().zip(digests) {
+        ids.push(read_id(outage.cluster.get_client(side.hubs[0]), digest.length - 1).await?);
+    }
+    Ok(ids)
+}
+
 /// Returns each time at which the confirmed length of `hub` was seen to grow, up to `end_length`.
 async fn follow_confirmation(
     hub: &NodeClient,
@@ -210,23 +239,23 @@ async fn follow_confirmation(
 /// `new_count` is the number of entries that the heal confirmed. The statuses are of all nodes.
 fn report_side(
     side: &Side,
+    is_order_kept: bool,
     tail_length: u64,
     new_count: u64,
-    before: &[Status],
-    after: &[Status],
+    [before, after]: [&[Status]; 2],
 ) -> SideReport {
     let select = |statuses: &[Status], nodes: &[usize]| -> Vec<Status> {
         nodes.iter().map(|node| statuses[*node].clone()).collect()
     };
     let (before_devices, devices) = (select(before, &side.devices), select(after, &side.devices));
     let apply_counts = list_increases(&before_devices, &devices, |status| status.entries_applied);
-    let repeated_count = apply_counts
-        .max()
-        .unwrap_or(0)
-        .saturating_sub(new_count - tail_length);
+    let apply_count = apply_counts.max().unwrap_or(0);
+    let repeated_count = apply_count.saturating_sub(new_count - tail_length);
     SideReport {
         hub_count: side.hubs.len(),
         tail_length,
+        is_order_kept,
+        applies_per_entry: apply_count as f64 / new_count as f64,
         reexecuted_fraction: repeated_count as f64 / tail_length as f64,
         device_peak_rss_bytes: find_max(&devices, |status| status.peak_rss_bytes),
         hub_peak_rss_bytes: find_max(&select(after, &side.hubs), |status| status.peak_rss_bytes),

@@ -6,8 +6,10 @@ use tokio::time::Instant;
 
 use super::{
     CommonArgs, Latencies, Outage, compute_max_seconds, find_max, list_increases, read_digest,
+    read_id,
 };
 use crate::bench::reset_peak_memory;
+use crate::client::NodeClient;
 use crate::launcher::ClusterPlan;
 use crate::output::print_step;
 use crate::verify::{compare_node_digests, verify_history};
@@ -206,12 +208,7 @@ async fn measure_truck(
     let (cluster, fleet) = (&outage.cluster, &groups.fleet);
     let truck_client = cluster.get_client(groups.truck[0]);
     let last_position = read_digest(truck_client).await?.length - 1;
-    let page: serde_json::Value =
-        (truck_client.get_json(format!("/v1/history?from={last_position}"))).await?;
-    let last_id = page["items"][0]["id"]
-        .as_str()
-        .unwrap_or_default()
-        .to_owned();
+    let last_id = read_id(truck_client, last_position).await?;
     cluster.get_emulator().disconnect_partitioned();
     reset_peak_memory(cluster);
     let before = outage.fetch_statuses(fleet).await?;
@@ -220,7 +217,7 @@ async fn measure_truck(
     cluster.get_emulator().set_partition(&[vec![1], vec![2]]);
     // The fleet's own writes add to the length, so the truck's last entry must be there too.
     outage.wait_for_length(fleet, min_length).await?;
-    let wait_for_entry = |client: crate::client::NodeClient| {
+    let wait_for_entry = |client: NodeClient| {
         let path = format!("/v1/operations/{last_id}");
         async move {
             while client.get_json::<serde_json::Value>(&path).await.is_err() {

@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -258,6 +259,14 @@ impl Outage {
 
 async fn read_digest(client: &NodeClient) -> anyhow::Result<Digest> {
     Ok(repeat_until(|| client.get_digest(), |_| true).await?)
+}
+
+/// The id of the entry at `position` of the latest view.
+async fn read_id(client: &NodeClient, position: u64) -> anyhow::Result<String> {
+    let path = format!("/v1/history?from={position}&limit=1");
+    let page: serde_json::Value = client.get_json(&path).await?;
+    let id = page["items"][0]["id"].as_str().map(str::to_owned);
+    id.with_context(|| format!("{path} of {} has no entry", client.get_name()))
 }
 
 /// The greatest value of one field over `statuses`.

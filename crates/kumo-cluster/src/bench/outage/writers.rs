@@ -15,8 +15,6 @@ use crate::output::print_step;
 use crate::verify::verify_cluster;
 
 const DEVICES_PER_CAMP: usize = 30;
-/// The time for links to form after a partition.
-const SETTLING_TIME: Duration = Duration::from_secs(10);
 
 /// The options of `kumo bench tail writers`.
 #[derive(Debug, clap::Args)]
@@ -36,6 +34,9 @@ pub struct WritersArgs {
     /// Seconds of writing without a majority.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
+    /// Seconds from the partition until idle traffic is measured. Camps search for hubs meanwhile.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    search_seconds: u32,
     /// Seconds for which idle traffic is measured, with a majority and without.
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..))]
     idle_seconds: u32,
@@ -49,6 +50,7 @@ struct WritersReport {
     device_count: usize,
     /// The mean over camps of the bytes in both directions, TLS framing included.
     idle_uplink_bytes_per_second: f64,
+    search_uplink_bytes_per_second: f64,
     outage_idle_uplink_bytes_per_second: f64,
     /// Entries of the outage, anchors included, and their mean and greatest number of heads.
     entry_count: usize,
@@ -106,7 +108,8 @@ impl WritersArgs {
             .map(|hub| vec![*hub])
             .collect();
         outage.start_outage(&isolated_hubs).await?;
-        sleep(SETTLING_TIME).await;
+        let search_uplink_bytes_per_second =
+            self.measure_uplinks(outage, self.search_seconds).await;
         let outage_idle_uplink_bytes_per_second =
             self.measure_uplinks(outage, self.idle_seconds).await;
 
@@ -161,6 +164,7 @@ impl WritersArgs {
             verified: true,
             device_count: devices.len(),
             idle_uplink_bytes_per_second,
+            search_uplink_bytes_per_second,
             outage_idle_uplink_bytes_per_second,
             entry_count: tail.len(),
             heads_per_entry: head_counts.compute_mean(),
