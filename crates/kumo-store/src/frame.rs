@@ -78,12 +78,21 @@ impl FrameFile {
     pub fn append(&self, frames: &FrameBuffer) -> Result<u64, StoreError> {
         let result = self.file.write_at(frames.offset, &frames.bytes);
         if let Err(error) = result.context("write", &self.path) {
-            return Err(match self.truncate(frames.offset) {
+            return Err(match self.discard_partial_write(frames.offset) {
                 Ok(()) => error,
                 Err(_) => error.into_stopped(),
             });
         }
         Ok(frames.get_end())
+    }
+
+    /// The truncation is synced, or a torn retry could complete the failed write after a power loss.
+    fn discard_partial_write(&self, offset: u64) -> Result<(), StoreError> {
+        if self.get_length()? == offset {
+            return Ok(());
+        }
+        self.truncate(offset)?;
+        self.sync()
     }
 
     /// Reads and verifies the frame at `offset`.

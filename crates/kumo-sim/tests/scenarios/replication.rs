@@ -142,7 +142,8 @@ fn a_catch_up_that_is_cut_again_and_again_resumes_where_it_stopped() -> TestResu
             interruption_count,
         ))
     };
-    const WINDOW_BYTES: u64 = 512 << 10;
+    // A link's bulk window, and the message that may exceed it.
+    const WINDOW_BYTES: u64 = (1024 + 256) << 10;
     let ((base_bytes, _), (bytes, interruption_count)) =
         (transfer_history(false)?, transfer_history(true)?);
     assert!(

@@ -117,7 +117,7 @@ fn check_recovery(storage: &Storage, states: &[State], seed: u64) {
 
 #[test]
 fn a_crash_at_any_call_keeps_synced_changes_and_reports_no_damage() {
-    for seed in 0..1500 {
+    for seed in (0..1500).chain([31653]) {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let disk = MemoryFileSystem::new();
         let mut states = vec![capture_state(&open_storage(&disk))];
