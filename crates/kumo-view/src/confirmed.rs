@@ -16,6 +16,8 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+/// Larger changes from the overlay update the cache, but add no key to it.
+const MAX_CACHED_ADOPTION_ROWS: usize = 1024;
 
 /// The prefix of the chain that a confirmed view results from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,8 @@ pub(crate) struct ConfirmedView {
     flushed_length: u64,
     /// Its table caches the confirmed values of recently used keys.
     executor: Executor,
+    /// Whether the cache has every row of the view in `layers`, so that other keys are in the store only.
+    is_cache_complete: bool,
     tracker: ChangeTracker,
 }
 
@@ -63,6 +67,7 @@ impl ConfirmedView {
             point: ConfirmedPoint::default(),
             flushed_length: 0,
             executor: Executor::new(application),
+            is_cache_complete: true,
             tracker: ChangeTracker::default(),
         }
     }
@@ -107,6 +112,7 @@ impl ConfirmedView {
 
     pub fn drop_cache(&mut self) {
         self.executor = self.executor.clone_empty();
+        self.is_cache_complete = self.layers.layers().is_empty();
         self.tracker = ChangeTracker::default();
     }
 
@@ -117,7 +123,10 @@ impl ConfirmedView {
         batch: &OrderedBatch,
         outcomes: &mut Vec<OutcomeCode>,
     ) -> Result<RowChanges, ViewError> {
-        let base = self.build_stack();
+        let base = match self.is_cache_complete {
+            true => RowStack::from_store(self.store.snapshot()),
+            false => self.build_stack(),
+        };
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
         let mut declared = DeclaredSlots::with_capacity(items.len());
         for chunk in items.chunks(PREFETCH_COUNT) {
@@ -161,9 +170,14 @@ impl ConfirmedView {
             append_entries(&mut self.point.digest, batch, chunk);
         }
         let table = &mut self.executor.table;
-        if table.slot_count() > 0 {
+        self.is_cache_complete &= changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
+        if self.is_cache_complete || table.slot_count() > 0 {
             for (key, value) in changes.layer.iter() {
-                if let Some(slot) = table.find_slot(key) {
+                let slot = match self.is_cache_complete {
+                    true => Some(table.intern_loaded_key(key, || None::<&[u8]>)),
+                    false => table.find_slot(key),
+                };
+                if let Some(slot) = slot {
                     let value = table.store_value(value);
                     table.set_value(slot, value);
                 }
@@ -207,6 +221,7 @@ impl ConfirmedView {
         ingestion.write(METADATA_KEY, Some(&self.point.encode()))?;
         ingestion.commit()?;
         self.store.sync()?;
+        self.is_cache_complete = true;
         self.layers = LayerList::default();
         self.flushed_length = self.point.digest.length;
         Ok(())
