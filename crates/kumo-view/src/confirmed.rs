@@ -136,7 +136,7 @@ impl ConfirmedView {
                 &mut declared,
             );
         }
-        executor.table.load_new_slots(&base)?;
+        let sorted = executor.table.load_new_slots(&base)?;
         for (chunk, start) in items
             .chunks(PREFETCH_COUNT)
             .zip((0..).step_by(PREFETCH_COUNT))
@@ -156,7 +156,7 @@ impl ConfirmedView {
         let table = &executor.table;
         Ok(self
             .tracker
-            .take_changes(table, |slot| table.get_value(slot)))
+            .take_changes(table, sorted, |slot| table.get_value(slot)))
     }
 
     /// Appends the entries of `batch` at `items`, whose `changes` the overlay computed.
@@ -213,11 +213,9 @@ impl ConfirmedView {
     /// Commits the layers and the point to the store, atomically and durably. After a failure, the layers
     /// still override whatever the store has.
     pub fn flush(&mut self) -> Result<(), ViewError> {
-        let layer = self.layers.merge_all();
         let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
-        for (key, value) in layer.iter() {
-            ingestion.write(key, value)?;
-        }
+        self.layers
+            .visit_rows(|key, value| ingestion.write(key, value))?;
         ingestion.write(METADATA_KEY, Some(&self.point.encode()))?;
         ingestion.commit()?;
         self.store.sync()?;

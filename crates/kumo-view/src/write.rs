@@ -100,7 +100,7 @@ impl<'a> WriteGuard<'a> {
             operations.into_iter().map(wrap_operation),
             &mut self.declared,
         );
-        let result = self.executor.table.load_new_slots(&self.rows);
+        let result = self.executor.table.load_new_slots(&self.rows).map(drop);
         self.shared.report_damage(&self.published, result)
     }
 
@@ -123,7 +123,7 @@ impl<'a> WriteGuard<'a> {
         let table = &self.executor.table;
         let changes = self
             .tracker
-            .take_changes(table, |slot| table.get_value(slot));
+            .take_changes(table, Vec::new(), |slot| table.get_value(slot));
         let mut next = Published::clone(&self.published);
         let start = next.digest.length;
         for (offset, bytes) in slice.entries.iter_bytes().enumerate() {
@@ -187,7 +187,7 @@ impl<'a> WriteGuard<'a> {
         self.declared.clear();
         self.executor
             .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
-        self.executor.table.load_new_slots(&self.rows)
+        self.executor.table.load_new_slots(&self.rows).map(drop)
     }
 }
 

@@ -2,10 +2,12 @@
 
 use super::{
     Access, SlotId, SlotTable, Value,
-    prefetch::{PREFETCH_COUNT, prefetch, read_ends},
-    sort::sort_by_key_bytes,
+    prefetch::{PREFETCH_COUNT, prefetch},
 };
 use crate::{AdditiveHash, rows::Layer};
+
+/// Sizes a new layer's buffer, which grows if the rows are larger.
+const TYPICAL_ROW_BYTES: usize = 48;
 
 /// Changed rows, and what they add to the view's hash.
 #[derive(Default)]
@@ -17,9 +19,11 @@ pub(crate) struct RowChanges {
 /// The slots that changed since the last layer was built, with their values at that time.
 #[derive(Default)]
 pub(crate) struct ChangeTracker {
-    changes: Vec<(SlotId, Value)>,
-    /// One bit for each slot that is in `changes`.
+    changed: Vec<SlotId>,
+    /// One bit for each slot that is in `changed`.
     is_changed: Vec<u64>,
+    /// By slot, for those in `changed`.
+    original_values: Vec<Value>,
 }
 
 impl ChangeTracker {
@@ -39,70 +43,90 @@ impl ChangeTracker {
         let (index, bit) = (slot as usize / 64, 1 << (slot % 64));
         if self.is_changed.len() <= index {
             self.is_changed.resize(index + 1, 0);
+            self.original_values.resize(64 * (index + 1), Value::ABSENT);
         }
         if self.is_changed[index] & bit == 0 {
             self.is_changed[index] |= bit;
-            self.changes.push((slot, before));
+            self.original_values[slot as usize] = before;
+            self.changed.push(slot);
         }
     }
 
     /// Returns the rows whose `get_value` differs from their original value, and forgets them.
+    ///
+    /// `sorted` are any slots in key order. The changed ones among them are not sorted again.
     pub fn take_changes(
         &mut self,
         table: &SlotTable,
+        mut sorted: Vec<SlotId>,
         get_value: impl Fn(SlotId) -> Value,
     ) -> RowChanges {
-        let mut builder = LayerBuilder::with_capacity(self.changes.len());
+        let mut take_bit = |&slot: &SlotId| {
+            let (word, bit) = (
+                self.is_changed.get_mut(slot as usize / 64),
+                1 << (slot % 64),
+            );
+            word.is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
+        };
+        sorted.retain(&mut take_bit);
+        self.changed.retain(take_bit);
+        table.sort_slots(&mut self.changed);
         let mut hash_change = AdditiveHash::default();
-        for chunk in self.changes.chunks(PREFETCH_COUNT) {
-            table.prefetch_keys(chunk.iter().map(|change| change.0));
-            for &(slot, original) in chunk {
-                self.is_changed[slot as usize / 64] = 0;
-                let value = get_value(slot);
-                if !table.are_equal(original, value) {
-                    hash_change += table.hash_change(slot, original, value);
-                    builder.push_row(table, slot, value);
-                }
-            }
+        let mut get_change = |slot: SlotId| {
+            let (original, value) = (self.original_values[slot as usize], get_value(slot));
+            let is_changed = !table.are_equal(original, value);
+            is_changed.then(|| {
+                hash_change += table.hash_change(slot, original, value);
+                value
+            })
+        };
+        let mut layer = Layer::default();
+        for slots in [&self.changed, &sorted] {
+            let prefetch_more = |slots: &[SlotId]| {
+                prefetch(
+                    slots
+                        .iter()
+                        .map(|&slot| self.original_values[slot as usize].get_tag()),
+                )
+            };
+            layer = extend_layer(layer, table, slots, prefetch_more, &mut get_change);
         }
-        self.changes.clear();
-        let layer = builder.finish(table);
+        self.changed.clear();
         RowChanges { layer, hash_change }
     }
 }
 
-/// Collects the rows of distinct slots in any order.
-pub(crate) struct LayerBuilder<'a> {
-    rows: Vec<(&'a [u8], Value)>,
-    byte_count: usize,
-}
-
-impl<'a> LayerBuilder<'a> {
-    pub fn with_capacity(row_count: usize) -> Self {
-        Self {
-            rows: Vec::with_capacity(row_count),
-            byte_count: 0,
-        }
+/// Returns `layer` with the row of each of `slots` for which `get_change` returns a value.
+///
+/// `slots` are in key order, and `layer` has none of their keys.
+pub(crate) fn extend_layer(
+    layer: Layer,
+    table: &SlotTable,
+    slots: &[SlotId],
+    prefetch_more: impl Fn(&[SlotId]),
+    mut get_change: impl FnMut(SlotId) -> Option<Value>,
+) -> Layer {
+    if slots.is_empty() {
+        return layer;
     }
-
-    #[inline]
-    pub fn push_row(&mut self, table: &'a SlotTable, slot: SlotId, value: Value) {
-        let key = table.get_key(slot);
-        self.byte_count += key.len() + table.read_value(&value).map_or(0, <[u8]>::len);
-        self.rows.push((key, value));
-    }
-
-    pub fn finish(self, table: &SlotTable) -> Layer {
-        let mut order: Vec<_> = (0..self.rows.len() as u32).collect();
-        sort_by_key_bytes(&mut order, |index| self.rows[index as usize].0);
-        let mut layer = Layer::with_capacity(self.rows.len(), self.byte_count);
-        for chunk in order.chunks(PREFETCH_COUNT) {
-            let rows = chunk.iter().map(|&index| &self.rows[index as usize]);
-            prefetch(rows.clone().map(|(key, _)| read_ends(key)));
-            for (key, value) in rows {
-                layer.push(key, table.read_value(value));
+    let byte_count = layer.memory_bytes() + slots.len() * TYPICAL_ROW_BYTES;
+    let mut merged = Layer::with_capacity(layer.row_count() + slots.len(), byte_count);
+    let mut next = 0;
+    for chunk in slots.chunks(PREFETCH_COUNT) {
+        table.prefetch_keys(chunk.iter().copied());
+        table.prefetch_values(chunk.iter().copied());
+        prefetch_more(chunk);
+        for &slot in chunk {
+            if let Some(value) = get_change(slot) {
+                merged.merge_row(
+                    &layer,
+                    &mut next,
+                    table.get_key(slot),
+                    table.read_value(&value),
+                );
             }
         }
-        layer
     }
+    merged.copy_rows(&layer, next, layer.row_count());
+    merged
 }

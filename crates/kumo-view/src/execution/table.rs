@@ -21,6 +21,8 @@ pub(crate) type SlotId = u32;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Value([u8; 8]);
 
+/// The keys of one read, which stay in the cache while it runs.
+const LOAD_KEY_COUNT: usize = 1024;
 const MAX_INLINE_BYTES: usize = 7;
 const BUFFERED_TAG: u8 = 0xfe;
 
@@ -187,23 +189,24 @@ impl SlotTable {
             .ok()
     }
 
-    /// Reads the values of all new slots from `base`, in key order.
-    pub fn load_new_slots(&mut self, base: &RowStack) -> Result<(), ViewError> {
-        let new_slots = self.loaded_count as SlotId..self.slots.len() as SlotId;
-        if new_slots.is_empty() {
-            return Ok(());
-        }
-        let mut sorted: Vec<_> = new_slots.collect();
+    /// Reads the values of all new slots from `base`, in key order. Returns the slots in that order.
+    pub fn load_new_slots(&mut self, base: &RowStack) -> Result<Vec<SlotId>, ViewError> {
+        let mut sorted: Vec<_> =
+            (self.loaded_count as SlotId..self.slots.len() as SlotId).collect();
         sorted.retain(|&slot| self.get_key_kind(slot) != KeyKind::Invalid);
         self.sort_slots(&mut sorted);
-        let (slots, values) = (&mut self.slots, &mut self.values);
-        let keys = sorted.iter();
-        let keys = keys.map(|&slot| read_key(&self.keys, &slots[slot as usize]));
-        base.get_sorted(keys.collect(), |index, bytes| {
-            slots[sorted[index] as usize].value = Value::new(bytes, values);
-        })?;
+        for chunk in sorted.chunks(LOAD_KEY_COUNT) {
+            self.prefetch_keys(chunk.iter().copied());
+            let (slots, values) = (&mut self.slots, &mut self.values);
+            let keys = chunk
+                .iter()
+                .map(|&slot| read_key(&self.keys, &slots[slot as usize]));
+            base.get_sorted(keys.collect(), |index, bytes| {
+                slots[chunk[index] as usize].value = Value::new(bytes, values);
+            })?;
+        }
         self.loaded_count = self.slots.len();
-        Ok(())
+        Ok(sorted)
     }
 
     /// Sorts `slots` by key.

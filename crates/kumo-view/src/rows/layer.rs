@@ -4,6 +4,10 @@ use std::{cmp::Ordering, sync::Arc};
 
 /// Two adjacent layers are merged once the older has at most this many times the rows of the newer.
 const MERGE_RATIO: usize = 2;
+/// A layer with this many rows is merged only to keep the list at [`MAX_LAYER_COUNT`]. A flush usually
+/// comes first, and then nothing is copied.
+const LARGE_LAYER_ROWS: usize = 12_000;
+const MAX_LAYER_COUNT: usize = 16;
 
 /// Changed rows by ascending key. A value of `None` deletes the row.
 #[derive(Debug, Default)]
@@ -103,18 +107,26 @@ impl Layer {
         );
         let mut next = 0;
         for (key, value) in newer.iter() {
-            let found = older.search_from(next, key);
-            let (Ok(end) | Err(end)) = found;
-            merged.copy_rows(older, next, end);
-            merged.push(key, value);
-            next = end + usize::from(found.is_ok());
+            merged.merge_row(older, &mut next, key, value);
         }
         merged.copy_rows(older, next, older.rows.len());
         merged
     }
 
+    /// Appends the rows of `older` from `next` on that sort before `key`, and then the given row. Moves `next`
+    /// past those, and past the row of `older` with `key`.
     #[inline]
-    fn copy_rows(&mut self, source: &Self, start: usize, end: usize) {
+    pub fn merge_row(&mut self, older: &Self, next: &mut usize, key: &[u8], value: Option<&[u8]>) {
+        let found = older.search_from(*next, key);
+        let (Ok(end) | Err(end)) = found;
+        self.copy_rows(older, *next, end);
+        self.push(key, value);
+        *next = end + usize::from(found.is_ok());
+    }
+
+    /// Appends the rows of `source` from index `start` to `end`.
+    #[inline]
+    pub fn copy_rows(&mut self, source: &Self, start: usize, end: usize) {
         if start == end {
             return;
         }
@@ -149,10 +161,14 @@ impl LayerList {
         if layer.rows.is_empty() {
             return;
         }
-        while let Some(older) = self
-            .0
-            .pop_if(|older| older.row_count() <= MERGE_RATIO * layer.row_count())
-        {
+        let is_full = self.0.len() >= MAX_LAYER_COUNT;
+        while let Some(older) = self.0.pop_if(|older| {
+            older.row_count() <= MERGE_RATIO * layer.row_count()
+                && older.row_count() < LARGE_LAYER_ROWS
+        }) {
+            layer = Layer::merge(&older, &layer);
+        }
+        while let Some(older) = self.0.pop_if(|_| is_full) {
             layer = Layer::merge(&older, &layer);
         }
         self.0.push(Arc::new(layer));
@@ -166,11 +182,29 @@ impl LayerList {
         self.0.iter().map(|layer| layer.memory_bytes()).sum()
     }
 
-    /// Merges all layers into one, and returns it.
-    pub fn merge_all(&mut self) -> Arc<Layer> {
-        let layers = self.0.drain(..).rev();
-        let merged = layers.reduce(|newer, older| Arc::new(Layer::merge(&older, &newer)));
-        self.0.extend(merged.clone());
-        merged.unwrap_or_default()
+    /// Visits the newest change of each key, by ascending key.
+    pub fn visit_rows<E>(
+        &self,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        // Each layer's next key, age and row index. The smallest is last.
+        let layers = self.0.iter().rev().zip(0_usize..);
+        let mut cursors: Vec<_> = layers
+            .filter_map(|(layer, age)| Some((layer.get_key(0)?, age, 0)))
+            .collect();
+        cursors.sort_unstable_by(|a, b| b.cmp(a));
+        let mut previous_key = None;
+        while let Some((key, age, index)) = cursors.pop() {
+            let layer = &self.0[self.0.len() - 1 - age];
+            if previous_key.replace(key) != Some(key) {
+                visit(key, layer.get_value(index))?;
+            }
+            if let Some(key) = layer.get_key(index + 1) {
+                let cursor = (key, age, index + 1);
+                let larger = cursors.iter().rposition(|other| *other > cursor);
+                cursors.insert(larger.map_or(0, |larger| larger + 1), cursor);
+            }
+        }
+        Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     AdditiveHash,
-    execution::{Access, ChangeTracker, LayerBuilder, RowChanges, SlotId, SlotTable, Value},
+    execution::{Access, ChangeTracker, RowChanges, SlotId, SlotTable, Value, extend_layer},
     rows::{Layer, LayerList},
 };
 
@@ -78,7 +78,7 @@ impl WindowSlots {
     /// Returns the result of the calls to [`advance_base`](Self::advance_base).
     pub fn take_base_changes(&mut self, table: &SlotTable) -> RowChanges {
         let get_base = |slot| self.states[slot as usize].base;
-        let changes = self.base_changes.take_changes(table, get_base);
+        let changes = self.base_changes.take_changes(table, Vec::new(), get_base);
         self.hash_change = self.hash_change - changes.hash_change;
         changes
     }
@@ -107,8 +107,7 @@ impl WindowSlots {
             self.touched.clear();
             self.touched.extend(0..self.states.len() as SlotId);
         }
-        let mut builder = LayerBuilder::with_capacity(0);
-        for slot in self.touched.drain(..) {
+        self.touched.retain(|&slot| {
             let (state, value) = (&mut self.states[slot as usize], table.get_value(slot));
             let is_changed = !table.are_equal(state.published, value);
             if is_changed {
@@ -119,12 +118,19 @@ impl WindowSlots {
                 true => is_changed,
                 false => !table.are_equal(state.base, value),
             };
-            if needs_row {
-                state.is_in_layers = true;
-                builder.push_row(table, slot, value);
-            }
-        }
-        self.layers.push(builder.finish(table));
+            state.is_in_layers |= needs_row;
+            needs_row
+        });
+        table.sort_slots(&mut self.touched);
+        let get_value = |slot| Some(table.get_value(slot));
+        self.layers.push(extend_layer(
+            Layer::default(),
+            table,
+            &self.touched,
+            |_| {},
+            get_value,
+        ));
+        self.touched.clear();
         (&self.layers, self.hash_change)
     }
 
