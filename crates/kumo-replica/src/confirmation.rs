@@ -137,12 +137,11 @@ impl Replica {
         } = envelope
             && recipient != self.key
         {
-            let is_from_confirmer = sender == peer && self.is_confirmer_key(&sender);
-            if let Some(link) = self
-                .peers
-                .find_link(&recipient)
-                .filter(|_| is_from_confirmer)
-            {
+            // Relaying votes but no entries would keep a cut-off leader in place with nothing to propose.
+            let is_relayed = sender == peer
+                && self.is_confirmer_key(&sender)
+                && !self.confirmation.has_refused_entries;
+            if let Some(link) = self.peers.find_link(&recipient).filter(|_| is_relayed) {
                 self.peers.send(link, &Message::Confirmer(envelope));
             }
             return;

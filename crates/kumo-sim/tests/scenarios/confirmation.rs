@@ -126,6 +126,20 @@ fn a_leader_with_a_full_disk_does_not_stop_confirmation() -> TestResult {
 }
 
 #[test]
+fn a_leader_that_reaches_the_majority_only_through_a_full_disk_is_replaced() -> TestResult {
+    let mut cluster = start_cluster(5, 0)?;
+    let leader = find_leader(&cluster);
+    let [relay, majority @ ..] = [1, 2, 3, 4].map(|offset| (leader + offset) % 5);
+    majority
+        .iter()
+        .for_each(|hub| cluster.block_direction(*hub, leader));
+    run_seconds(&mut cluster, 10)?;
+    cluster.set_free_bytes(relay, Some(0));
+    confirm_write(&mut cluster, majority[0])?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn a_device_whose_hub_has_a_full_disk_is_confirmed_once_space_returns() -> TestResult {
     let mut cluster = start_cluster(1, 1)?;
     cluster.set_free_bytes(0, Some(0));
