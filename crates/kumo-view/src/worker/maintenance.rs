@@ -30,6 +30,8 @@ pub(super) struct Maintenance {
     /// When the oldest unflushed change was made.
     first_change: Option<Duration>,
     last_large_batch: Duration,
+    /// Whether there are unflushed outcomes from a peer, which a replay would not restore.
+    pub has_imported_outcomes: bool,
     uncompacted_commit_count: u32,
     is_compacted: bool,
     write_retry_deadline: Duration,
@@ -66,6 +68,7 @@ impl ViewWorker {
         if self.maintenance.first_change.is_some() {
             self.confirmed.flush()?;
             self.maintenance.first_change = None;
+            self.maintenance.has_imported_outcomes = false;
             self.maintenance.uncompacted_commit_count += 1;
             self.maintenance.record_commit();
             self.status.flushed_checkpoint_count = self.confirmed.point().checkpoint_count;
@@ -137,7 +140,8 @@ impl ViewWorker {
 
     fn find_flush_time(&self, settle_time: Duration) -> Option<Duration> {
         let age_limit = self.maintenance.first_change? + MAX_UNFLUSHED_AGE;
-        let is_worthwhile = self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
+        let is_worthwhile = self.maintenance.has_imported_outcomes
+            || self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
             || self.confirmed.unflushed_bytes() >= SETTLED_BYTES;
         Some(if is_worthwhile {
             settle_time.min(age_limit)

@@ -188,6 +188,7 @@ impl ViewWorker {
             Command::ImportOutcomes(first, outcomes) => {
                 let mut layer = Layer::default();
                 receipt_index::push_rows(&mut layer, first, outcomes.into_iter());
+                self.maintenance.has_imported_outcomes = true;
                 self.confirmed.push_local_rows(layer);
             }
             Command::PruneOutcomes(position, kept_writer) => {
