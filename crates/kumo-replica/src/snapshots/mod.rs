@@ -94,7 +94,10 @@ pub(crate) struct Snapshots {
     diverged_count: Option<u64>,
     /// Whether that view has not been replaced yet.
     needs_repair: bool,
+    /// The position before which outcomes were last pruned.
     pruned_length: u64,
+    /// The checkpoints in the view's store when history was last pruned.
+    pruned_flushed_count: u64,
     jump_count: u64,
     candidates: Candidates,
     certification: Certification,
@@ -129,6 +132,7 @@ impl Snapshots {
             diverged_count: None,
             needs_repair: false,
             pruned_length: 0,
+            pruned_flushed_count: 0,
             jump_count: 0,
             candidates: Candidates::observe(view, config.interval),
             certification: Certification::default(),

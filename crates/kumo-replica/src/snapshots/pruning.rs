@@ -94,13 +94,14 @@ impl Replica {
             .confirmed_length()
             .saturating_sub(config.retained_entry_count);
         let position = position.min(snapshot.manifest.confirmed_length);
-        let is_worthwhile = position >= snapshots.pruned_length + config.interval;
-        if !is_worthwhile || self.is_confirmer_key(&self.key) {
+        if position < config.interval || self.is_confirmer_key(&self.key) {
             return Ok(());
         }
         let flushed_count = self.view.get_status().flushed_checkpoint_count;
+        let has_advanced = position >= snapshots.pruned_length + config.interval;
         let history = self.storage.history();
-        if flushed_count < history.get_first_index()
+        if !has_advanced && flushed_count == snapshots.pruned_flushed_count
+            || flushed_count < history.get_first_index()
             || history.durable_checkpoint_count() < get_count(snapshot)
         {
             return Ok(());
@@ -111,8 +112,11 @@ impl Replica {
             .unwrap_or(history.get_first_index());
         self.storage
             .prune_history(index.min(flushed_count).min(get_count(snapshot)))?;
-        self.view.prune_outcomes(position, self.key);
-        self.snapshots.pruned_length = position;
+        self.snapshots.pruned_flushed_count = flushed_count;
+        if has_advanced {
+            self.view.prune_outcomes(position, self.key);
+            self.snapshots.pruned_length = position;
+        }
         Ok(())
     }
 }

@@ -9,4 +9,5 @@ mod membership;
 mod ordering;
 mod replication;
 mod restart;
+mod snapshots;
 mod support;

@@ -1,1 +1,215 @@
+use std::{collections::BTreeSet, time::Duration};
 
+use kumo_chain::Manifest;
+use kumo_log::{Hash, PublicKey};
+
+use super::*;
+use crate::{
+    replication::{Access, Status, Subscriptions},
+    topology::LinkKind,
+};
+
+const HUB: LinkId = LinkId(1);
+const DEVICE: LinkId = LinkId(2);
+const LIMITS: ReplayLimits = ReplayLimits {
+    margin_bytes: 10,
+    streaming_margin_bytes: 1000,
+};
+/// The size of every snapshot, in which each checkpoint counts as one byte.
+const SNAPSHOT_BYTES: u64 = 100;
+
+fn create_snapshot(checkpoint_count: u64) -> SharedSnapshot {
+    let manifest = Manifest {
+        checkpoint_count,
+        confirmed_length: checkpoint_count,
+        epoch: 0,
+        view_metadata: Vec::new(),
+        row_count: 0,
+        state_chunks: vec![Hash::compute("state", &[&checkpoint_count.to_le_bytes()])],
+        row_chunks: vec![Hash([1; 32]), Hash([2; 32])],
+    };
+    Arc::new(CertifiedSnapshot {
+        manifest,
+        signatures: Vec::new(),
+        epoch_proofs: Vec::new(),
+        byte_count: SNAPSHOT_BYTES,
+    })
+}
+
+fn add_peer(peers: &mut Peers, link: LinkId, kind: LinkKind, checkpoints: std::ops::Range<u64>) {
+    peers.insert(
+        Duration::ZERO,
+        link,
+        PublicKey([link.0 as u8; 32]),
+        kind,
+        Access::Member,
+    );
+    let status = Status {
+        first_checkpoint_index: checkpoints.start,
+        checkpoint_count: checkpoints.end,
+        ..Status::default()
+    };
+    peers.handle_status(link, status);
+}
+
+fn take_messages(peers: &mut Peers) -> Vec<(LinkId, SnapshotMessage)> {
+    let transmits = std::iter::from_fn(|| peers.poll_transmit());
+    let decode = |transmit: crate::replication::Transmit| match Message::decode(&transmit.bytes) {
+        Ok(Message::Snapshot(message)) => (transmit.link, message),
+        other => panic!("unexpected message {other:?}"),
+    };
+    transmits.map(decode).collect()
+}
+
+/// A node with one subscribed device.
+#[derive(Default)]
+struct Supplier {
+    peers: Peers,
+    subscriptions: Subscriptions,
+    uploads: Uploads,
+}
+
+impl Supplier {
+    fn set_device_count(&mut self, checkpoint_count: u64) {
+        add_peer(
+            &mut self.peers,
+            DEVICE,
+            LinkKind::Downstream,
+            0..checkpoint_count,
+        );
+        self.subscriptions
+            .handle_subscribe(&mut self.peers, DEVICE, checkpoint_count, true);
+    }
+
+    /// Returns the checkpoint count and supply of each offer that results from having `snapshot`.
+    fn offer(&mut self, snapshot: &SharedSnapshot) -> Vec<(u64, Supply)> {
+        let inventory = Inventory {
+            newest: Some(snapshot),
+            available: Some(snapshot),
+            jump_target: None,
+        };
+        let estimate_bytes = |indexes: std::ops::Range<u64>| Some(indexes.end - indexes.start);
+        self.uploads.advance(
+            &mut self.peers,
+            &self.subscriptions,
+            inventory,
+            LIMITS,
+            estimate_bytes,
+        );
+        let describe = |(_, message)| match message {
+            SnapshotMessage::Offer { snapshot, supply } => {
+                (snapshot.manifest.checkpoint_count, supply)
+            }
+            other => panic!("unexpected message {other:?}"),
+        };
+        take_messages(&mut self.peers)
+            .into_iter()
+            .map(describe)
+            .collect()
+    }
+}
+
+#[test]
+fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
+    for (checkpoint_count, supply) in [(110, Supply::Available), (111, Supply::Recommended)] {
+        let (mut supplier, snapshot) = (Supplier::default(), create_snapshot(checkpoint_count));
+        supplier.set_device_count(0);
+        assert_eq!(supplier.offer(&snapshot), [(checkpoint_count, supply)]);
+        assert_eq!(
+            supplier.uploads.is_replay_withheld(DEVICE),
+            supply == Supply::Recommended
+        );
+        assert_eq!(supplier.offer(&snapshot), []);
+    }
+}
+
+#[test]
+fn a_peer_that_jumps_keeps_its_snapshot_and_then_replays() {
+    let (mut supplier, newer) = (Supplier::default(), create_snapshot(1000));
+    supplier.set_device_count(0);
+    assert_eq!(
+        supplier.offer(&create_snapshot(500)),
+        [(500, Supply::Recommended)]
+    );
+    assert_eq!(supplier.offer(&newer), [(1000, Supply::Unavailable)]);
+    assert_eq!(supplier.uploads.iter_leases().count(), 1);
+    supplier.set_device_count(500);
+    assert_eq!(supplier.offer(&newer), [(1000, Supply::Available)]);
+    assert_eq!(supplier.uploads.iter_leases().count(), 0);
+    assert_eq!(
+        supplier.offer(&create_snapshot(5000)),
+        [(5000, Supply::Recommended)]
+    );
+}
+
+#[test]
+fn a_requested_chunk_is_sent_once_it_is_stored_or_refused_if_it_never_will_be() {
+    let mut supplier = Supplier::default();
+    supplier.set_device_count(0);
+    let Supplier { peers, uploads, .. } = &mut supplier;
+    uploads.handle_request(DEVICE, vec![Hash([1; 32]), Hash([2; 32])]);
+    let stored = BTreeSet::from([Hash([2; 32])]);
+    assert_eq!(
+        uploads.poll_chunk(peers, &stored),
+        Some((DEVICE, Hash([2; 32])))
+    );
+    assert_eq!(uploads.poll_chunk(peers, &stored), None);
+    uploads.refuse_requests(peers, |_| true);
+    assert!(uploads.has_unstored_request(&stored));
+    uploads.refuse_requests(peers, |_| false);
+    assert_eq!(
+        take_messages(peers),
+        [(DEVICE, SnapshotMessage::ChunksRefused)]
+    );
+}
+
+#[test]
+fn a_recommendation_is_followed_only_if_no_peer_replays() {
+    let (mut peers, mut downloads, snapshot) =
+        (Peers::default(), Downloads::default(), create_snapshot(500));
+    add_peer(&mut peers, HUB, LinkKind::Upstream, 0..500);
+    add_peer(&mut peers, DEVICE, LinkKind::Lateral, 500..500);
+    downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Recommended);
+    let (jump, deadline) = downloads.select_jump(Duration::ZERO, &peers, 490);
+    assert_eq!(jump, None);
+    assert_eq!(downloads.select_jump(deadline, &peers, 491).0, None);
+    assert_eq!(
+        downloads.select_jump(deadline * 2, &peers, 491).0,
+        Some(snapshot)
+    );
+}
+
+#[test]
+fn missing_chunks_come_from_a_device_and_after_its_refusal_from_a_hub() {
+    let (mut peers, mut downloads, snapshot) =
+        (Peers::default(), Downloads::default(), create_snapshot(500));
+    for (link, kind) in [(HUB, LinkKind::Upstream), (DEVICE, LinkKind::Lateral)] {
+        add_peer(&mut peers, link, kind, 0..500);
+        downloads.handle_offer(link, snapshot.clone(), Supply::Recommended);
+    }
+    let state_chunk = snapshot.manifest.state_chunks[0];
+    downloads.start(snapshot, &BTreeSet::from([state_chunk]));
+    downloads.advance(Duration::ZERO, &mut peers, |link| link == HUB);
+    let request = |bytes: &[u8]| {
+        SnapshotMessage::ChunkRequest(bytes.iter().map(|byte| Hash([*byte; 32])).collect())
+    };
+    assert_eq!(take_messages(&mut peers), [(DEVICE, request(&[1, 2]))]);
+    downloads.record_chunk(Duration::ZERO, &Hash([1; 32]));
+    downloads.handle_refusal(Duration::ZERO, DEVICE);
+    downloads.advance(Duration::ZERO, &mut peers, |link| link == HUB);
+    assert_eq!(take_messages(&mut peers), [(HUB, request(&[2]))]);
+}
+
+#[test]
+fn chunks_are_not_awaited_from_a_lateral_peer_that_downloads_them_itself() {
+    let (mut peers, mut downloads, snapshot) =
+        (Peers::default(), Downloads::default(), create_snapshot(500));
+    add_peer(&mut peers, DEVICE, LinkKind::Lateral, 0..0);
+    downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Forwarded);
+    downloads.start(snapshot, &BTreeSet::new());
+    downloads.advance(Duration::ZERO, &mut peers, |_| false);
+    assert_eq!(
+        (take_messages(&mut peers), downloads.target()),
+        (Vec::new(), None)
+    );
+}

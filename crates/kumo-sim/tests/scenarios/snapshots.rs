@@ -1,0 +1,286 @@
+//! Jumps to snapshots, pruning, and the repair of views.
+
+use std::time::Duration;
+
+use kumo_replica::{ConfirmerState, ReplayLimits, SnapshotConfig};
+use kumo_sim::{Cluster, ClusterConfig, Defect, NodeId, Property, Violation};
+
+use crate::support::*;
+
+const INTERVAL: u64 = 16;
+
+/// Three hubs and `device_count` devices, which make and use snapshots after a few entries.
+fn create_config(device_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig::new(3, device_count);
+    config.storage.history_segment_checkpoints = 4;
+
+    config.snapshots = SnapshotConfig {
+        interval: INTERVAL,
+        retained_entry_count: INTERVAL,
+        replay_limits: ReplayLimits {
+            margin_bytes: 0,
+            streaming_margin_bytes: 0,
+        },
+        ..SnapshotConfig::default()
+    };
+    config
+}
+
+/// Confirms `checkpoint_count` checkpoints of four entries, and lets the hubs certify a snapshot.
+fn write_history(cluster: &mut Cluster, checkpoint_count: u64) -> TestResult {
+    for _ in 0..checkpoint_count {
+        let write = save_operations(cluster, 0, &[PUT; 4])?;
+        wait_until_confirmed(cluster, write)?;
+    }
+    run_seconds(cluster, 2)
+}
+
+fn start_with_history(device_count: usize) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(create_config(device_count))?;
+    write_history(&mut cluster, 40)?;
+    Ok(cluster)
+}
+
+/// Runs until each device has flushed its view, which pruning waits for.
+fn wait_for_pruning(cluster: &mut Cluster) -> TestResult {
+    run_seconds(cluster, 310)
+}
+
+fn count_jumps(cluster: &Cluster, node: NodeId) -> u64 {
+    let mut counters = get_status(cluster, node).counters.into_iter();
+    counters
+        .find(|(name, _)| *name == "snapshot_jumps")
+        .unwrap()
+        .1
+}
+
+fn get_first_index(cluster: &Cluster, node: NodeId) -> u64 {
+    cluster
+        .get_storage(node)
+        .unwrap()
+        .history()
+        .get_first_index()
+}
+
+fn count_disk_bytes(cluster: &Cluster, node: NodeId) -> u64 {
+    let file_system = cluster.get_storage(node).unwrap().file_system();
+    let files =
+        ["history", "snapshot"].map(|directory| file_system.list_directory(directory).unwrap());
+    files.iter().flatten().map(|file| file.length).sum()
+}
+
+#[test]
+fn a_wiped_device_jumps_across_confirmer_changes_and_regains_its_receipts() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    let write = confirm_write(&mut cluster, 3)?;
+    for roles in [ADMIN_ROLES, CONFIRMER_ROLES] {
+        confirm_roles(&mut cluster, 0, &[(2, roles)])?;
+        write_history(&mut cluster, 20)?;
+    }
+    assert_eq!(cluster.chain().confirmers().epoch, 2);
+    let expected = find_receipt(&cluster, 0, write);
+    cluster.wipe_disk(3);
+    finish_scenario(&mut cluster)?;
+    assert_eq!(count_jumps(&cluster, 3), 1);
+    assert!(cluster.get_view(3).unwrap().get_status().entries_applied < INTERVAL);
+    assert_eq!(find_receipt(&cluster, 3, write), expected);
+    Ok(())
+}
+
+#[test]
+fn a_device_keeps_its_writes_and_never_lacks_their_receipts_during_a_jump() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    (0..3).for_each(|hub| cluster.block_direction(hub, 3));
+    let skipped_write = confirm_write(&mut cluster, 3)?;
+    cluster.isolate_nodes(&[3]);
+    let offline_write = save_operations(&mut cluster, 3, &[PUT])?;
+    write_history(&mut cluster, 40)?;
+    run_seconds(&mut cluster, 5)?;
+    assert!(
+        !find_receipt(&cluster, 3, skipped_write)
+            .unwrap()
+            .is_confirmed
+    );
+    cluster.heal_network();
+    for _ in 0..2000 {
+        cluster.run_for(Duration::from_millis(1))?;
+        assert!(
+            [skipped_write, offline_write]
+                .iter()
+                .all(|write| find_receipt(&cluster, 3, *write).is_some())
+        );
+    }
+    assert_eq!(count_jumps(&cluster, 3), 1);
+    assert!(
+        find_receipt(&cluster, 3, skipped_write)
+            .unwrap()
+            .is_confirmed
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_that_missed_little_replays() -> TestResult {
+    let mut config = create_config(1);
+    config.snapshots.replay_limits = SnapshotConfig::default().replay_limits;
+    let mut cluster = start_cluster_with(config)?;
+    cluster.stop_node(3, false);
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(count_jumps(&cluster, 3), 0);
+    Ok(())
+}
+
+#[test]
+fn a_device_bootstraps_from_another_with_no_hub() -> TestResult {
+    let mut cluster = start_with_history(2)?;
+    wait_for_pruning(&mut cluster)?;
+    assert!(get_first_index(&cluster, 3) > 0);
+    cluster.isolate_nodes(&[3, 4]);
+    cluster.wipe_disk(4);
+    cluster.start_node(4)?;
+    wait_until_readable(&mut cluster, 4)?;
+    assert_eq!(
+        read_view(&cluster, 4).digest(),
+        read_view(&cluster, 0).digest()
+    );
+    assert_eq!(count_jumps(&cluster, 4), 1);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_crash_at_any_call_of_a_bootstrap_leaves_a_state_that_completes_it() -> TestResult {
+    for is_power_loss in [false, true] {
+        let mut cluster = start_with_history(1)?;
+        for call_count in 0.. {
+            cluster.wipe_disk(3);
+            cluster.crash_after_calls(3, call_count, is_power_loss);
+            cluster.start_node(3)?;
+            run_seconds(&mut cluster, 1)?;
+            let has_crashed = cluster.get_status(3).is_none();
+            cluster.converge()?;
+            assert!(get_first_index(&cluster, 3) > 0);
+            if !has_crashed {
+                assert!(call_count > 20);
+                break;
+            }
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_full_disk_delays_a_jump_and_the_old_view_stays_readable() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    cluster.isolate_nodes(&[3]);
+    write_history(&mut cluster, 40)?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.set_free_bytes(3, Some(100));
+    cluster.heal_network();
+    run_seconds(&mut cluster, 10)?;
+    assert_eq!(
+        (count_jumps(&cluster, 3), read_view(&cluster, 3).length()),
+        (0, 0)
+    );
+    finish_scenario(&mut cluster)?;
+    assert_eq!(count_jumps(&cluster, 3), 1);
+    Ok(())
+}
+
+#[test]
+fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everything() -> TestResult
+{
+    let mut cluster = start_with_history(1)?;
+    write_history(&mut cluster, 200)?;
+    wait_for_pruning(&mut cluster)?;
+    let (device_bytes, hub_bytes) = (count_disk_bytes(&cluster, 3), count_disk_bytes(&cluster, 0));
+    assert!(
+        device_bytes * 4 < hub_bytes,
+        "{device_bytes} against {hub_bytes}"
+    );
+    let view = read_view(&cluster, 3);
+    assert_eq!(
+        view.read_history(view.length() - INTERVAL, 100)
+            .unwrap()
+            .len() as u64,
+        INTERVAL
+    );
+    assert_eq!(get_first_index(&cluster, 0), 0);
+    let file_system = cluster.get_storage(0).unwrap().file_system();
+    assert_eq!(
+        file_system.list_directory("snapshot").unwrap().len(),
+        3,
+        "a manifest and two chunks"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_wiped_confirmer_jumps_and_then_refills_its_history_and_outcomes() -> TestResult {
+    let mut cluster = start_with_history(0)?;
+    cluster.wipe_disk(2);
+    finish_scenario(&mut cluster)?;
+    run_seconds(&mut cluster, 10)?;
+    assert_eq!(count_jumps(&cluster, 2), 1);
+    assert_eq!(
+        get_status(&cluster, 2).confirmer_state,
+        Some(ConfirmerState::Current)
+    );
+    let view = read_view(&cluster, 2);
+    assert_eq!(
+        view.read_history(0, 10_000).unwrap().len() as u64,
+        view.length()
+    );
+    Ok(())
+}
+
+#[test]
+fn a_power_loss_after_building_a_snapshot_skips_no_checkpoint() -> TestResult {
+    let mut cluster = start_with_history(0)?;
+    assert!(get_status(&cluster, 1).snapshot_length > 0);
+    (0..3).for_each(|hub| cluster.stop_node(hub, true));
+    finish_scenario(&mut cluster)?;
+    assert!((0..3).all(|hub| count_jumps(&cluster, hub) == 0));
+    Ok(())
+}
+
+#[test]
+fn a_pruned_device_rebuilds_a_corrupt_view_although_a_chunk_is_damaged() -> TestResult {
+    let mut cluster = start_with_history(1)?;
+    wait_for_pruning(&mut cluster)?;
+    assert!(get_first_index(&cluster, 3) > 0);
+    cluster.stop_node(3, false);
+    cluster.corrupt_view(3);
+    (0..8).for_each(|_| cluster.flip_bit(3, "snapshot/"));
+    finish_scenario(&mut cluster)?;
+    assert_eq!(
+        read_view(&cluster, 3).digest(),
+        read_view(&cluster, 0).digest()
+    );
+    Ok(())
+}
+
+#[test]
+fn a_confirmer_whose_view_diverged_reports_it_and_adopts_the_certified_snapshot() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        defect: Some(Defect::DivergentApplication),
+        ..create_config(0)
+    })?;
+    let operations: Vec<_> = (0..INTERVAL)
+        .map(|_| format_stock_operation("receive", 1))
+        .collect();
+    cluster.write_operations(1, &operations, false)?;
+    let mut violation_count = 0;
+    while cluster.now() < TIMEOUT {
+        if let Err(violation) = run_seconds(&mut cluster, 1) {
+            assert_eq!(violation.property, Property::IdenticalViews);
+            violation_count += 1;
+        }
+    }
+    assert!(violation_count > 0);
+    assert_eq!(sum_stock(&cluster, 0, "north"), INTERVAL);
+    assert!(get_status(&cluster, 0).problems[0].contains("differed from the certified snapshot"));
+    assert!(get_status(&cluster, 1).problems.is_empty());
+    Ok(())
+}
