@@ -21,6 +21,7 @@ const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overri
 # peers = ["hub=192.0.2.2:7400"] Known nodes, as ADDRESS or SITE=ADDRESS.
 # peers_file = "peers.txt"       More of them, one per line. Relative to this directory.
 # discovery = true               Find nodes on the LAN with mDNS.
+# configured_peers_only = false  Dial no learned address, for a node behind a proxy.
 "#;
 
 /// A node's network settings. `None` selects the default.
@@ -42,6 +43,8 @@ pub struct Settings {
     pub peers_file: Option<PathBuf>,
     /// Whether to find nodes on the LAN with mDNS; `true` by default.
     pub discovery: Option<bool>,
+    /// Whether to dial only `peers` and `peers_file`, and no learned address; `false` by default.
+    pub configured_peers_only: Option<bool>,
 }
 
 impl Settings {
@@ -55,6 +58,9 @@ impl Settings {
             peers: [self.peers, fallback.peers].concat(),
             peers_file: self.peers_file.or(fallback.peers_file),
             discovery: self.discovery.or(fallback.discovery),
+            configured_peers_only: self
+                .configured_peers_only
+                .or(fallback.configured_peers_only),
         }
     }
 

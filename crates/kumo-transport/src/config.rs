@@ -30,6 +30,8 @@ pub struct TransportConfig {
     /// Whether to announce this node and find its peers on the LAN with mDNS. It has no effect if
     /// `listen` is a loopback address.
     pub lan_discovery: bool,
+    /// Whether to dial only `peers`, and no learned address, as a node behind a proxy must.
+    pub configured_peers_only: bool,
 }
 
 impl TransportConfig {
@@ -44,6 +46,7 @@ impl TransportConfig {
             peers: Vec::new(),
             address_file: None,
             lan_discovery: false,
+            configured_peers_only: false,
         }
     }
 }

@@ -119,6 +119,9 @@ impl Engine {
             };
             topology.add_address(&hint.address, source);
         }
+        if config.configured_peers_only {
+            topology.restrict_addresses();
+        }
         let mut engine = Self {
             site,
             started_at: Instant::now(),

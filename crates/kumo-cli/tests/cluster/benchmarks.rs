@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use kumo_cluster::subnet::Subnet;
 use serde_json::json;
 
 use crate::support::Sandbox;
@@ -76,6 +77,26 @@ fn merge_is_verified_with_a_workload_directory() {
         "--devices is 2",
     );
     sandbox.assert_clean();
+}
+
+#[test]
+fn merge_is_verified_across_hosts() {
+    let (sandbox, subnet) = (Sandbox::new(), Subnet::claim(None).unwrap());
+    let [first, second] = [0, 1].map(|index| subnet.get_listen_address(index).ip());
+    let hosts = format!(
+        "--hub-hosts {first},{second} --camp-hosts {second},{first} --base-port 27500 --secret merge"
+    );
+    let _launchers = [first, second].map(|host| {
+        sandbox.spawn_launcher(&format!(
+            "cluster host --directory {host} --host {host} {hosts} \
+             --confirmers 3 --camps 2 --devices 8 --offline-devices 4"
+        ))
+    });
+    let report = sandbox.run_json(&format!("{SMALL_MERGE} --backlog 100 {hosts}"));
+    assert_eq!(
+        (&report["verified"], &report["peer_count"]),
+        (&json!(true), &json!(11))
+    );
 }
 
 #[test]

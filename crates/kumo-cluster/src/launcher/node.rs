@@ -82,6 +82,7 @@ impl Node {
             site: Some(self.site.clone()),
             peers_file: Some(peers_path.to_owned()),
             discovery: Some(false),
+            configured_peers_only: self.addresses.is_confined.then_some(true),
             ..Settings::default()
         };
         if !directory.is_initialized() {

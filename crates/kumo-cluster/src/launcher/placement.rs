@@ -57,6 +57,8 @@ pub(super) struct Addresses {
     pub(super) dial: Option<SocketAddr>,
     /// Whether this launcher runs the node.
     pub(super) is_local: bool,
+    /// Whether the node must ignore the addresses that peers advertise, which bypass the emulator.
+    pub(super) is_confined: bool,
 }
 
 impl Placement {
@@ -75,6 +77,7 @@ impl Placement {
                 api: subnet.get_api_address(node),
                 dial: self.uses_emulator().then(|| subnet.get_proxy_address(node)),
                 is_local: self.uses_emulator(),
+                is_confined: matches!(self, Placement::Trucks(_)),
             })
             .collect();
         let (hosts, own_host) = match self {
@@ -115,6 +118,7 @@ impl Placement {
                 api: SocketAddr::new(listen.ip(), listen.port() + 1),
                 dial: addresses.dial.or(Some(listen)),
                 is_local: own_host == Some(host),
+                is_confined: false,
             };
         }
         Ok(addresses)

@@ -113,6 +113,11 @@ impl Topology {
         self.schedule_update();
     }
 
+    /// Ignores new addresses from now on, so that only those added so far are dialed.
+    pub fn restrict_addresses(&mut self) {
+        self.targets.is_restricted = true;
+    }
+
     /// Replaces the members and confirmers.
     pub fn set_members(&mut self, members: MemberSet) {
         if members != self.members {

@@ -95,11 +95,14 @@ pub(super) struct Targets {
     pub by_address: BTreeMap<Address, Target>,
     learned: BTreeMap<PublicKey, Address>,
     discovered: Vec<Address>,
+    /// Whether new addresses are ignored.
+    pub is_restricted: bool,
 }
 
 impl Targets {
     pub fn new(own_key: PublicKey) -> Self {
         Self {
+            is_restricted: false,
             own_key,
             by_address: BTreeMap::new(),
             learned: BTreeMap::new(),
@@ -109,6 +112,9 @@ impl Targets {
 
     pub fn add(&mut self, address: &Address, source: AddressSource, members: &MemberSet) {
         let is_new = !self.by_address.contains_key(address);
+        if is_new && self.is_restricted {
+            return;
+        }
         let target = self.by_address.entry(address.clone()).or_default();
         if is_new {
             let mut hasher = DefaultHasher::new();

@@ -77,10 +77,7 @@ impl Benchmark {
         for (log, length) in backlog_lengths {
             let path = format!("/v1/operations/{log}:{}", length - 1);
             match self.cluster.get_client(0).get_json::<Receipt>(path).await {
-                Ok(receipt) => bail!(
-                    "hub-00 has the truck's {} before the heal; a host's address must not be on this machine",
-                    receipt.id
-                ),
+                Ok(receipt) => bail!("hub-00 has the truck's {} before the heal", receipt.id),
                 Err(error) if error.get_status() == Some(404) => {}
                 Err(error) => return Err(error.into()),
             }
