@@ -1,28 +1,19 @@
 //! Verifying and storing the unconfirmed entries that peers send.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use kumo_log::{
-    DecodeError, Head, PublicKey, RunError,
+    DecodeError, Head, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
-use kumo_order::{Graph, RunStatus};
+use kumo_order::RunStatus;
 use kumo_store::StoreError;
 use kumo_sync::{replication::Access, topology::LinkId};
 
-use crate::{Replica, local_logs::StoredLogs};
-
-/// The bytes of one writer's entries that may wait for their dependencies.
-const MAX_STAGED_BYTES_PER_WRITER: u64 = 64 << 20;
-/// The logs of one writer that may have unconfirmed entries.
-const MAX_LOGS_PER_WRITER: u64 = 1024;
-/// The bytes that a removed member may upload to one process.
-const MAX_REMOVED_UPLOAD_BYTES: usize = 16 << 20;
+use crate::{Replica, local_logs::StoredLogs, quotas::Quotas};
 
 #[derive(Debug, Default)]
 pub(crate) struct EntryIntake {
-    removed_upload_bytes: BTreeMap<PublicKey, usize>,
+    quotas: Quotas,
     /// Whether the exchange may still track entries that have been confirmed.
     pub has_stale_sessions: bool,
 }
@@ -43,16 +34,9 @@ impl Replica {
         let Some(peer) = self.peers.get(link) else {
             return;
         };
-        if peer.access == Access::Removed {
-            let byte_count = self
-                .entry_intake
-                .removed_upload_bytes
-                .entry(peer.key)
-                .or_default();
-            *byte_count += bytes.len();
-            if *byte_count > MAX_REMOVED_UPLOAD_BYTES {
-                return self.close_link(link, &"the removed member has exhausted its upload quota");
-            }
+        let quotas = &mut self.entry_intake.quotas;
+        if peer.access == Access::Removed && !quotas.admit_removed_upload(peer.key, bytes.len()) {
+            return self.close_link(link, &"the removed member has exhausted its upload quota");
         }
         let is_known = peer.access != Access::Unknown;
         let result = read_directory(&bytes)
@@ -93,7 +77,10 @@ impl Replica {
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
         let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
-        let selection = select_runs(graph, directory);
+        let selection = self
+            .entry_intake
+            .quotas
+            .select_runs(self.now(), graph, directory);
         if !selection.contains(&true) {
             return Ok(());
         }
@@ -110,7 +97,17 @@ impl Replica {
             .runs()
             .iter()
             .try_for_each(|run| run.verify(&self.config.database))?;
+        let new_logs = batch
+            .runs()
+            .iter()
+            .filter(|run| graph.get_stored_length(&run.slice.log) == 0 && run.slice.start == 0);
+        let new_log_writers: Vec<_> = new_logs.map(|run| run.header.writer).collect();
         let insertion = self.storage.append_batch(batch, Vec::new())?;
+        for writer in new_log_writers {
+            self.entry_intake
+                .quotas
+                .record_new_log(self.time.monotonic, writer);
+        }
         self.confirmation.has_refused_entries = false;
         for (log, indexes) in insertion.stored {
             self.counters.received_entry_count += indexes.end - indexes.start;
@@ -160,52 +157,4 @@ impl Replica {
             .advance(self.time.monotonic, &mut self.peers, &mut logs);
         self.wake_at(deadline);
     }
-}
-
-/// Says for each run whether to verify it: it extends or contradicts a log, and is within quota.
-fn select_runs(graph: &Graph, directory: &[RunInfo]) -> Vec<bool> {
-    let mut selected_ends = BTreeMap::new();
-    let mut new_log_counts: BTreeMap<PublicKey, u64> = BTreeMap::new();
-    let mut select = |run: &RunInfo| {
-        let is_selected = selected_ends.get(&run.log) == Some(&run.start)
-            || match graph.classify(run) {
-                RunStatus::New => {
-                    let new_log_count = new_log_counts.entry(run.header.writer).or_default();
-                    *new_log_count += u64::from(run.start == 0);
-                    is_within_quota(graph, run, *new_log_count)
-                }
-                RunStatus::Fork => true,
-                RunStatus::Duplicate | RunStatus::Gap | RunStatus::Closed => false,
-            };
-        if is_selected {
-            selected_ends.insert(run.log, run.end);
-        }
-        is_selected
-    };
-    directory.iter().map(&mut select).collect()
-}
-
-/// Whether the writer of `run` is known and within its quotas. What another member's entry waits for
-/// is exempt, and what the writer's own entry waits for has twice the quota.
-fn is_within_quota(graph: &Graph, run: &RunInfo, new_log_count: u64) -> bool {
-    let (writer, membership) = (run.header.writer, graph.chain().membership());
-    if membership.get_member(&writer).is_none() {
-        return false;
-    }
-    let usage = graph.get_writer_usage(&writer);
-    let is_below = |factor: u64| {
-        usage.staged_bytes < factor * MAX_STAGED_BYTES_PER_WRITER
-            && (run.start > 0 || usage.log_count + new_log_count <= factor * MAX_LOGS_PER_WRITER)
-    };
-    is_below(1)
-        || graph
-            .iter_waiting_writers(&run.log)
-            .any(|(waiting, length)| {
-                let is_exempt = if waiting == writer {
-                    is_below(2)
-                } else {
-                    !membership.get_roles(&waiting).is_empty()
-                };
-                is_exempt && run.start < length
-            })
 }

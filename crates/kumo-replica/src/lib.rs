@@ -23,6 +23,7 @@ mod links;
 mod local_logs;
 mod marker;
 mod membership;
+mod quotas;
 mod readiness;
 mod records;
 mod replica;
