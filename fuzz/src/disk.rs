@@ -1,11 +1,7 @@
 //! Damaged write-ahead logs, history segments, snapshots and view stores.
-//!
-//! Each step edits one file. Its opcode is the kind of edit, and its payload is a file index, a 16-bit
-//! offset and bytes.
 
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
-use std::time::Duration;
 
 use kumo_store::view_store::{
     DiskViewStore, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError,
@@ -15,13 +11,17 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::network::{NODE_COUNT, Network};
 use crate::seeds::run_sample_network;
-use crate::{split_steps, take_byte};
+use crate::{replace_varints, split_steps, take_byte};
 
 const FRAME_HEADER_BYTES: usize = 20;
 const MAX_EDIT_COUNT: usize = 8;
 
 type Files = Vec<(String, Vec<u8>)>;
 
+static SAMPLE_DISKS: LazyLock<[Files; NODE_COUNT]> =
+    LazyLock::new(|| run_sample_network().disks.each_ref().map(read_disk));
+
+/// Each step's opcode is the kind of edit, and its payload is a file index, a 16-bit offset and bytes.
 fn edit_files(files: &Files, steps: &[u8]) -> Files {
     let mut files = files.clone();
     for (opcode, mut payload) in split_steps(steps).take(MAX_EDIT_COUNT) {
@@ -48,19 +48,29 @@ fn edit_files(files: &Files, steps: &[u8]) -> Files {
     files
 }
 
-/// Recomputes the checksums of each frame, so that damage reaches the decoders behind them.
-fn repair_checksums(bytes: &mut [u8]) {
-    let mut offset = 0;
-    while let Some((header, rest)) = bytes[offset..].split_first_chunk_mut::<FRAME_HEADER_BYTES>() {
+/// Applies `edits` to the payload of one frame of `file`, and gives every frame valid checksums.
+fn edit_frame(mut file: &[u8], frame_index: usize, edits: &[u8]) -> Vec<u8> {
+    let mut frames = Vec::new();
+    while let Some(header) = file.split_off(..FRAME_HEADER_BYTES) {
         let length = u32::from_le_bytes(header[4..8].try_into().unwrap()) as usize;
-        let Some(payload) = rest.get(..length) else {
-            return;
-        };
-        header[8..16].copy_from_slice(&xxh3_64(payload).to_le_bytes());
-        let checksum = xxh3_64_with_seed(&header[..16], offset as u64) as u32;
-        header[16..].copy_from_slice(&checksum.to_le_bytes());
-        offset += FRAME_HEADER_BYTES + length;
+        frames.extend(
+            file.split_off(..length)
+                .map(|payload| (header, payload.to_vec())),
+        );
     }
+    if let Some(index) = frame_index.checked_rem(frames.len()) {
+        replace_varints(&mut frames[index].1, edits);
+    }
+    let mut output = Vec::new();
+    for (header, payload) in frames {
+        let offset = output.len();
+        output.extend(&header[..4]);
+        output.extend((payload.len() as u32).to_le_bytes());
+        output.extend(xxh3_64(&payload).to_le_bytes());
+        output.extend((xxh3_64_with_seed(&output[offset..], offset as u64) as u32).to_le_bytes());
+        output.extend(payload);
+    }
+    output
 }
 
 fn read_disk(disk: &MemoryFileSystem) -> Files {
@@ -85,32 +95,26 @@ fn create_disk(files: &Files) -> MemoryFileSystem {
     disk
 }
 
-/// The first byte selects a node, and whether its checksums are repaired after the edits.
-///
-/// Damage that checksums detect is within the fault model: the node must start and converge. With
-/// repaired checksums the files are wrong but not damaged, so only opening and reading them is checked.
+/// The first byte selects a node. Its files are damaged, and it must start and converge.
 pub fn check_storage(mut input: &[u8]) {
-    static DISKS: LazyLock<[Files; NODE_COUNT]> =
-        LazyLock::new(|| run_sample_network().disks.each_ref().map(read_disk));
-    let selector = usize::from(take_byte(&mut input));
-    let (node, has_valid_checksums) = (selector / 2 % NODE_COUNT, selector % 2 == 1);
-    let mut files = edit_files(&DISKS[node], input);
-    if has_valid_checksums {
-        files
-            .iter_mut()
-            .for_each(|(_, bytes)| repair_checksums(bytes));
-        return read_storage(create_disk(&files));
-    }
-    let mut disks = DISKS.each_ref().map(create_disk);
-    disks[node] = create_disk(&files);
+    let node = usize::from(take_byte(&mut input)) % NODE_COUNT;
+    let mut disks = SAMPLE_DISKS.each_ref().map(create_disk);
+    disks[node] = create_disk(&edit_files(&SAMPLE_DISKS[node], input));
     let mut network = Network::new(disks, 100);
     (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
-    network.run_for(Duration::from_secs(1));
     network.assert_converges();
 }
 
-fn read_storage(disk: MemoryFileSystem) {
-    let disk = std::sync::Arc::new(disk);
+/// The first byte selects a node. Each step's opcode selects a file, and its payload is a frame index
+/// and edits. The checksums stay valid, so that the decoders behind them get the wrong bytes. That is
+/// beyond the fault model: opening and reading may fail, but must not panic.
+pub fn check_storage_frames(mut input: &[u8]) {
+    let mut files = SAMPLE_DISKS[usize::from(take_byte(&mut input)) % NODE_COUNT].clone();
+    for (opcode, mut payload) in split_steps(input).take(MAX_EDIT_COUNT) {
+        let index = usize::from(opcode) % files.len();
+        files[index].1 = edit_frame(&files[index].1, take_byte(&mut payload).into(), payload);
+    }
+    let disk = std::sync::Arc::new(create_disk(&files));
     let snapshots = kumo_store::snapshot::SnapshotStore::new(disk.clone());
     if let Ok(Some(snapshot)) = snapshots.read_committed() {
         let _ = snapshots.read_chain_state(&snapshot.manifest);

@@ -8,7 +8,7 @@ mod peers;
 pub mod seeds;
 mod transport;
 
-pub use disk::{check_storage, check_view_store};
+pub use disk::{check_storage, check_storage_frames, check_view_store};
 pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
 pub use ledger::{check_ledger_json, check_ledger_operations};
 pub use peers::{check_bundle, check_replica};
@@ -20,7 +20,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 12] = [
+pub const TARGETS: [(&str, Check); 13] = [
     ("batch", check_batch),
     ("bundle", check_bundle),
     ("entry", check_entry),
@@ -31,6 +31,7 @@ pub const TARGETS: [(&str, Check); 12] = [
     ("replica", check_replica),
     ("snapshot_chunk", check_snapshot_chunk),
     ("storage", check_storage),
+    ("storage_frames", check_storage_frames),
     ("transport", check_transport),
     ("view_store", check_view_store),
 ];
@@ -55,4 +56,26 @@ fn encode_step(opcode: u8, payload: &[u8]) -> Vec<u8> {
 /// Reads a byte, or 0 at the end of `input`.
 fn take_byte(input: &mut &[u8]) -> u8 {
     input.split_off_first().copied().unwrap_or_default()
+}
+
+/// For each 3 bytes of `edits` (a 16-bit offset and a value), replaces the varint at that offset of
+/// `bytes`. Byte-level mutations rarely make a valid varint of another length.
+fn replace_varints(bytes: &mut Vec<u8>, edits: &[u8]) {
+    for &[low, high, value] in edits.as_chunks().0 {
+        let offset = usize::from(u16::from_le_bytes([low, high])) % bytes.len().max(1);
+        let mut rest = &bytes[offset..];
+        if read_varint(&mut rest).is_ok() {
+            let mut varint = Vec::new();
+            write_varint(&mut varint, widen_byte(value));
+            bytes.splice(offset..bytes.len() - rest.len(), varint);
+        }
+    }
+}
+
+/// Maps half of the bytes to themselves, and the others to the limits of integer types.
+fn widen_byte(byte: u8) -> u64 {
+    match byte {
+        ..0x80 => byte.into(),
+        _ => (u64::MAX >> [0, 0, 1, 32][usize::from(byte & 3)]) - u64::from(byte >> 2 & 1),
+    }
 }

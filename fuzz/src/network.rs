@@ -76,6 +76,7 @@ pub struct Network {
     pub nodes: BTreeMap<usize, Node>,
     /// Every message that a node has sent.
     pub sent_messages: Vec<Bytes>,
+    saved_writes: Vec<EntryId>,
     markers: [MemoryBootMarker; NODE_COUNT],
     is_partitioned: bool,
     now: Duration,
@@ -103,6 +104,7 @@ impl Network {
             disks,
             nodes: BTreeMap::new(),
             sent_messages: Vec::new(),
+            saved_writes: Vec::new(),
             markers: [(); NODE_COUNT].map(|()| MemoryBootMarker::new()),
             is_partitioned: false,
             now: Duration::ZERO,
@@ -217,7 +219,10 @@ impl Network {
             idempotency: None,
         };
         match self.send_request(node, request) {
-            Some(Ok(Reply::Written { first, .. })) => Some(first),
+            Some(Ok(Reply::Written { first, .. })) => {
+                self.saved_writes.push(first);
+                Some(first)
+            }
             _ => None,
         }
     }
@@ -288,7 +293,7 @@ impl Network {
         }
     }
 
-    /// Requires that a write of the device is confirmed, and that all confirmed views become equal.
+    /// Requires that every saved write and a new one of the device are confirmed, with equal views.
     pub fn assert_converges(&mut self) {
         self.set_partitioned(false);
         let mut write = None;
@@ -299,7 +304,13 @@ impl Network {
             });
             let digests: Vec<_> = (self.nodes.values())
                 .filter_map(|node| node.view.read(ViewKind::Confirmed))
-                .filter(|reader| write.is_some_and(|id| reader.get_log_length(&id.log) > id.index))
+                .filter(|reader| {
+                    write.is_some()
+                        && self
+                            .saved_writes
+                            .iter()
+                            .all(|id| reader.get_log_length(&id.log) > id.index)
+                })
                 .map(|reader| reader.digest())
                 .collect();
             if digests.len() == NODE_COUNT && digests.iter().all(|digest| *digest == digests[0]) {
@@ -309,7 +320,7 @@ impl Network {
         let statuses: Vec<_> = (self.nodes.values())
             .map(|node| (node.replica.get_status(), node.view.get_status()))
             .collect();
-        panic!("no convergence on the write {write:?}: {statuses:#?}");
+        panic!("no convergence on {:?}: {statuses:?}", self.saved_writes);
     }
 
     fn get_time(&self) -> Time {

@@ -14,7 +14,7 @@ use kumo_view::ViewKind;
 
 use crate::network::{DEVICE, NODE_COUNT, Network, STOLEN_WRITER, STRANGER, get_keypair};
 use crate::seeds::OPERATIONS;
-use crate::{split_steps, take_byte};
+use crate::{replace_varints, split_steps, take_byte, widen_byte};
 
 const MAX_STEP_COUNT: usize = 40;
 
@@ -26,9 +26,10 @@ pub mod action {
     pub const HONEST_WRITE: u8 = 3;
     pub const WAIT: u8 = 4;
     pub const PARTITION: u8 = 5;
-    pub const RESTART: u8 = 6;
+    pub const EDITED_MESSAGE: u8 = 6;
+    pub const RESTART: u8 = 7;
 }
-pub const ACTION_COUNT: u8 = 7;
+pub const ACTION_COUNT: u8 = 8;
 
 pub fn check_replica(input: &[u8]) {
     let mut network = Network::start();
@@ -53,6 +54,13 @@ pub fn check_replica(input: &[u8]) {
                 let batch = sign_entry(&network, &mut writers, payload);
                 network.deliver_message(STOLEN_WRITER, node, Message::Batch(batch).encode());
             }
+            action::EDITED_MESSAGE => {
+                // A recent message of an honest node has hashes and signatures that are valid now.
+                let age = usize::from(take_byte(&mut payload)) % network.sent_messages.len();
+                let mut bytes = network.sent_messages.iter().nth_back(age).unwrap().to_vec();
+                replace_varints(&mut bytes, payload);
+                network.deliver_message(STOLEN_WRITER, node, bytes.into());
+            }
             action::HONEST_WRITE => {
                 network.write_operation(
                     node,
@@ -75,13 +83,6 @@ pub fn check_replica(input: &[u8]) {
 /// `input` is one byte each of writer, kind, timestamp, checkpoint count and head count; two bytes for
 /// each head; and the body.
 fn sign_entry(network: &Network, writers: &mut [LogWriter; 4], mut input: &[u8]) -> Bytes {
-    let widen = |byte: u8| {
-        if byte < 0xf0 {
-            byte.into()
-        } else {
-            u64::MAX >> (byte & 3)
-        }
-    };
     let [writer, kind, timestamp, checkpoint_count, head_count] =
         [(); 5].map(|()| take_byte(&mut input));
     let mut logs: Vec<LogId> = writers.iter().map(|writer| writer.head().log).collect();
@@ -90,13 +91,13 @@ fn sign_entry(network: &Network, writers: &mut [LogWriter; 4], mut input: &[u8])
     let heads: Vec<Head> = (0..head_count % 4)
         .map(|_| Head {
             log: logs[usize::from(take_byte(&mut input)) % logs.len()],
-            length: widen(take_byte(&mut input)),
+            length: widen_byte(take_byte(&mut input)),
         })
         .collect();
     let mut builder = EntriesBuilder::default();
     builder.push(&EntryFields {
-        timestamp_ms: widen(timestamp).wrapping_mul(101) as i64,
-        checkpoint_count: widen(checkpoint_count),
+        timestamp_ms: widen_byte(timestamp).wrapping_mul(101) as i64,
+        checkpoint_count: widen_byte(checkpoint_count),
         heads: &heads,
         payload: Payload::from_parts(kind % 6, input).unwrap_or(Payload::Empty),
     });

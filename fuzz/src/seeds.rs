@@ -108,6 +108,12 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
                 .map(|(selector, edit)| [vec![selector], edit].concat())
                 .collect(),
         ),
+        (
+            "storage_frames",
+            (0..48)
+                .map(|index| [vec![index], encode_step(index / 3, &[index, 1, 0, 0x80])].concat())
+                .collect(),
+        ),
         ("view_store", edits().collect()),
         ("snapshot_chunk", generate_chunks(&operations)),
         ("transport", generate_transport_steps(&frames)),
@@ -206,6 +212,7 @@ fn generate_scripts(operations: &[Vec<u8>], messages: &[Vec<u8>]) -> Vec<Vec<u8>
             step(action::HONEST_WRITE, 2, &[index]),
             step(action::WAIT, 0, &[200]),
             step(action::SIGNED_ENTRY, 0, &entry(index)),
+            step(action::EDITED_MESSAGE, index % 3, &[index, 2, 0, 0x80]),
             step(action::RESTART, index % 3, &[]),
         ];
         scripts.push(steps.concat());

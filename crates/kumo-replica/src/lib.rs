@@ -14,6 +14,7 @@ mod checkpoint_supply;
 mod confirmation;
 mod durability;
 mod entry_intake;
+mod fork_search;
 mod forks;
 mod healing;
 mod history_repair;

@@ -13,9 +13,10 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
-    durability::Durability, entry_intake::EntryIntake, forks::Forks, healing::Healing,
-    history_repair::HistoryRepair, marker::MarkerState, membership::MembershipRequests,
-    readiness::Readiness, snapshots::Snapshots, status::Counters, writes::OwnLogs,
+    durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
+    healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
+    membership::MembershipRequests, readiness::Readiness, snapshots::Snapshots, status::Counters,
+    writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
@@ -40,6 +41,7 @@ pub struct Replica {
     pub(crate) counters: Counters,
     pub(crate) durability: Durability,
     pub(crate) entry_intake: EntryIntake,
+    pub(crate) fork_search: ForkSearch,
     pub(crate) forks: Forks,
     pub(crate) history_repair: HistoryRepair,
     pub(crate) membership_requests: MembershipRequests,
@@ -102,6 +104,7 @@ impl Replica {
             counters: Counters::default(),
             durability: Durability::default(),
             entry_intake: EntryIntake::default(),
+            fork_search: ForkSearch::default(),
             history_repair: HistoryRepair::default(),
             membership_requests: MembershipRequests::default(),
             outputs: VecDeque::from([Output::Readable(false)]),
@@ -145,6 +148,7 @@ impl Replica {
         self.advance_confirmation();
         self.advance_anchoring();
         self.advance_forks();
+        self.advance_fork_search();
         self.advance_membership_requests();
         self.update_view_target();
         self.advance_readiness();

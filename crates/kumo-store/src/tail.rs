@@ -207,6 +207,9 @@ impl Tail {
         let is_used = directory.iter().any(is_new) && !wal.is_replaced(stored.id);
         if let (true, Some(block)) = (is_used, &block) {
             let summary: BlockSummary = codec::decode("block summary", &block.summary)?;
+            if !summary.runs().iter().map(|(run, _)| run).eq(&directory) {
+                return Err(kumo_log::DecodeError::Invalid("block summary").into());
+            }
             let loader = self.create_loader(Arc::clone(stored));
             (self.graph).restore_block(BatchId(stored.id - 1), &summary, loader)?;
         } else if is_used {

@@ -332,6 +332,19 @@ impl EntryExchange {
         }
     }
 
+    /// Asks the peer of `link` for the last entry of each of `heads`, although it is stored. Lengths
+    /// alone cannot show that the peer has another branch of a log; the run that it sends does.
+    pub fn request_stored_entries(&mut self, peers: &mut Peers, link: LinkId, heads: &[Head]) {
+        let session = self.sessions.entry(link).or_default();
+        session.want_count += 1;
+        let describe = |head: &Head| LogRange {
+            log: head.log,
+            indexes: head.length.saturating_sub(1)..head.length,
+        };
+        let (sequence, ranges) = (session.want_count, heads.iter().map(describe).collect());
+        peers.send(link, &Message::Want { sequence, ranges });
+    }
+
     /// The length of `log` that the peer of `link` stores once the queued messages have arrived.
     pub fn get_known_length(&self, link: LinkId, log: &LogId) -> u64 {
         let Some(session) = self.sessions.get(&link) else {
