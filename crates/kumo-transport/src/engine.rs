@@ -426,18 +426,15 @@ impl Engine {
     fn offer_partial_messages(&self, link: LinkId) {
         let is_member = |link: &Link| self.topology.members().members.contains(&link.peer);
         if self.links.get(&link).is_some_and(is_member) {
-            let prefixes = self
+            let messages = self
                 .resources
                 .partial_messages
                 .lock()
-                .list_prefixes(self.get_time());
-            for prefix in prefixes {
-                tracing::debug!(
-                    link = link.0,
-                    length = prefix.length,
-                    "offering a partial message"
-                );
-                self.send_command(link, Command::Offer(prefix));
+                .list_messages(self.get_time());
+            for message in messages {
+                let length = message.bytes.len();
+                tracing::debug!(link = link.0, length, "offering a partial message");
+                self.send_command(link, Command::Offer(message));
             }
         }
     }

@@ -5,17 +5,17 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{MAX_MESSAGE_BYTES, connection::Prefix};
+use crate::MAX_MESSAGE_BYTES;
 
 /// The most partial messages that are kept.
-pub(crate) const MAX_PARTIAL_MESSAGES: usize = 4;
+const MAX_PARTIAL_MESSAGES: usize = 4;
 /// How long a partial message is kept.
 const PARTIAL_MESSAGE_LIFETIME: Duration = Duration::from_secs(900);
 
 pub(crate) type SharedPartialMessages = Arc<Mutex<PartialMessages>>;
 
 /// The received start of the message that has `digest`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct PartialMessage {
     pub digest: [u8; 16],
     pub bytes: Bytes,
@@ -48,22 +48,9 @@ impl PartialMessages {
         self.0.retain(|(message, _)| message.digest != *digest);
     }
 
-    pub fn get_bytes(&self, prefix: &Prefix) -> Option<Bytes> {
-        let length = prefix.length as usize;
-        let (message, _) = self
-            .0
-            .iter()
-            .find(|(message, _)| message.digest == prefix.digest)?;
-        (length <= message.bytes.len()).then(|| message.bytes.slice(..length))
-    }
-
     /// Drops the expired messages, and lists the others.
-    pub fn list_prefixes(&mut self, now: Duration) -> Vec<Prefix> {
+    pub fn list_messages(&mut self, now: Duration) -> Vec<PartialMessage> {
         self.0.retain(|(_, expires_at)| *expires_at > now);
-        let prefixes = self.0.iter().map(|(message, _)| Prefix {
-            digest: message.digest,
-            length: message.bytes.len() as u32,
-        });
-        prefixes.collect()
+        self.0.iter().map(|(message, _)| message.clone()).collect()
     }
 }

@@ -136,6 +136,10 @@ impl Dialer {
         self.dials.remove(address).map(|dial| dial.purpose)
     }
 
+    pub fn has_dials(&self, purpose: Purpose) -> bool {
+        self.dials.values().any(|dial| dial.purpose == purpose)
+    }
+
     /// Starts no dial for `purpose` before `time`.
     pub fn delay_purpose(&mut self, purpose: Purpose, time: Duration) {
         if let Some(schedule) = self.schedules.get_mut(&purpose) {

@@ -12,7 +12,7 @@ use super::{
 };
 
 /// The most inbound connections from keys that are not known members.
-pub const MAX_UNKNOWN_INBOUND_LINKS: usize = 8;
+pub const MAX_UNKNOWN_INBOUND_LINKS: usize = 24;
 /// How long a connection to or from a key that is not a known member may last.
 pub const UNKNOWN_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// The most connections that a node keeps to unknown keys that it dialed.
@@ -41,7 +41,7 @@ pub(super) struct Link {
     /// Set once the link is up.
     pub kind: Option<LinkKind>,
     sent: Option<Status>,
-    connected_at: Duration,
+    pub connected_at: Duration,
     unknown_since: Option<Duration>,
     unneeded_since: Option<Duration>,
 }
@@ -73,7 +73,10 @@ impl Link {
         if self.received.is_none() {
             DialResult::Failed
         } else if self.get_route(members).is_none() {
-            DialResult::Unrecognized
+            match now < self.connected_at + UNKNOWN_LINK_MIN_LIFETIME {
+                true => DialResult::Unrecognized,
+                false => DialResult::Ended,
+            }
         } else if self.kind.is_none() {
             DialResult::Redundant
         } else if now < self.connected_at + MIN_USEFUL_LIFETIME {
@@ -195,7 +198,7 @@ impl Topology {
         // The old upstream link is demoted before the new one is reported.
         links.sort_by_key(|link| self.upstream == Some(*link));
         for link in links {
-            let (status, kind) = self.evaluate_link(link, &mut bridge_counts);
+            let (status, kind) = self.evaluate_link(now, link, &mut bridge_counts);
             match self.apply_evaluation(now, link, status, kind) {
                 Some(close_time) if close_time <= now => self.close_link(now, link),
                 Some(close_time) => self.schedule_update_at(close_time),
@@ -207,6 +210,7 @@ impl Topology {
     /// Returns the status to send on `link`, and its kind if either end needs it.
     fn evaluate_link(
         &self,
+        now: Duration,
         link: LinkId,
         bridge_counts: &mut BTreeMap<Group, usize>,
     ) -> (Status, Option<LinkKind>) {
@@ -219,6 +223,7 @@ impl Topology {
             *count += 1;
             *count <= MAX_BRIDGE_LINKS
         });
+        let is_enrolled = self.members.members.contains(&self.node.key);
         let need = match &state.received {
             _ if self.upstream == Some(link) => Need::Upstream,
             None => Need::Undecided,
@@ -226,6 +231,11 @@ impl Topology {
             // A peer that knows this node as a member may have the checkpoints that enrol itself.
             Some(status) if !is_member && status.route.is_some() => Need::Other,
             Some(_) if is_bridge => Need::Other,
+            // The peer's next status reports this node's enrolment, sooner than another dial would.
+            Some(status) if !is_enrolled && status.is_enrolled && status.route.is_none() => {
+                Need::Undecided
+            }
+            Some(_) if self.get_hold_time(state).is_some_and(|time| now < time) => Need::Undecided,
             Some(_) => Need::None,
         };
         let peer_need = state.received.as_ref().map(|status| status.need);
@@ -242,6 +252,7 @@ impl Topology {
         let status = Status {
             need,
             route: is_member.then(|| self.route.clone()),
+            is_enrolled,
             delegates_search: self.search.delegate == Some(link),
         };
         (status, kind)
@@ -255,8 +266,11 @@ impl Topology {
         status: Status,
         kind: Option<LinkKind>,
     ) -> Option<Duration> {
+        let has_local_upstream =
+            !self.is_relay() && self.get_peer_site(link) != Some(self.node.site);
         let state = self.links.get_mut(link)?;
-        let is_unknown = status.route.is_none();
+        let was_upstream = state.kind == Some(LinkKind::Upstream);
+        let (is_unknown, is_decided) = (status.route.is_none(), status.need != Need::Undecided);
         if state.sent.as_ref() != Some(&status) {
             state.sent = Some(status.clone());
             self.actions.push_back(Action::SendStatus(link, status));
@@ -270,10 +284,17 @@ impl Topology {
             });
         }
         let peer_need = state.received.as_ref().map(|status| status.need);
-        let is_unneeded = kind.is_none() && peer_need.is_some_and(|need| need != Need::Undecided);
+        let is_unneeded =
+            is_decided && kind.is_none() && peer_need.is_some_and(|need| need != Need::Undecided);
         state.unneeded_since = is_unneeded.then(|| state.unneeded_since.unwrap_or(now));
         state.unknown_since = is_unknown.then(|| state.unknown_since.unwrap_or(now));
-        let linger_end = state.unneeded_since.map(|time| time + LINGER_TIME);
+        // A second uplink of the site would transfer everything a second time meanwhile.
+        let linger_time = if was_upstream && has_local_upstream {
+            Duration::ZERO
+        } else {
+            LINGER_TIME
+        };
+        let linger_end = state.unneeded_since.map(|time| time + linger_time);
         linger_end.or(state.unknown_since.map(|time| time + UNKNOWN_LINK_LIFETIME))
     }
 }

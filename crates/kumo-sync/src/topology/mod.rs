@@ -238,6 +238,13 @@ impl Topology {
             self.delegate_search(now);
             self.update_links(now);
             self.update_dials(now);
+            let hold_times = self
+                .links
+                .iter()
+                .filter_map(|(_, state)| self.get_hold_time(state));
+            if let Some(time) = hold_times.filter(|time| *time > now).min() {
+                self.schedule_update_at(time);
+            }
         }
         self.actions.pop_front()
     }
@@ -332,6 +339,9 @@ impl Topology {
     fn select_device_route(&self, now: Duration) -> (Option<LinkId>, Route) {
         let is_relay = self.is_relay();
         let candidates = self.links.iter().filter_map(|(link, state)| {
+            if self.get_hold_time(state).is_some_and(|time| now < time) {
+                return None;
+            }
             let route = match state.get_route(&self.members) {
                 Some(route) => Cow::Borrowed(route),
                 None => Cow::Owned(self.assume_hub_route(link)?),

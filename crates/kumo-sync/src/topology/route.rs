@@ -122,7 +122,7 @@ impl Route {
 /// Why the sender of a [`Status`] needs the link. A link that neither end needs is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Need {
-    /// The sender has not yet received a status.
+    /// The sender has not yet received a status, or waits before it decides.
     Undecided,
     /// The sender does not need the link.
     None,
@@ -144,6 +144,8 @@ pub struct Status {
     pub(super) need: Need,
     /// `None` if the sender does not know the receiver as a member: a route contains addresses.
     pub(super) route: Option<Route>,
+    /// Whether the sender knows itself as a member. A node that does not waits for one that does.
+    pub(super) is_enrolled: bool,
     /// Asks the receiver to search for a better route, which it may reach and the sender cannot.
     pub(super) delegates_search: bool,
 }

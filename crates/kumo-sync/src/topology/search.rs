@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use super::{
     Address, Group, LinkId, LinkKind, Topology,
     dialer::{DialPlan, Purpose},
+    link_table::Link,
 };
 
 /// How long a new relay that has links waits for the rest of its site to dial it.
@@ -15,6 +16,11 @@ const HUB_DELAY: Duration = Duration::from_millis(150);
 const MINORITY_HUB_DELAY: Duration = Duration::from_secs(2);
 /// How long a node with no majority dials only hubs and its own site.
 const PROBE_DELAY: Duration = Duration::from_millis(2_500);
+/// The further delay per known address: a large cluster that starts on one machine is slow.
+const PROBE_DELAY_PER_ADDRESS: Duration = Duration::from_millis(4);
+/// How long a relay with no hub leaves a new link to another site unused while its own site may be
+/// merging, and how long the site's other devices do, which lets the relay go first.
+const HOLD_TIME: (Duration, Duration) = (Duration::from_millis(25), Duration::from_millis(250));
 /// How long a node searches alone before it delegates the search to one device of its site.
 const DELEGATION_DELAY: Duration = Duration::from_millis(1_500);
 /// How long one device has the search, at least and at most, before the next one gets it.
@@ -50,6 +56,27 @@ impl Topology {
             && (self.is_relay() || status.is_some_and(|status| status.delegates_search))
     }
 
+    /// Until when `link` is not used as a route. When a partition heals, the dials of every group
+    /// of a site complete together, and each group would open its own uplink before they merge.
+    pub(super) fn get_hold_time(&self, link: &Link) -> Option<Duration> {
+        let target = self.targets.by_address.get(link.dialed.as_ref()?)?;
+        if !matches!(self.route.group, Group::Hubless(_))
+            || target.site == Some(self.node.site)
+            || link.kind.is_some()
+        {
+            return None;
+        }
+        let is_merging = self.dialer.has_dials(Purpose::Site)
+            || self
+                .links
+                .iter()
+                .any(|(_, other)| other.purpose == Some(Purpose::Site) && other.received.is_none());
+        match self.is_relay() {
+            true => is_merging.then(|| link.connected_at + HOLD_TIME.0),
+            false => Some(link.connected_at + HOLD_TIME.1),
+        }
+    }
+
     /// Lets one device of the site at a time search too, in case only this node's uplink is down.
     pub(super) fn delegate_search(&mut self, now: Duration) {
         if !self.is_searching() {
@@ -77,7 +104,7 @@ impl Topology {
     /// Slows the dials of a node that is not enrolled, or that is fetching the membership.
     pub(super) fn delay_dials_after_unrecognized(&mut self, now: Duration, link: LinkId) {
         if let Some(purpose) = self.links.get(link).and_then(|link| link.purpose)
-            && purpose != Purpose::Mesh
+            && !matches!(purpose, Purpose::Mesh | Purpose::Hub)
             && !self.is_mutual(link)
         {
             self.dialer.delay_purpose(purpose, now + UNRECOGNIZED_DELAY);
@@ -112,7 +139,11 @@ impl Topology {
         let mut purposes = BTreeMap::new();
         let is_searching = self.is_searching();
         if is_searching {
-            purposes.insert(Purpose::Probe, PROBE_DELAY);
+            let address_count = self.targets.by_address.len() as u32;
+            purposes.insert(
+                Purpose::Probe,
+                PROBE_DELAY + PROBE_DELAY_PER_ADDRESS * address_count,
+            );
         }
         if self.is_confirmer() {
             purposes.insert(Purpose::Mesh, Duration::ZERO);

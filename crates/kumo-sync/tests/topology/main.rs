@@ -166,6 +166,22 @@ fn truck_groups_merge_into_one_before_an_uplink_opens() {
 }
 
 #[test]
+fn truck_groups_open_one_uplink_when_hubs_are_as_near_as_the_site() {
+    for seed in list_seeds(8) {
+        let mut network = start_settled(seed, 3, 2, 30);
+        network.uplink_round_trip = Duration::from_millis(1);
+        let get_side = |index| (3..33).contains(&index).then_some(index % 9);
+        network.set_reachability(move |first, second| get_side(first) == get_side(second));
+        network.run_for(MINUTE);
+        network.uplink_up_count = 0;
+        network.set_reachability(|_, _| true);
+        network.run_until(0.1, |network| find_hub(network, 3..33).is_some());
+        network.run_for(MINUTE);
+        assert_eq!(network.uplink_up_count, 1);
+    }
+}
+
+#[test]
 fn each_side_of_random_partitions_connects() {
     for seed in list_seeds(60) {
         let mut network = start_settled(seed, 3, 3, 4);

@@ -57,6 +57,8 @@ pub struct Network {
     pub handshake_count: usize,
     pub dial_count: usize,
     pub link_up_count: usize,
+    /// The times that a device started to use a link to another site.
+    pub uplink_up_count: usize,
     is_reachable: Box<dyn Fn(usize, usize) -> bool>,
     connections: BTreeMap<usize, Connection>,
     steps: BTreeMap<(Duration, u64), Step>,
@@ -95,6 +97,7 @@ impl Network {
             handshake_count: 0,
             dial_count: 0,
             link_up_count: 0,
+            uplink_up_count: 0,
             is_reachable: Box::new(|_, _| true),
             connections: BTreeMap::new(),
             steps: BTreeMap::new(),
@@ -427,6 +430,8 @@ impl Network {
                 );
                 links.insert(link, (peer, kind));
                 self.link_up_count += 1;
+                let is_remote = self.nodes[index].site != self.nodes[peer].site;
+                self.uplink_up_count += usize::from(is_remote && kind == LinkKind::Upstream);
             }
             Action::LinkKindChanged(link, kind) => {
                 self.nodes[index].links.get_mut(&link).unwrap().1 = kind

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::MAX_MESSAGE_BYTES;
 
+/// The most unused offers on one connection.
+pub(super) const MAX_OFFERS: usize = 8;
+
 /// An ordered sequence of messages within a connection. A smaller value has a higher priority.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Channel {
@@ -57,8 +60,9 @@ pub(crate) enum Frame {
     Continue { channel: Channel, chunk_length: u32 },
     /// Requests a pong, and promises that the sender is never silent for more than `interval_ms`.
     Ping { interval_ms: u16 },
-    /// Answers the oldest `ping_count` unanswered pings.
-    Pong { ping_count: u32 },
+    /// Answers the oldest `ping_count` unanswered pings. The last of them arrived `arrival_ms`
+    /// after the sender's start of the connection.
+    Pong { ping_count: u32, arrival_ms: u64 },
     /// The sender has this prefix of a bulk message from an earlier connection.
     Offer(Prefix),
 }

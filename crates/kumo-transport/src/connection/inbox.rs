@@ -8,9 +8,12 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     LinkError,
-    frame::{Channel, Frame, Prefix, compute_digest},
+    frame::{Channel, Frame, MAX_OFFERS, Prefix, compute_digest},
 };
-use crate::resume::{PartialMessage, SharedPartialMessages};
+use crate::{
+    MAX_MESSAGE_BYTES,
+    resume::{PartialMessage, SharedPartialMessages},
+};
 
 /// The largest message from an unknown key that needs no share of the budget for such keys.
 const MAX_UNBUDGETED_BYTES: usize = 64 << 10;
@@ -48,6 +51,8 @@ pub(crate) struct Inbox {
     chunk: Option<(Channel, usize)>,
     assemblies: [Option<Assembly>; Channel::ALL.len()],
     partial_messages: SharedPartialMessages,
+    /// The prefixes that the peer may skip. They outlive their entries in `partial_messages`.
+    offered: Vec<PartialMessage>,
     /// The memory that all unknown keys share, if the peer is one.
     pub unknown_key_budget: Option<Arc<Semaphore>>,
 }
@@ -59,6 +64,7 @@ impl Inbox {
             chunk: None,
             assemblies: Default::default(),
             partial_messages,
+            offered: Vec::new(),
             unknown_key_budget: None,
         }
     }
@@ -91,6 +97,22 @@ impl Inbox {
                 _ => return Ok(Some(Item::Signal(frame))),
             }
         }
+    }
+
+    /// Keeps `message` until the peer resumes it. Returns the offer to send, if there is room for it.
+    pub fn pin_offer(&mut self, message: PartialMessage) -> Option<Prefix> {
+        let prefix = describe_prefix(&message);
+        let byte_count: usize = self.offered.iter().map(|offered| offered.bytes.len()).sum();
+        let is_possible = self.offered.len() < MAX_OFFERS
+            && byte_count + message.bytes.len() <= MAX_MESSAGE_BYTES
+            && self
+                .offered
+                .iter()
+                .all(|offered| describe_prefix(offered) != prefix);
+        is_possible.then(|| {
+            self.offered.push(message);
+            prefix
+        })
     }
 
     /// Removes the incomplete bulk message, if it is resumable.
@@ -136,11 +158,14 @@ impl Inbox {
         };
         let mut bytes = Vec::with_capacity(message_length);
         if let Some(prefix) = skipped.filter(|prefix| prefix.length > 0) {
-            let is_allowed =
-                self.unknown_key_budget.is_none() && prefix.length as usize <= message_length;
-            let kept = is_allowed.then(|| self.partial_messages.lock().get_bytes(&prefix));
-            let error = LinkError::Protocol("a message skips a prefix that is not kept");
-            bytes.extend_from_slice(&kept.flatten().ok_or(error)?);
+            let is_match = |offered: &PartialMessage| {
+                describe_prefix(offered) == prefix && offered.bytes.len() <= message_length
+            };
+            let index = self.offered.iter().position(is_match);
+            let index = index.ok_or(LinkError::Protocol(
+                "a message skips a prefix that was not offered",
+            ))?;
+            bytes.extend_from_slice(&self.offered.swap_remove(index).bytes);
         }
         self.assemblies[channel as usize] = Some(Assembly {
             bytes,
@@ -183,5 +208,12 @@ impl Inbox {
             bytes: assembly.bytes.into(),
             unknown_key_share: assembly.unknown_key_share,
         }))
+    }
+}
+
+fn describe_prefix(message: &PartialMessage) -> Prefix {
+    Prefix {
+        digest: message.digest,
+        length: message.bytes.len() as u32,
     }
 }

@@ -29,10 +29,15 @@ use tokio::{
     time::{Instant, sleep_until, timeout},
 };
 
-pub(crate) use frame::{Channel, Prefix};
+pub(crate) use frame::Channel;
 
-use crate::{Permit, engine::Input, resume::SharedPartialMessages, tls::Session};
-use frame::Frame;
+use crate::{
+    Permit,
+    engine::Input,
+    resume::{PartialMessage, SharedPartialMessages},
+    tls::Session,
+};
+use frame::{Frame, Prefix};
 use inbox::{Inbox, Item, Message};
 use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
 use outbox::{MAX_QUEUED_BYTES, Outbox};
@@ -40,6 +45,8 @@ use window::Window;
 
 /// The bytes of one link that may be reported and not yet processed.
 const RECEIVE_BUDGET_BYTES: usize = 4 << 20;
+/// The same for an inbound unknown key, besides its share of the budget for large messages.
+const UNKNOWN_KEY_RECEIVE_BUDGET_BYTES: usize = 512 << 10;
 /// The share of that budget that a message takes besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 /// How long a closing link may take to deliver its queued control messages.
@@ -90,7 +97,7 @@ pub(crate) struct Settings {
 #[derive(Debug)]
 pub(crate) enum Command {
     Send(Channel, Bytes),
-    Offer(Prefix),
+    Offer(PartialMessage),
     Configure(Settings),
     /// Ends the connection after its queued control messages.
     Close,
@@ -121,6 +128,7 @@ pub(crate) struct Connection {
     written_count: usize,
     is_ping_needed: bool,
     owed_pong_count: u32,
+    last_ping_arrival: Duration,
     offers: Vec<Prefix>,
 }
 
@@ -149,6 +157,7 @@ impl Connection {
             written_count: 0,
             is_ping_needed: true,
             owed_pong_count: 0,
+            last_ping_arrival: Duration::ZERO,
             offers: Vec::new(),
         };
         connection.configure(settings);
@@ -177,13 +186,16 @@ impl Connection {
             if deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            let share = self.blocked_message.as_ref().map(compute_share);
+            let share = self
+                .blocked_message
+                .as_ref()
+                .map(|message| self.compute_share(message));
             let budget = self.receive_budget.clone();
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Send(channel, message)) => self.outbox.push(channel, message)?,
-                    Some(Command::Offer(prefix)) => self.offers.push(prefix),
+                    Some(Command::Offer(message)) => self.offers.extend(self.inbox.pin_offer(message)),
                     Some(Command::Configure(settings)) => self.configure(settings),
                     Some(Command::Close) => return self.close_gracefully().await,
                     None => return Ok(()),
@@ -278,7 +290,7 @@ impl Connection {
             Some(Item::Message(message)) => {
                 self.liveness.record_message();
                 let budget = self.receive_budget.clone();
-                let share = budget.try_acquire_many_owned(compute_share(&message));
+                let share = budget.try_acquire_many_owned(self.compute_share(&message));
                 self.blocked_message = Some(message);
                 if let Ok(share) = share {
                     self.deliver_blocked_message(share);
@@ -288,6 +300,14 @@ impl Connection {
         }
         self.update_last_heard(self.started_at.elapsed());
         Poll::Ready(Ok(()))
+    }
+
+    fn compute_share(&self, message: &Message) -> u32 {
+        let weight = match self.inbox.unknown_key_budget {
+            Some(_) => RECEIVE_BUDGET_BYTES / UNKNOWN_KEY_RECEIVE_BUDGET_BYTES,
+            None => 1,
+        };
+        (weight * (message.bytes.len() + MESSAGE_OVERHEAD_BYTES)).min(RECEIVE_BUDGET_BYTES) as u32
     }
 
     fn deliver_blocked_message(&mut self, share: OwnedSemaphorePermit) {
@@ -310,11 +330,19 @@ impl Connection {
                 let interval = Duration::from_millis(interval_ms.into());
                 self.liveness.peer_interval = interval.min(MAX_HEARTBEAT_INTERVAL);
                 self.owed_pong_count = self.owed_pong_count.saturating_add(1);
+                self.last_ping_arrival = self.started_at.elapsed();
             }
-            Frame::Pong { ping_count } => {
+            Frame::Pong {
+                ping_count,
+                arrival_ms,
+            } => {
                 let is_first = self.window.base_round_trip().is_none();
                 let now = self.started_at.elapsed();
-                let round_trip = self.window.record_pong(now, ping_count as usize);
+                let round_trip = self.window.record_pong(
+                    now,
+                    ping_count as usize,
+                    Duration::from_millis(arrival_ms),
+                );
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
                 self.liveness.record_round_trip(round_trip, is_first);
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
@@ -350,7 +378,12 @@ impl Connection {
         self.written_count = 0;
         if self.owed_pong_count > 0 {
             let ping_count = std::mem::take(&mut self.owed_pong_count);
-            Frame::Pong { ping_count }.encode(&mut self.output);
+            let arrival_ms = self.last_ping_arrival.as_millis() as u64;
+            Frame::Pong {
+                ping_count,
+                arrival_ms,
+            }
+            .encode(&mut self.output);
         }
         for prefix in self.offers.drain(..) {
             Frame::Offer(prefix).encode(&mut self.output);
@@ -406,8 +439,4 @@ impl Connection {
         timeout(CLOSE_TIMEOUT, close).await.ok();
         Ok(())
     }
-}
-
-fn compute_share(message: &Message) -> u32 {
-    (message.bytes.len() + MESSAGE_OVERHEAD_BYTES).min(RECEIVE_BUDGET_BYTES) as u32
 }

@@ -6,9 +6,8 @@ use bytes::Bytes;
 
 use super::{
     LinkError,
-    frame::{Channel, Frame, Prefix, compute_digest},
+    frame::{Channel, Frame, MAX_OFFERS, Prefix, compute_digest},
 };
-use crate::resume::MAX_PARTIAL_MESSAGES;
 
 /// The smallest bulk message that can be resumed on a later connection.
 const MIN_RESUMABLE_BYTES: usize = 4 << 10;
@@ -46,7 +45,7 @@ impl Outbox {
 
     /// Records that the peer has `prefix` already.
     pub fn add_offer(&mut self, prefix: Prefix) {
-        self.peer_offers.truncate(2 * MAX_PARTIAL_MESSAGES - 1);
+        self.peer_offers.truncate(MAX_OFFERS - 1);
         self.peer_offers.push_front(prefix);
     }
 

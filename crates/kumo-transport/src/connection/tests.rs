@@ -139,13 +139,14 @@ fn resume_transfer(
     output[1000] ^= u8::from(damages_prefix);
     let mut inbox = Inbox::new(partial_messages.clone());
     assert!(parse_all(&mut inbox, &output[..60_000]).unwrap().is_empty());
-    partial_messages
-        .lock()
-        .insert(Duration::ZERO, inbox.take_partial_message().unwrap());
+    let partial_message = inbox.take_partial_message().unwrap();
 
-    let output = encode(partial_messages.lock().list_prefixes(Duration::ZERO));
-    let result = parse_all(&mut Inbox::new(partial_messages.clone()), &output);
-    assert_eq!(partial_messages.lock().list_prefixes(Duration::ZERO), []);
+    // The shared list no longer has the message, as after its completion on another link.
+    let mut inbox = Inbox::new(partial_messages);
+    let offers = [(); 2].map(|()| inbox.pin_offer(partial_message.clone()));
+    assert_eq!(offers[1], None, "a prefix is offered once");
+    let output = encode(offers.into_iter().flatten().collect());
+    let result = parse_all(&mut inbox, &output);
     (output.len(), result)
 }
 
@@ -158,7 +159,7 @@ fn resumed_message_skips_the_received_prefix() {
 }
 
 #[test]
-fn damaged_prefix_is_detected_and_dropped() {
+fn damaged_prefix_is_detected() {
     let (_, result) = resume_transfer(&create_message(100_000), true);
     assert!(matches!(result, Err(LinkError::Protocol(_))));
 }

@@ -15,6 +15,8 @@ const FAST_LINK_WINDOW_BYTES: u64 = 512 << 10;
 const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
 /// Queueing that is allowed besides one round trip, for scheduling delays at both ends.
 const EXTRA_DELAY: Duration = Duration::from_millis(50);
+/// The most that the two ends' clocks are assumed to drift apart, in seconds per second.
+const MAX_CLOCK_DRIFT: f64 = 2e-4;
 /// The number of pings per window of data.
 const PINGS_PER_WINDOW: u64 = 8;
 /// The most bytes that are written at once.
@@ -43,6 +45,10 @@ pub(super) struct Window {
     period_end: Duration,
     /// Whether the rate has been measured with a full window.
     is_rate_known: bool,
+    /// How long pongs wait behind the peer's own data. That is no queue of this end's bytes.
+    return_delay: Duration,
+    /// The smallest difference in seconds between the two clocks' times of a pong, and when it was set.
+    min_clock_offset: Option<(f64, Duration)>,
 }
 
 impl Window {
@@ -61,7 +67,7 @@ impl Window {
             INITIAL_WINDOW_BYTES
         };
         let rate = self.max_rates[0].max(self.max_rates[1]);
-        let size = rate * (2 * base + EXTRA_DELAY).as_secs_f64();
+        let size = rate * (2 * base + self.return_delay + EXTRA_DELAY).as_secs_f64();
         (size as u64).clamp(min_size, MAX_WINDOW_BYTES)
     }
 
@@ -96,9 +102,24 @@ impl Window {
         self.pings.len()
     }
 
+    /// Returns how much longer a pong took from the peer to here than the fastest one did.
+    fn measure_return_delay(&mut self, now: Duration, peer_time: Duration) -> Duration {
+        let offset = now.as_secs_f64() - peer_time.as_secs_f64();
+        let min_offset = self.min_clock_offset.map_or(offset, |(previous, time)| {
+            offset.min(previous + now.saturating_sub(time).as_secs_f64() * MAX_CLOCK_DRIFT)
+        });
+        self.min_clock_offset = Some((min_offset, now));
+        Duration::try_from_secs_f64(offset - min_offset).unwrap_or_default()
+    }
+
     /// Acknowledges the oldest `ping_count` pings. Returns the newest one's round trip, or `None`
-    /// if there are not that many.
-    pub fn record_pong(&mut self, now: Duration, ping_count: usize) -> Option<Duration> {
+    /// if there are not that many. `peer_time` is when it arrived, on the peer's clock.
+    pub fn record_pong(
+        &mut self,
+        now: Duration,
+        ping_count: usize,
+        peer_time: Duration,
+    ) -> Option<Duration> {
         if ping_count > self.pings.len() {
             return None;
         }
@@ -107,18 +128,15 @@ impl Window {
         let round_trip = now
             .saturating_sub(ping.sent_at)
             .max(Duration::from_micros(10));
-        let base = match self.base_round_trip {
-            Some(base) if base < round_trip => {
-                // With almost nothing in flight, a longer round trip means a longer path.
-                let is_unloaded = ping.in_flight_count <= MIN_WINDOW_BYTES * 5 / 4;
-                if is_unloaded {
-                    base + (round_trip - base) / 8
-                } else {
-                    base
-                }
-            }
-            _ => round_trip,
-        };
+        let mut base = round_trip.min(self.base_round_trip.unwrap_or(round_trip));
+        let return_delay = self
+            .measure_return_delay(now, peer_time)
+            .min(round_trip - base);
+        self.return_delay = return_delay.max(self.return_delay * 7 / 8);
+        // With almost nothing in flight, a longer way to the peer means a longer path.
+        if ping.in_flight_count <= MIN_WINDOW_BYTES * 5 / 4 {
+            base += (round_trip - return_delay - base) / 2;
+        }
         self.base_round_trip = Some(base);
         // Only a full window shows that the rate has fallen.
         if ping.is_window_limited && now >= self.period_end {
@@ -136,71 +154,68 @@ impl Window {
 mod tests {
     use super::*;
 
-    /// Sends for 120 s through a bottleneck. Returns its utilization and the final queueing delay.
+    /// Sends for 120 s through a bottleneck, after a first pong with `initial_round_trip`. Pongs wait
+    /// `return_delay` in a queue. Returns the bottleneck's utilization and its final queueing delay.
     fn run_transfer(
-        window: &mut Window,
-        start: Duration,
         rate: f64,
-        round_trip: Duration,
+        [initial_round_trip, round_trip, return_delay]: [Duration; 3],
     ) -> (f64, Duration) {
-        let end = start + Duration::from_secs(120);
+        let (mut window, start) = (Window::default(), initial_round_trip);
+        window.record_ping(Duration::ZERO);
+        window.record_pong(start, 1, start / 2);
         let (mut now, mut idle_at, mut byte_count) = (start, start, 0);
-        let mut pongs = VecDeque::new();
-        while now < end {
+        let mut arrival_times = VecDeque::new();
+        while now < start + Duration::from_secs(120) {
             while window.is_open() {
                 let length = window.compute_batch_length();
                 idle_at = idle_at.max(now) + Duration::from_secs_f64(length as f64 / rate);
                 byte_count += length;
                 if window.record_sent(length) {
                     window.record_ping(now);
-                    pongs.push_back(idle_at + round_trip);
+                    arrival_times.push_back(idle_at + round_trip / 2);
                 }
             }
-            now = pongs
+            let arrival_time = arrival_times
                 .pop_front()
                 .expect("a closed window has a ping in flight");
-            window.record_pong(now, 1);
-        }
-        for time in pongs {
-            window.record_pong(time, 1);
+            now = arrival_time + round_trip / 2 + return_delay;
+            window.record_pong(now, 1, arrival_time);
         }
         let utilization = byte_count as f64 / rate / (idle_at - start).as_secs_f64();
         (utilization, idle_at.saturating_sub(now))
     }
 
-    fn create_window(round_trip: Duration) -> Window {
-        let mut window = Window::default();
-        window.record_ping(Duration::ZERO);
-        window.record_pong(round_trip, 1);
-        window
-    }
-
     #[test]
     fn window_fills_the_link_and_keeps_the_queue_short() {
         for (rate, round_trip_ms) in [(2.5e3, 2000), (64e3, 600), (250e3, 600), (12.5e6, 100)] {
-            let round_trip = Duration::from_millis(round_trip_ms);
-            let mut window = create_window(round_trip);
-            let (utilization, delay) = run_transfer(&mut window, round_trip, rate, round_trip);
+            let delays = [round_trip_ms, round_trip_ms, 0].map(Duration::from_millis);
+            let (utilization, delay) = run_transfer(rate, delays);
             assert!(
                 utilization > 0.97,
                 "utilization {utilization} at rate {rate}"
             );
-            assert!(delay < 3 * round_trip, "delay {delay:?} at rate {rate}");
+            assert!(delay < 3 * delays[1], "delay {delay:?} at rate {rate}");
         }
     }
 
     #[test]
+    fn window_fills_the_link_while_the_other_direction_is_saturated() {
+        let (utilization, delay) = run_transfer(250e3, [600, 600, 900].map(Duration::from_millis));
+        assert!(utilization > 0.93, "utilization {utilization}");
+        assert!(delay < Duration::from_millis(900), "delay {delay:?}");
+    }
+
+    #[test]
     fn window_recovers_when_the_path_becomes_longer() {
-        let mut window = create_window(Duration::from_millis(20));
-        let (start, round_trip) = (Duration::from_secs(1), Duration::from_millis(600));
-        let (utilization, _) = run_transfer(&mut window, start, 250e3, round_trip);
+        let (utilization, _) = run_transfer(250e3, [20, 600, 0].map(Duration::from_millis));
         assert!(utilization > 0.85, "utilization {utilization}");
     }
 
     #[test]
     fn pong_without_a_ping_is_refused() {
-        let mut window = create_window(Duration::from_millis(1));
-        assert_eq!(window.record_pong(Duration::from_secs(1), 1), None);
-        assert_eq!(window.record_pong(Duration::from_secs(1), 0), None);
+        for ping_count in [0, 1] {
+            let time = Duration::from_secs(1);
+            assert_eq!(Window::default().record_pong(time, ping_count, time), None);
+        }
     }
 }

@@ -74,16 +74,28 @@ async fn node_with_no_membership_gets_a_link_to_fetch_it() {
 }
 
 #[tokio::test]
+async fn node_that_starts_before_its_enrolment_waits_on_one_connection() {
+    let hub = Node::start(create_config(0, "", &[]), create_members(1, 1));
+    let mut device = Node::start(create_config(1, "", &[hub.address()]), MemberSet::default());
+    wait_until(|| hub.transport.connection_count() == 1).await;
+    sleep(Duration::from_secs(2)).await;
+    assert!(device.events.try_recv().is_err());
+    hub.transport.set_members(create_members(1, 2));
+    assert_eq!(device.wait_for_link().await.2, LinkKind::Lateral);
+    assert_eq!(hub.transport.connection_count(), 1);
+}
+
+#[tokio::test]
 async fn links_from_unknown_keys_are_limited() {
     let mut hub = Node::start(create_config(0, "", &[]), create_members(1, 2));
     let start_device = |index| {
         Node::start(
             create_config(index, "", &[hub.address()]),
-            create_members(1, 30),
+            create_members(1, 50),
         )
     };
-    let _devices: Vec<_> = (1..30).map(start_device).collect();
-    wait_until(|| hub.transport.connection_count() >= 29).await;
+    let _devices: Vec<_> = (1..50).map(start_device).collect();
+    wait_until(|| hub.transport.connection_count() >= 49).await;
     wait_until(|| hub.list_peers(LinkKind::Downstream) == [get_key(1)]).await;
     let (mut link_count, mut max_link_count) = (0, 0);
     while let Ok(event) = hub.events.try_recv() {
