@@ -1,6 +1,9 @@
 //! Signed logs, a graph and a history in memory, built without a replica.
 
-use std::sync::{Arc, RwLock};
+use std::{
+    path::Path,
+    sync::{Arc, RwLock},
+};
 
 use anyhow::{Context as _, Result, ensure};
 use kumo_chain::{ChainState, Checkpoint, Genesis, Member, Role};
@@ -16,9 +19,11 @@ use kumo_view::{Application, CheckpointSource, ViewError, ViewReader, Writer, re
 /// The most entries in one append, so that a batch stays within its limits.
 const MAX_APPEND_ENTRIES: usize = 50_000;
 
-/// Checkpoints with their encoded packs.
+/// A checkpoint and its encoded pack.
+pub type Record = (Checkpoint, Vec<u8>);
+
 #[derive(Clone, Default)]
-pub struct History(pub Arc<RwLock<Vec<(Checkpoint, Vec<u8>)>>>);
+pub struct History(pub Arc<RwLock<Vec<Record>>>);
 
 impl CheckpointSource for History {
     fn load_checkpoint(&self, index: u64) -> Result<(Checkpoint, Vec<Slice>), ViewError> {
@@ -96,11 +101,40 @@ impl Fixture {
                     },
                 });
             }
-            for runs in split_runs(&self.writers[writer].append(&builder.finish())) {
-                self.batch_count += 1;
-                self.graph
-                    .insert(Batch::encode(runs), BatchId(self.batch_count))?;
-            }
+            self.insert_entries(writer, builder)?;
+        }
+        Ok(())
+    }
+
+    /// Confirms the operations of a workload's `setup.jsonl`.
+    pub fn confirm_setup(&mut self, workload_directory: &Path) -> Result<()> {
+        let text = std::fs::read_to_string(workload_directory.join("setup.jsonl"))?;
+        let operations: Vec<_> = text.lines().map(|line| (0, line.to_owned())).collect();
+        self.append_operations(0, &operations)?;
+        while self.confirm_entries(pack::MAX_PACK_ENTRIES)? {}
+        Ok(())
+    }
+
+    pub fn append_anchor(&mut self, timestamp_ms: i64) -> Result<()> {
+        let (anchor, heads) = self
+            .graph
+            .build_anchor(self.writers[0].head().log)
+            .context("everything is anchored")?;
+        let mut builder = EntriesBuilder::default();
+        builder.push(&EntryFields {
+            timestamp_ms,
+            checkpoint_count: self.graph.chain().checkpoint_count(),
+            heads: &heads,
+            payload: Payload::Anchor(&kumo_log::codec::encode(&anchor)),
+        });
+        self.insert_entries(0, builder)
+    }
+
+    fn insert_entries(&mut self, writer: usize, builder: EntriesBuilder) -> Result<()> {
+        for runs in split_runs(&self.writers[writer].append(&builder.finish())) {
+            self.batch_count += 1;
+            self.graph
+                .insert(Batch::encode(runs), BatchId(self.batch_count))?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@
 mod fixture;
 mod merge;
 mod rebase;
+mod tail;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
@@ -18,6 +19,7 @@ enum Command {
     PrepareMerge(merge::PrepareArguments),
     Merge(merge::MergeArguments),
     Rebase(rebase::RebaseArguments),
+    Tail(tail::TailArguments),
 }
 
 fn main() -> Result<()> {
@@ -25,6 +27,7 @@ fn main() -> Result<()> {
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),
         Command::Rebase(arguments) => rebase::run_rebase(&arguments),
+        Command::Tail(arguments) => tail::run_tail(&arguments),
     }
 }
 

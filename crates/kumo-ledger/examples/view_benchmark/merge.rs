@@ -62,13 +62,18 @@ fn read_operations(
         .collect())
 }
 
+pub fn list_device_files(workload_directory: &Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(workload_directory.join("devices"))?;
+    let mut paths = files
+        .map(|file| Ok(file?.path()))
+        .collect::<Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
+}
+
 pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     let mut fixture = Fixture::new(TRUCK_DEVICE_COUNT as u8 + 1)?;
-    fixture.append_operations(
-        0,
-        &read_operations(&arguments.workload_directory.join("setup.jsonl"), || 0)?,
-    )?;
-    while fixture.confirm_entries(131_072)? {}
+    fixture.confirm_setup(&arguments.workload_directory)?;
     let (handle, mut worker) = open_disk_view(
         &arguments.output_directory,
         ViewConfig::default(),
@@ -79,11 +84,7 @@ pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     run_until_idle(&mut worker, Duration::from_secs(1000));
     let chain = fixture.graph.chain().clone();
 
-    let files = fs::read_dir(arguments.workload_directory.join("devices"))?;
-    let mut paths = files
-        .map(|file| Ok(file?.path()))
-        .collect::<Result<Vec<_>>>()?;
-    paths.sort();
+    let paths = list_device_files(&arguments.workload_directory)?;
     let mut random = ChaCha8Rng::seed_from_u64(1);
     for (path, writer) in paths[paths.len().saturating_sub(TRUCK_DEVICE_COUNT)..]
         .iter()
