@@ -257,20 +257,17 @@ impl Overlay {
         Ok(executed_count)
     }
 
-    /// Moves the window's older entries to disk. It keeps half of them, unless that many more are about to
-    /// follow in `order`, so that a shallow reorder never reaches a segment.
+    /// Moves the window's older entries to disk. So that a shallow reorder reaches no segment, the
+    /// newest entries of `order` stay in memory: half a window if they are loose, and less if anchored.
     pub fn spill_window(
         &mut self,
         confirmed: &ConfirmedView,
         order: &TailOrder,
     ) -> Result<(), ViewError> {
         let entry_count = self.window.entry_count();
-        let is_more_coming = order.length() - self.end() >= entry_count as u64 / 2;
-        let count = if is_more_coming {
-            entry_count
-        } else {
-            entry_count / 2
-        };
+        let loose_count = (order.length() - order.anchored_length()) as usize;
+        let kept_count = (loose_count + entry_count / 16).min(entry_count / 2);
+        let count = entry_count - kept_count.saturating_sub((order.length() - self.end()) as usize);
         self.changes.is_incomplete |= self.window.has_undone_records();
         if count > 0 && !self.window.needs_compaction() {
             let (start, order_hash) = (self.get_window_base(confirmed), self.window.order_hash());
@@ -356,7 +353,7 @@ impl Overlay {
             self.spill.take_prefix(position, count_matches)?
         } else {
             let count = count_matches(&mut self.window.iter_logs());
-            (count, self.window.take_prefix(count, |_, _| {}))
+            (count, self.window.take_prefix(count))
         };
         confirmed.adopt_entries(batch, &batch.order[outcomes.len()..][..count], changes);
         let positions = position..position + count as u64;

@@ -17,7 +17,10 @@ use kumo_log::{
 };
 
 use super::window::{Version, Window};
-use crate::{AdditiveHash, execution::RowChanges, rows::Layer};
+use crate::{
+    AdditiveHash,
+    execution::{PREFETCH_COUNT, RowChanges, SlotTable},
+};
 
 /// A decoded segment, which can be confirmed piece by piece or undone without running a rule.
 pub(super) struct Segment {
@@ -28,7 +31,8 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    /// Removes the first `count` entries of `window`. Returns their encoding and their changes.
+    /// Removes the first `count` entries of `window`, which must then be compacted. Returns their encoding
+    /// and their changes.
     ///
     /// The changes have every written row, even if it ends with its first value: confirming part of the
     /// segment changes the row below it.
@@ -36,35 +40,33 @@ impl Segment {
         let mut output = Vec::new();
         write_order(&mut output, window.iter_logs().take(count));
         let mut writes = Vec::with_capacity(count);
-        let hash_change = window
-            .take_prefix(count, |offset, version| {
-                writes.push((offset as u32, *version));
-            })
-            .hash_change;
-        let mut layer = Layer::default();
+        window.remove_prefix(count, |_, offset, version| {
+            writes.push((offset as u32, *version))
+        });
         let table = window.table();
-        let (mut slots, first_writes, next_writes) = link_writes(&writes, table.slot_count());
-        table.sort_slots(&mut slots);
-        for slot in slots {
-            let key = table.get_key(slot);
+        let writes = sort_writes(writes, table);
+        let (mut changes, mut start, mut prefetched_count) = (RowChanges::default(), 0, 0);
+        for group in writes.chunk_by(|a, b| a.1.slot == b.1.slot) {
+            if start >= prefetched_count {
+                let upcoming = writes[start..].iter().take(PREFETCH_COUNT);
+                table.prefetch_keys(upcoming.map(|write| write.1.slot));
+                prefetched_count = start + PREFETCH_COUNT;
+            }
+            start += group.len();
+            let (first, last) = (group[0].1, group[group.len() - 1].1);
+            let key = table.get_key(first.slot);
             write_varint(&mut output, key.len() as u64);
             output.extend_from_slice(key);
-            let first = first_writes[slot as usize];
-            let indexes = std::iter::successors(first, |&index| next_writes[index as usize]);
-            let chain = indexes.map(|index| &writes[index as usize]);
-            if let Some((_, version)) = chain.clone().next() {
-                write_value(&mut output, table.read_value(&version.before));
-            }
-            write_varint(&mut output, chain.clone().count() as u64);
-            let mut after = None;
-            for (offset, version) in chain {
-                after = table.read_value(&version.after);
+            write_value(&mut output, table.read_value(&first.before));
+            write_varint(&mut output, group.len() as u64);
+            for (offset, version) in group {
                 write_varint(&mut output, u64::from(*offset));
-                write_value(&mut output, after);
+                write_value(&mut output, table.read_value(&version.after));
             }
-            layer.push(key, after);
+            changes.hash_change += table.hash_change(first.slot, first.before, last.after);
+            changes.layer.push(key, table.read_value(&last.after));
         }
-        (output, RowChanges { layer, hash_change })
+        (output, changes)
     }
 
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
@@ -130,21 +132,28 @@ fn write_order(output: &mut Vec<u8>, order: impl Iterator<Item = LogId>) {
     output.extend_from_slice(&encoded_order);
 }
 
-/// Returns the written slots, the index of each slot's first write, and the index of each write's
-/// successor in the same slot.
-fn link_writes(
-    writes: &[(u32, Version)],
-    slot_count: usize,
-) -> (Vec<u32>, Vec<Option<u32>>, Vec<Option<u32>>) {
-    let (mut slots, mut first_writes) = (Vec::new(), vec![None; slot_count]);
-    let mut next_writes = vec![None; writes.len()];
-    for (index, (_, version)) in writes.iter().enumerate().rev() {
-        next_writes[index] = first_writes[version.slot as usize].replace(index as u32);
-        if next_writes[index].is_none() {
-            slots.push(version.slot);
-        }
+/// Sorts `writes` by key, and keeps the order of those to one key.
+fn sort_writes(writes: Vec<(u32, Version)>, table: &SlotTable) -> Vec<(u32, Version)> {
+    // Each slot's number of writes, and then the index for its next one.
+    let mut indexes = vec![0_u32; table.slot_count()];
+    for (_, version) in &writes {
+        indexes[version.slot as usize] += 1;
     }
-    (slots, first_writes, next_writes)
+    let mut slots: Vec<_> = (0..indexes.len() as u32)
+        .filter(|&slot| indexes[slot as usize] > 0)
+        .collect();
+    table.sort_slots(&mut slots);
+    let mut next_index = 0;
+    for slot in slots {
+        next_index += std::mem::replace(&mut indexes[slot as usize], next_index);
+    }
+    let mut sorted = writes.clone();
+    for write in writes {
+        let index = &mut indexes[write.1.slot as usize];
+        sorted[*index as usize] = write;
+        *index += 1;
+    }
+    sorted
 }
 
 fn write_value(output: &mut Vec<u8>, value: Option<&[u8]>) {

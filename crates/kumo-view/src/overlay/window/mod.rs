@@ -180,13 +180,20 @@ impl Window {
         order.map(|&index| self.logs[index as usize].first.log)
     }
 
-    /// Moves the first `count` entries into the base, and returns their changes to it. `visit` gets each
-    /// entry's offset and writes.
-    pub fn take_prefix(
+    /// Moves the first `count` entries into the base, and returns their changes to it.
+    pub fn take_prefix(&mut self, count: usize) -> RowChanges {
+        self.remove_prefix(count, |slots, _, version| {
+            slots.advance_base(version.slot, version.after)
+        });
+        self.slots.take_base_changes(&self.executor.table)
+    }
+
+    /// Removes the first `count` entries, and passes each one's offset and writes to `visit`.
+    pub fn remove_prefix(
         &mut self,
         count: usize,
-        mut visit: impl FnMut(usize, &Version),
-    ) -> RowChanges {
+        mut visit: impl FnMut(&mut WindowSlots, usize, &Version),
+    ) {
         self.add_garbage(count);
         for (offset, log_index) in self.order.drain(..count).enumerate() {
             let log = &mut self.logs[log_index as usize];
@@ -200,13 +207,11 @@ impl Window {
             self.start += 1;
             for version in &self.versions[record.get_version_range()] {
                 if version.before != version.after {
-                    self.slots.advance_base(version.slot, version.after);
-                    visit(offset, version);
+                    visit(&mut self.slots, offset, version);
                 }
             }
         }
         self.record_count -= count;
-        self.slots.take_base_changes(&self.executor.table)
     }
 
     /// Moves the window, in which every entry is undone, behind a confirmed `batch` with `outcomes` whose

@@ -17,7 +17,7 @@ struct SlotState {
 }
 
 #[derive(Default)]
-pub(super) struct WindowSlots {
+pub(in crate::overlay) struct WindowSlots {
     states: Vec<SlotState>,
     /// Includes every slot whose value or base changed since the last publication.
     touched: Vec<SlotId>,
