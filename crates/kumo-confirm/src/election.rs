@@ -128,6 +128,15 @@ impl Confirmer {
         self.wake_at(candidacy_at);
     }
 
+    /// Stands soon, instead of after a timeout: the last leader has given up, and may be unable to return.
+    pub(crate) fn hasten_candidacy(&mut self) {
+        let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
+        if let Role::Waiting { candidacy_at } = &mut self.role {
+            *candidacy_at =
+                (self.now + self.timing.config.heartbeat_interval + delay).min(*candidacy_at);
+        }
+    }
+
     pub(crate) fn advance_waiting(&mut self, candidacy_at: Duration) {
         if self.has_timed_out(candidacy_at) {
             self.start_pre_vote();

@@ -105,7 +105,12 @@ impl Confirmer {
         }
         // A pre-vote from the owner of the promise shows that it gave its ballot up.
         let promise = self.acceptor.promise();
-        let is_free = promise.confirmer == sender.index || self.is_promise_abandoned();
+        let is_owner = promise.round > 0 && promise.confirmer == sender.index;
+        if is_owner {
+            self.follower.contact_at = None;
+            self.hasten_candidacy();
+        }
+        let is_free = self.is_promise_abandoned();
         let reply = Body::PreVoteReply {
             candidate_nonce: sender.nonce,
             echo: sender.sent_at,

@@ -56,6 +56,8 @@ pub(crate) enum Command {
     PruneOutcomes(u64, PublicKey),
     /// A reader found the stores of this generation corrupt.
     Rebuild(u64),
+    /// Computes the confirmed view again from the first checkpoint.
+    ReplayHistory,
 }
 
 #[derive(Default)]
@@ -228,6 +230,12 @@ impl ViewHandle {
         WriteGuard::begin(&self.shared, header, index)
     }
 
+    /// A number that changes whenever the published view's rows were replaced or rebuilt, which may lose
+    /// outcomes. It is `None` until there is a published view.
+    pub fn get_store_generation(&self) -> Option<u64> {
+        Some(self.shared.get_published()?.base.store_generation)
+    }
+
     /// The worker's counters and conditions.
     pub fn get_status(&self) -> ViewStatus {
         self.shared.status.lock().clone()
@@ -258,6 +266,12 @@ impl ViewHandle {
     /// snapshot's checkpoint count.
     pub fn install_snapshot(&self, import: SnapshotImport) {
         self.shared.push_command(Command::InstallSnapshot(import));
+    }
+
+    /// Computes the confirmed view and every outcome again from the first checkpoint. The published view
+    /// stays until that has caught up.
+    pub fn replay_history(&self) {
+        self.shared.push_command(Command::ReplayHistory);
     }
 
     /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.

@@ -164,6 +164,20 @@ fn leader_that_cannot_receive_is_replaced() {
 }
 
 #[test]
+fn leader_that_gave_up_and_cannot_write_is_replaced_despite_a_long_backoff() {
+    let (mut simulation, _) = start_cluster(3, 10);
+    for _ in 0..6 {
+        let now = simulation.now;
+        simulation.nodes[2].confirmer.start_election(now);
+        simulation.run_for(SECOND);
+    }
+    simulation.nodes[2].host.is_disk_full = true;
+    simulation.restart(2, Restart::PowerLoss);
+    // The others would wait 24 s. The new process first tries one election, and waits two timeouts.
+    expect_confirmation(&mut simulation, 0, 4 * SECOND);
+}
+
+#[test]
 fn leader_with_a_full_disk_is_replaced() {
     let (mut simulation, leader) = start_cluster(3, 100);
     simulation.nodes[leader].host.is_disk_full = true;

@@ -20,7 +20,7 @@ use crate::{
 };
 
 const CONFIRMER_COUNT: usize = 3;
-const MAX_CACHED_STEPS: usize = 500_000;
+const MAX_CACHED_STEPS: usize = 100_000;
 
 /// How many more of each action an execution may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

@@ -107,7 +107,7 @@ impl Replica {
         let snapshots = &mut self.snapshots;
         snapshots.installation.is_view_behind = false;
         snapshots.needs_repair &= snapshots.diverged_count > Some(get_count(&snapshot));
-        snapshots.outcomes.restart_scan(get_count(&snapshot));
+
         true
     }
 }

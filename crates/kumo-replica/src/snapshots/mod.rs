@@ -122,7 +122,7 @@ impl Snapshots {
             store,
             stored_chunks: BTreeSet::new(),
             newest: committed.clone(),
-            outcomes: OutcomeRepair::new(committed.is_some()),
+            outcomes: OutcomeRepair::default(),
             committed,
             is_committed_damaged: false,
             pending: None,

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use kumo_chain::ChainState;
-use kumo_log::{DecodeError, Domain, EntryId, PublicKey, codec};
+use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
 use kumo_sync::{
     replication::LogRange,
     snapshot::{SnapshotMessage, send_message},
@@ -33,50 +33,29 @@ const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a jump keeps the old view, whose receipts are tentative, while the outcomes are fetched.
 const MAX_INSTALLATION_DELAY: Duration = Duration::from_secs(5);
 
+/// How long a confirmer asks in vain before it recomputes the outcomes from its history.
+const REPLAY_DELAY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
 pub(super) struct OutcomeRepair {
     /// The next entry to check, while a scan is in progress.
     cursor: Option<EntryId>,
-    /// The scan waits for a view with this many checkpoints.
-    min_checkpoint_count: u64,
+    /// The view's store generation, and whether the node was a confirmer, when the last scan began.
+    scanned_state: Option<(u64, bool)>,
     is_scanning: bool,
-    was_confirmer: bool,
     missing: Vec<LogRange>,
     request_at: Duration,
     attempt_count: u32,
     install_at: Duration,
+    /// When outcomes last arrived, or none were missing.
+    progressed_at: Duration,
     pending_reply_count: usize,
 }
 
 impl OutcomeRepair {
-    pub fn new(has_snapshot: bool) -> Self {
-        Self {
-            cursor: has_snapshot.then(create_first_cursor),
-            min_checkpoint_count: 0,
-            is_scanning: false,
-            was_confirmer: false,
-            missing: Vec::new(),
-            request_at: Duration::ZERO,
-            attempt_count: 0,
-            install_at: Duration::ZERO,
-            pending_reply_count: 0,
-        }
-    }
-
-    pub fn restart_scan(&mut self, min_checkpoint_count: u64) {
-        self.cursor = Some(create_first_cursor());
-        self.min_checkpoint_count = min_checkpoint_count;
-    }
-
     fn add_missing(&mut self, ranges: Vec<LogRange>) {
         self.missing.extend(ranges);
         (self.request_at, self.attempt_count) = (Duration::ZERO, 0);
-    }
-}
-
-fn create_first_cursor() -> EntryId {
-    EntryId {
-        log: Default::default(),
-        index: 0,
     }
 }
 
@@ -107,16 +86,34 @@ impl Replica {
     }
 
     pub(super) fn advance_outcome_repair(&mut self) {
+        // Only a node with a snapshot has skipped or pruned anything.
+        if self.snapshots.committed.is_none() {
+            return;
+        }
         let is_confirmer = self.is_confirmer_key(&self.key);
+        let state = self
+            .view
+            .get_store_generation()
+            .map(|generation| (generation, is_confirmer));
         let repair = &mut self.snapshots.outcomes;
-        // A device that is promoted has pruned the outcomes of other writers.
-        if std::mem::replace(&mut repair.was_confirmer, is_confirmer) != is_confirmer
-            && self.snapshots.committed.is_some()
-        {
-            repair.restart_scan(repair.min_checkpoint_count);
+        if std::mem::replace(&mut repair.scanned_state, state) != state {
+            repair.cursor = Some(EntryId {
+                log: LogId::default(),
+                index: 0,
+            });
         }
         if repair.missing.is_empty() {
-            self.start_outcome_scan((!is_confirmer).then_some(self.key));
+            repair.progressed_at = self.time.monotonic;
+            return self.start_outcome_scan((!is_confirmer).then_some(self.key));
+        }
+        let replay_at = repair.progressed_at + REPLAY_DELAY;
+        if is_confirmer && self.is_due(replay_at) && self.find_missing_history().is_none() {
+            tracing::warn!("no confirmer supplies the skipped outcomes; replaying the history");
+            self.view.replay_history();
+            (
+                self.snapshots.outcomes.missing,
+                self.snapshots.outcomes.cursor,
+            ) = (Vec::new(), None);
         } else {
             self.send_outcome_request();
         }
@@ -127,10 +124,7 @@ impl Replica {
         if repair.is_scanning || repair.cursor.is_none() {
             return;
         }
-        let view = self.view.read(ViewKind::Confirmed);
-        let Some(view) =
-            view.filter(|view| view.chain().checkpoint_count() >= repair.min_checkpoint_count)
-        else {
+        let Some(view) = self.view.read(ViewKind::Confirmed) else {
             return;
         };
         let Some(cursor) = repair.cursor.take() else {
@@ -280,6 +274,7 @@ impl Replica {
             };
             range.indexes.start += outcomes.len() as u64;
             self.view.import_outcomes(first, outcomes);
+            repair.progressed_at = self.time.monotonic;
             // The confirmer that answered is asked again at once.
             if std::mem::take(&mut repair.request_at) > Duration::ZERO {
                 repair.attempt_count = repair.attempt_count.saturating_sub(1);

@@ -112,6 +112,13 @@ impl Replica {
     pub(super) fn advance_download(&mut self) {
         let min_count = self.get_required_snapshot_count();
         let checkpoint_count = self.get_checkpoint_count();
+        if self
+            .snapshots
+            .downloads
+            .report_passed_offers(&mut self.peers, checkpoint_count)
+        {
+            self.wake_at(self.now());
+        }
         let snapshots = &mut self.snapshots;
         let is_useful = |target: &SharedSnapshot| {
             let count = get_count(target);

@@ -236,6 +236,25 @@ fn a_wiped_confirmer_jumps_and_then_refills_its_history_and_outcomes() -> TestRe
 }
 
 #[test]
+fn the_only_confirmer_recomputes_the_outcomes_that_it_had_pruned_as_a_device() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..create_config(0)
+    })?;
+    write_history(&mut cluster, 40)?;
+    wait_for_pruning(&mut cluster)?;
+    assert!(read_view(&cluster, 1).read_history(0, 1).is_err());
+    confirm_roles(&mut cluster, 0, &[(1, CONFIRMER_ROLES), (0, ADMIN_ROLES)])?;
+    run_seconds(&mut cluster, 70)?;
+    let view = read_view(&cluster, 1);
+    assert_eq!(
+        view.read_history(0, 10_000).unwrap().len() as u64,
+        view.length()
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn a_power_loss_after_building_a_snapshot_skips_no_checkpoint() -> TestResult {
     let mut cluster = start_with_history(0)?;
     assert!(get_status(&cluster, 1).snapshot_length > 0);

@@ -228,6 +228,13 @@ impl Peers {
         }
     }
 
+    /// Has the next [`Self::advance`] report this node's status on `link`, whether or not it changed.
+    pub fn repeat_status(&mut self, link: LinkId) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.sent_status = None;
+        }
+    }
+
     /// Records that the peer of `link` has at least `checkpoint_count` checkpoints.
     pub fn raise_checkpoint_count(&mut self, link: LinkId, checkpoint_count: u64) {
         if let Some(status) = self.get(link).and_then(|peer| peer.status) {

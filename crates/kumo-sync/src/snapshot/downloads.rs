@@ -111,6 +111,20 @@ impl Downloads {
         }
     }
 
+    /// Tells each peer that recommends a snapshot which this node has passed, because it withholds the
+    /// later checkpoints until it knows. Returns whether there was one.
+    pub fn report_passed_offers(&mut self, peers: &mut Peers, checkpoint_count: u64) -> bool {
+        let mut has_reported = false;
+        for (link, offer) in &mut self.offers {
+            if offer.supply != Supply::Available && get_count(&offer.snapshot) <= checkpoint_count {
+                offer.supply = Supply::Available;
+                peers.repeat_status(*link);
+                has_reported = true;
+            }
+        }
+        has_reported
+    }
+
     /// The newest offered snapshot with at least `min_count` checkpoints.
     pub fn find_offered(&self, now: Duration, min_count: u64) -> Option<&SharedSnapshot> {
         let offers = self.offers.values().filter(|offer| offer.retry_at <= now);

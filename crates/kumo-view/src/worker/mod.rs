@@ -208,6 +208,10 @@ impl ViewWorker {
                 self.discard_corrupt_data()?
             }
             Command::Rebuild(_) => return Ok(()),
+            Command::ReplayHistory => {
+                self.store_generation += 1;
+                self.clear_confirmed_view()?;
+            }
         }
         self.maintenance.record_batch(now, 0);
         self.restart_round();
