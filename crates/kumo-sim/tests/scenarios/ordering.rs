@@ -183,3 +183,21 @@ fn clocks_that_are_decades_off_or_reset_change_no_outcome() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn the_heaviest_side_keeps_its_order_whichever_hub_leads_after_a_heal() -> TestResult {
+    for heavy_hub in 0..2 {
+        for outage_seconds in 10..14 {
+            let mut cluster = start_cluster(2, 0)?;
+            cluster.isolate_nodes(&[0]);
+            run_seconds(&mut cluster, 5)?;
+            save_operations(&mut cluster, 1 - heavy_hub, &[PUT; 20])?;
+            let heavy = save_operations(&mut cluster, heavy_hub, &[PUT; 600])?;
+            run_seconds(&mut cluster, outage_seconds)?;
+            let position = find_receipt(&cluster, heavy_hub, heavy).unwrap().position;
+            finish_scenario(&mut cluster)?;
+            assert_eq!(find_receipt(&cluster, 0, heavy).unwrap().position, position);
+        }
+    }
+    Ok(())
+}
