@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use kumo_chain::{Certificate, ChainState, Checkpoint};
+use kumo_chain::{Certificate, ChainState, Checkpoint, LogUpdate};
 use kumo_confirm::{Body, Config, Confirmer, HashedCheckpoint, Output, Startup, VoteRecord};
 use kumo_log::{Hash, Payload, PublicKey, codec, pack};
 use kumo_sync::{
@@ -159,8 +159,15 @@ impl Replica {
     }
 
     pub(crate) fn handle_pack_request(&mut self, link: LinkId, pack_hash: Hash) {
+        // An own entry that a power loss could take, with its idempotency key, must not leave this node.
+        let is_durable = |update: &LogUpdate| {
+            let length = self.own_logs.durable_lengths.get(&update.log);
+            length.is_none_or(|length| update.length <= *length)
+        };
         let mut bodies = self.confirmation.bodies.values();
-        if let Some((_, pack)) = bodies.find(|(checkpoint, _)| checkpoint.pack_hash == pack_hash)
+        if let Some((checkpoint, pack)) =
+            bodies.find(|(checkpoint, _)| checkpoint.pack_hash == pack_hash)
+            && checkpoint.logs.iter().all(is_durable)
             && self
                 .peers
                 .get(link)

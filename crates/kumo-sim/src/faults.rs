@@ -16,6 +16,7 @@ const MAX_CLONE_COUNT: usize = 2;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Fault {
     Partition,
+    MinorityPartition,
     OneWayPartition,
     LinkReset,
     TopologyChange,
@@ -38,7 +39,8 @@ enum Fault {
 }
 
 /// Each fault with its name in the statistics and its weight.
-const FAULTS: [(Fault, &str, usize); 20] = [
+const FAULTS: [(Fault, &str, usize); 21] = [
+    (Fault::MinorityPartition, "minority partition", 3),
     (Fault::Partition, "partition", 5),
     (Fault::OneWayPartition, "one-way partition", 3),
     (Fault::LinkReset, "link reset", 2),
@@ -61,35 +63,72 @@ const FAULTS: [(Fault, &str, usize); 20] = [
     (Fault::ConfirmerChange, "confirmer change", 4),
 ];
 
+/// The faults of a run that aims at confirmation. Most of the time a bare majority can work.
+const HUB_FAULTS: [Fault; 8] = [
+    Fault::MinorityPartition,
+    Fault::MinorityPartition,
+    Fault::MinorityPartition,
+    Fault::Wipe,
+    Fault::Restore,
+    Fault::PowerLoss,
+    Fault::CrashAtCall,
+    Fault::ConfirmerChange,
+];
+
 /// Injects a random subset of the fault kinds, so that runs differ in which faults meet.
 pub(crate) struct FaultInjector {
     faults: Vec<(Fault, &'static str)>,
     backups: BTreeMap<NodeId, Backup>,
     has_forked: bool,
+    /// Whether faults hit only hubs, and stopped hubs start again at once.
+    is_aimed_at_hubs: bool,
 }
 
 impl FaultInjector {
-    pub fn new(random: &mut ChaCha8Rng) -> Self {
+    pub fn new(random: &mut ChaCha8Rng, is_aimed_at_hubs: bool) -> Self {
         let probability = choose(random, &[0.15, 0.4, 0.9]);
-        let enabled = FAULTS
-            .into_iter()
-            .filter(|(fault, ..)| *fault == Fault::Partition || random.random_bool(probability));
-        let faults =
-            enabled.flat_map(|(fault, name, weight)| std::iter::repeat_n((fault, name), weight));
+        let mut faults = Vec::new();
+        for (fault, name, weight) in FAULTS {
+            let weight = match is_aimed_at_hubs {
+                true if fault == Fault::ConfirmerChange && random.random() => 0,
+                true => HUB_FAULTS.iter().filter(|other| **other == fault).count(),
+                false if fault == Fault::Partition || random.random_bool(probability) => weight,
+                false => 0,
+            };
+            faults.extend(std::iter::repeat_n((fault, name), weight));
+        }
         Self {
-            faults: faults.collect(),
+            faults,
             backups: BTreeMap::new(),
             has_forked: false,
+            is_aimed_at_hubs,
         }
     }
 
-    pub fn inject_fault(
+    /// Injects one fault or, when aiming at hubs, several at one instant.
+    pub fn inject_faults(
         &mut self,
         cluster: &mut Cluster,
         random: &mut ChaCha8Rng,
     ) -> Result<(), Violation> {
+        if !self.is_aimed_at_hubs {
+            let node = random.random_range(0..cluster.nodes.len());
+            return self.inject_fault(cluster, node, random);
+        }
+        let hubs = 0..cluster.config.hub_count;
+        for _ in 0..random.random_range(1..=3) {
+            self.inject_fault(cluster, random.random_range(hubs.clone()), random)?;
+        }
+        hubs.into_iter().try_for_each(|hub| cluster.start_node(hub))
+    }
+
+    fn inject_fault(
+        &mut self,
+        cluster: &mut Cluster,
+        node: NodeId,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), Violation> {
         let (fault, name) = choose(random, &self.faults);
-        let node = random.random_range(0..cluster.nodes.len());
         if !self.is_allowed(cluster, fault, node) {
             return Ok(());
         }
@@ -98,6 +137,7 @@ impl FaultInjector {
             Fault::Partition | Fault::OneWayPartition => {
                 partition_network(cluster, fault, node, random)
             }
+            Fault::MinorityPartition => isolate_minority(cluster, random),
             Fault::LinkReset => cluster.reset_links(node),
             Fault::TopologyChange => cluster.shuffle_topology(),
             Fault::Pause => cluster.pause_node(node),
@@ -143,7 +183,7 @@ impl FaultInjector {
         random: &mut ChaCha8Rng,
     ) -> Result<(), Violation> {
         match random.random_range(0..20) {
-            0..4 => cluster.heal_network(),
+            0..4 if !self.is_aimed_at_hubs || random.random_bool(0.3) => cluster.heal_network(),
             4 => self.back_up_disks(cluster),
             _ => {}
         }
@@ -231,6 +271,24 @@ fn get_min_confirmer_count(cluster: &Cluster) -> usize {
     } else {
         1
     }
+}
+
+/// Replaces all partitions with one that cuts off a minority of the hubs, often with the leader.
+fn isolate_minority(cluster: &mut Cluster, random: &mut ChaCha8Rng) {
+    let hubs = 0..cluster.config.hub_count;
+    let is_leader = |hub: &NodeId| {
+        cluster
+            .get_status(*hub)
+            .is_some_and(|status| status.leader.is_some() && status.leader == status.name)
+    };
+    let mut side = hubs
+        .clone()
+        .sample(random, (cluster.config.confirmer_count / 2).max(1));
+    if let Some(leader) = hubs.clone().find(is_leader).filter(|_| random.random()) {
+        side[0] = leader;
+    }
+    cluster.heal_network();
+    cluster.isolate_nodes(&side);
 }
 
 fn partition_network(cluster: &mut Cluster, fault: Fault, node: NodeId, random: &mut ChaCha8Rng) {

@@ -41,18 +41,22 @@ pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statist
 fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(1);
-    let config = ClusterConfig {
+    let mut config = ClusterConfig {
         defect,
         ..ClusterConfig::draw(seed, random)
     };
-    tracing::info!("{config:?}");
+    let is_aimed_at_hubs = config.confirmer_count >= 3 && random.random_bool(0.4);
+    if is_aimed_at_hubs {
+        (config.device_count, config.spare_count) = (1, 0);
+    }
+    tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;
-    let mut injector = FaultInjector::new(random);
+    let mut injector = FaultInjector::new(random, is_aimed_at_hubs);
     let fault_percent = choose(random, &[8, 15, 30]);
     cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
     for _ in 0..random.random_range(STEP_COUNTS) {
         match random.random_range(0..100) {
-            percent if percent < fault_percent => injector.inject_fault(&mut cluster, random)?,
+            percent if percent < fault_percent => injector.inject_faults(&mut cluster, random)?,
             percent if percent < fault_percent + 20 => {
                 injector.repair_fault(&mut cluster, random)?
             }
@@ -65,7 +69,12 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
                 }
             }
         }
-        let limit_us = choose(random, &[100, 3000, 30_000, 300_000, 1_500_000]);
+        let longest_us = if is_aimed_at_hubs {
+            4_000_000
+        } else {
+            1_500_000
+        };
+        let limit_us = choose(random, &[100, 3000, 30_000, 300_000, longest_us]);
         cluster.run_for(Duration::from_micros(random.random_range(0..limit_us)))?;
     }
     cluster.converge()?;

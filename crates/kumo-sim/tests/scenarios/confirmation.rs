@@ -1,7 +1,6 @@
 //! Quorums, idle clusters and confirmers that lose state (Autobase, etcd).
 
 use kumo_replica::ConfirmerState;
-use kumo_sim::Cluster;
 
 use crate::support::*;
 
@@ -164,9 +163,4 @@ fn a_leader_that_cannot_hear_is_replaced() -> TestResult {
         Some(format!("node-{leader}"))
     );
     finish_scenario(&mut cluster)
-}
-
-fn find_leader(cluster: &Cluster) -> usize {
-    let name = get_status(cluster, 0).leader.unwrap();
-    name.strip_prefix("node-").unwrap().parse().unwrap()
 }

@@ -131,6 +131,23 @@ fn no_entry_reaches_a_peer_before_its_fsync() -> TestResult {
 }
 
 #[test]
+fn no_entry_of_a_leader_is_confirmed_before_its_fsync() -> TestResult {
+    let mut config = ClusterConfig::new(3, 0);
+    config.max_sync_delay = Duration::from_secs(2);
+    let mut cluster = start_cluster_with(config)?;
+    for _ in 0..100 {
+        cluster.run_until(TIMEOUT, |cluster| get_status(cluster, 0).leader.is_some())?;
+        let write = cluster.write_operations(find_leader(&cluster), &[PUT], false)?;
+        while *cluster.get_write_state(write) == WriteState::Pending {
+            assert!(!cluster.is_confirmed(write));
+            cluster.run_for(Duration::from_millis(10))?;
+        }
+        cluster.converge()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_retry_after_a_crash_at_any_call_saves_the_write_once() -> TestResult {
     // Node 0 is a leader, which may propose its own entries before they are durable.
     for (hub_count, node) in [(1, 0), (1, 1), (3, 0), (3, 1), (3, 2)] {

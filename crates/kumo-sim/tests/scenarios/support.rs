@@ -126,3 +126,8 @@ pub fn finish_scenario(cluster: &mut Cluster) -> TestResult {
     cluster.converge()?;
     cluster.check_histories()
 }
+
+pub fn find_leader(cluster: &Cluster) -> usize {
+    let name = get_status(cluster, 0).leader.unwrap();
+    name.strip_prefix("node-").unwrap().parse().unwrap()
+}
