@@ -26,7 +26,7 @@ const SCENARIO_FILE: &str = "scenario";
 /// Writes the flushed view of a workload's setup, and the checkpoints of its last 30 devices.
 #[derive(clap::Args)]
 pub struct PrepareArguments {
-    /// A workload directory, such as the one that kumo-cluster's example `write_workload` writes.
+    /// A workload directory, as `kumo bench workload` writes it.
     workload_directory: PathBuf,
     output_directory: PathBuf,
     /// Entries per checkpoint.
