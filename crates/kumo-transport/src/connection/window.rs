@@ -17,6 +17,8 @@ const MAX_LAN_ROUND_TRIP: Duration = Duration::from_millis(10);
 const EXTRA_DELAY: Duration = Duration::from_millis(50);
 /// The most that the two ends' clocks are assumed to drift apart, in seconds per second.
 const MAX_CLOCK_DRIFT: f64 = 2e-4;
+/// Above this, a longer round trip with the smallest window is a slow link and not a longer path.
+const MAX_RAISED_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// The number of pings per window of data.
 const PINGS_PER_WINDOW: u64 = 8;
 /// The most bytes that are written at once.
@@ -135,7 +137,8 @@ impl Window {
         self.return_delay = return_delay.max(self.return_delay * 7 / 8);
         // With almost nothing in flight, a longer way to the peer means a longer path.
         if ping.in_flight_count <= MIN_WINDOW_BYTES * 5 / 4 {
-            base += (round_trip - return_delay - base) / 2;
+            let raised = base + (round_trip - return_delay - base) / 2;
+            base = base.max(raised.min(MAX_RAISED_ROUND_TRIP));
         }
         self.base_round_trip = Some(base);
         // Only a full window shows that the rate has fallen.
