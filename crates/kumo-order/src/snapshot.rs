@@ -162,17 +162,21 @@ impl TailSnapshot {
 
     /// Returns this snapshot with the checkpoints of a `later` one, but none of its other new entries.
     ///
-    /// There is none if either has an anchor, or if membership or a held entry changed in between.
+    /// There is none if membership or a held entry changed in between.
     pub fn with_checkpoints_of(&self, later: &Self) -> Option<Self> {
         if !self.is_of_same_graph(later)
             || self.generation != later.generation
             || self.chain.last_effect_count() != later.chain.last_effect_count()
-            || self.anchors.counted_count() + later.anchors.counted_count() > 0
         {
             return None;
         }
         let mut next = self.clone();
         next.chain = later.chain.clone();
+        for serial in self.anchors.serials() {
+            if later.anchors.get(serial).is_none() && next.anchors.get(serial).is_some() {
+                next.anchors.remove(serial);
+            }
+        }
         for tail in self.iter_tails() {
             let state = later.chain.logs().get(&tail.id);
             if let Some(state) = state.filter(|state| state.length > tail.lengths.confirmed) {

@@ -18,8 +18,9 @@ pub struct ViewConfig {
     pub cache_bytes: usize,
     /// One step of the worker applies about this many entries at most, or one checkpoint.
     pub step_entry_count: usize,
-    /// With a quorum, this many new unconfirmed entries wait up to a second for their checkpoints. Executing
-    /// them at once would delay earlier checkpoints, and most would be executed again in another order.
+    /// With a quorum, this many new unconfirmed entries wait for their checkpoints, as long as as many
+    /// are confirmed each second. Executing them at once would delay earlier checkpoints, and most would be
+    /// executed again in another order.
     pub withheld_entry_count: u64,
     /// How entries after a reordered position are applied again.
     pub rebase_strategy: RebaseStrategy,

@@ -46,7 +46,11 @@ impl ViewWorker {
 
     /// Applies the next unconfirmed entries, and publishes once there are no more.
     pub(super) fn advance_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
-        if self.apply_tail(self.config.step_entry_count as u64, now)? {
+        if self.apply_tail(
+            self.config.step_entry_count as u64,
+            self.maintenance.can_write(now),
+            now,
+        )? {
             self.publish_view(now)?;
         }
         Ok(Step::Busy)
@@ -81,7 +85,12 @@ impl ViewWorker {
     }
 
     /// Applies about `max_count` entries at most, and returns whether the overlay has the whole order.
-    fn apply_tail(&mut self, max_count: u64, now: Duration) -> Result<bool, ViewError> {
+    fn apply_tail(
+        &mut self,
+        max_count: u64,
+        may_spill: bool,
+        now: Duration,
+    ) -> Result<bool, ViewError> {
         let (order, start) = (self.get_order().clone(), self.overlay.end());
         let end = order.length().min(start.saturating_add(max_count));
         if start == end {
@@ -102,9 +111,7 @@ impl ViewWorker {
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
             self.pacing.record_work(executed_count, reused_count);
-            if self.overlay.memory_bytes() > self.config.overlay_bytes
-                && self.maintenance.can_write(now)
-            {
+            if self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill {
                 let result = self.overlay.spill_window(&self.confirmed, &order);
                 result.inspect_err(|_| self.maintenance.record_write_failure(now))?;
                 self.maintenance.record_commit();
@@ -144,7 +151,12 @@ impl ViewWorker {
             }
             round.local_write_count += writes.len();
             self.update_order()?;
-            self.apply_tail(u64::MAX, now)?;
+            // Spilling waits for the disk, so it is not done while local writes wait.
+            self.apply_tail(
+                u64::MAX,
+                held_lock.is_none() && self.maintenance.can_write(now),
+                now,
+            )?;
         }
         self.round = None;
         shared.notify_listener();

@@ -7,15 +7,15 @@ use kumo_order::TailSnapshot;
 use super::{Phase, Round, ViewWorker};
 use crate::published::Published;
 
-/// The longest that an entry waits, unless entries before it are being confirmed meanwhile.
+/// The longest that entries wait while few others are confirmed.
 const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
 
 /// Unconfirmed entries that the node holds, and that the view does not have yet.
 #[derive(Clone, Copy)]
 pub(super) struct Withholding {
     pub deadline: Duration,
-    /// The length of the order when the wait began. Confirming that many entries restarts it.
-    length: u64,
+    /// Confirming this many entries restarts the wait, because the withheld ones are getting their turn.
+    restart_length: u64,
 }
 
 impl ViewWorker {
@@ -108,8 +108,11 @@ fn withhold_entries(
         return None;
     }
     let deadline = now + MAX_WITHHOLDING;
-    let previous = previous.filter(|previous| previous.length > confirmed_length);
-    let withholding = previous.unwrap_or(Withholding { deadline, length });
+    let previous = previous.filter(|previous| previous.restart_length > confirmed_length);
+    let withholding = previous.unwrap_or(Withholding {
+        deadline,
+        restart_length: confirmed_length + min_count,
+    });
     let partial = published.tail.with_checkpoints_of(target)?;
     let is_large = length >= partial.count_entries() + min_count;
     (is_large && now < withholding.deadline).then_some((partial, withholding))
