@@ -147,6 +147,16 @@ impl Membership {
         get_value_at(history, checkpoint_count)
     }
 
+    /// Whether `key` has `role`, or had it at any checkpoint count.
+    pub fn has_ever_had_role(&self, key: &PublicKey, role: Role) -> bool {
+        let mut history = self
+            .records
+            .get(key)
+            .into_iter()
+            .flat_map(|record| &record.history);
+        history.any(|(_, roles)| roles.contains(role))
+    }
+
     /// The rules' version for entries that follow `checkpoint_count` checkpoints.
     pub fn get_rules_version_at(&self, checkpoint_count: u64) -> u32 {
         get_value_at(&self.rules_versions, checkpoint_count)

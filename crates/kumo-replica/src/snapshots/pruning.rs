@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kumo_chain::{ChainState, Role};
 use kumo_store::StoreError;
 
 use super::get_count;
@@ -83,6 +84,26 @@ impl Replica {
         unused.try_for_each(|hash| snapshots.store.remove_chunk(&hash))
     }
 
+    /// A former confirmer may have the only copy, until the present ones have fetched it.
+    fn must_keep_history(&self, chain: &ChainState) -> bool {
+        if !chain
+            .membership()
+            .has_ever_had_role(&self.key, Role::Confirmer)
+        {
+            return false;
+        }
+        let confirmers = self
+            .peers
+            .iter()
+            .filter(|(_, peer)| self.is_confirmer_key(&peer.key));
+        let mut statuses = confirmers.filter_map(|(_, peer)| peer.status);
+        let is_kept_elsewhere = statuses.any(|status| {
+            status.first_checkpoint_index == 0
+                && status.checkpoint_count >= self.snapshots.get_intact_count()
+        });
+        self.is_confirmer_key(&self.key) || !is_kept_elsewhere
+    }
+
     /// Keeps every checkpoint that the snapshot, the view's store or the retained entries need.
     fn prune_history(&mut self) -> Result<(), StoreError> {
         let snapshots = &self.snapshots;
@@ -94,7 +115,7 @@ impl Replica {
             .confirmed_length()
             .saturating_sub(config.retained_entry_count);
         let position = position.min(snapshot.manifest.confirmed_length);
-        if position < config.interval || self.is_confirmer_key(&self.key) {
+        if position < config.interval || self.must_keep_history(chain) {
             return Ok(());
         }
         let flushed_count = self.view.get_status().flushed_checkpoint_count;
