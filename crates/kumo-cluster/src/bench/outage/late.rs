@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{CommonArgs, Outage, read_digest};
 use crate::bench::statistics::Samples;
-use crate::client::MAX_PAGE_SIZE;
+use crate::client::{MAX_PAGE_SIZE, Status};
 use crate::launcher::ClusterPlan;
 use crate::output::print_step;
 use crate::verify::verify_history;
@@ -47,11 +47,21 @@ struct LateReport {
 #[derive(Serialize)]
 struct LateWriteReport {
     late_count: usize,
-    /// From the first byte of the late device's connection until the holder's view has its writes.
+    /// From just before the holder stores the first late write until its view has all of them.
     milliseconds_median: f64,
     milliseconds_max: f64,
+    /// The same from the first byte on the new connection, so with the handshakes and the transfer.
+    connection_milliseconds_median: f64,
+    connection_milliseconds_max: f64,
     /// Executions at the holder per trial.
     applies_mean: f64,
+}
+
+#[derive(Debug)]
+struct Trial {
+    milliseconds: f64,
+    connection_milliseconds: f64,
+    apply_count: u64,
 }
 
 impl LateArgs {
@@ -89,11 +99,9 @@ impl LateArgs {
             sleep(TRIAL_INTERVAL).await;
             sides[device].clear();
             sides[HOLDER] = vec![HOLDER, device];
-            let (milliseconds, apply_count) = measure_trial(outage, &sides, late_count).await?;
-            print_step(format_args!(
-                "{late_count} late: {milliseconds:.1} ms, {apply_count} applies"
-            ));
-            results.push((milliseconds, apply_count as f64));
+            let trial = measure_trial(outage, &sides, late_count).await?;
+            print_step(format_args!("{late_count} late: {trial:.1?}"));
+            results.push(trial);
             cluster.stop_nodes([device]);
         }
 
@@ -102,14 +110,18 @@ impl LateArgs {
         let peak_rss_bytes = holder.get_status().await?.peak_rss_bytes;
         let digest = read_digest(holder).await?;
         verify_history(cluster, HOLDER..HOLDER + 1, digest, &outage.saved).await?;
-        let summarize = |(late_count, results): (&usize, &[(f64, f64)])| {
-            let milliseconds: Samples = results.iter().map(|result| result.0).collect();
-            let apply_counts: Samples = results.iter().map(|result| result.1).collect();
+        let summarize = |(late_count, trials): (&usize, &[Trial])| {
+            let collect =
+                |get_value: fn(&Trial) -> f64| trials.iter().map(get_value).collect::<Samples>();
+            let milliseconds = collect(|trial| trial.milliseconds);
+            let connection_milliseconds = collect(|trial| trial.connection_milliseconds);
             LateWriteReport {
                 late_count: *late_count,
                 milliseconds_median: milliseconds.get_percentile(50),
                 milliseconds_max: milliseconds.get_max(),
-                applies_mean: apply_counts.compute_mean(),
+                connection_milliseconds_median: connection_milliseconds.get_percentile(50),
+                connection_milliseconds_max: connection_milliseconds.get_max(),
+                applies_mean: collect(|trial| trial.apply_count as f64).compute_mean(),
             }
         };
         let results = self
@@ -125,12 +137,12 @@ impl LateArgs {
     }
 }
 
-/// Joins a late device to the holder. Returns the milliseconds and the executions that this took.
+/// Joins a late device to the holder.
 async fn measure_trial(
     outage: &Outage,
     sides: &[Vec<usize>],
     late_count: usize,
-) -> anyhow::Result<(f64, u64)> {
+) -> anyhow::Result<Trial> {
     let (emulator, holder) = (
         outage.cluster.get_emulator(),
         outage.cluster.get_client(HOLDER),
@@ -148,8 +160,18 @@ async fn measure_trial(
         std::thread::sleep(BYTE_POLL_INTERVAL);
         tokio::task::yield_now().await;
     }
+    let get_received_count = |status: &Status| status.counters.get("entries_received").copied();
+    let mut arrival_time = start;
+    loop {
+        let poll_time = Instant::now();
+        if get_received_count(&holder.get_status().await?) != get_received_count(&status) {
+            break;
+        }
+        arrival_time = poll_time;
+    }
     while read_digest(holder).await?.length < before.length + late_count as u64 {}
-    let milliseconds = start.elapsed().as_secs_f64() * 1e3;
+    let [milliseconds, connection_milliseconds] =
+        [arrival_time, start].map(|time| time.elapsed().as_secs_f64() * 1e3);
 
     let path = format!("/v1/history?from={}&limit=1", before.confirmed_length);
     let page: serde_json::Value = holder.get_json(path).await?;
@@ -159,8 +181,9 @@ async fn measure_trial(
         first_writer == late_name,
         "the tail begins with {first_writer}; expected {late_name}"
     );
-    Ok((
+    Ok(Trial {
         milliseconds,
-        holder.get_status().await?.entries_applied - status.entries_applied,
-    ))
+        connection_milliseconds,
+        apply_count: holder.get_status().await?.entries_applied - status.entries_applied,
+    })
 }
