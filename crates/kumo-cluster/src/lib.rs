@@ -1,8 +1,9 @@
 //! Clusters of real `kumo serve` processes: workloads, link emulation, launcher and benchmarks.
 //!
-//! The `kumo` program mounts [`ClusterCommand`], [`BenchCommand`] and [`DemoArguments`].
+//! The `kumo` program mounts [`ClusterCommand`], [`BenchCommand`], [`CheckArguments`] and [`DemoArguments`].
 
 pub mod bench;
+mod check;
 pub mod client;
 mod commands;
 pub mod emulator;
@@ -15,4 +16,5 @@ pub mod verify;
 pub mod workload;
 
 pub use bench::BenchCommand;
+pub use check::CheckArguments;
 pub use commands::{ClusterCommand, DemoArguments};

@@ -67,6 +67,8 @@ pub enum Command {
     /// Run a local cluster, and inject faults into it.
     #[command(subcommand)]
     Cluster(kumo_cluster::ClusterCommand),
+    /// Record what clients see while nodes fail, and check it against each promise.
+    Check(Box<kumo_cluster::CheckArguments>),
     /// Run benchmarks.
     #[command(subcommand)]
     Bench(BenchCommand),
@@ -155,6 +157,7 @@ impl Command {
         match self {
             Self::Demo(arguments) => arguments.run(is_json),
             Self::Cluster(command) => command.run(is_json),
+            Self::Check(arguments) => arguments.run(is_json),
             Self::Bench(BenchCommand::Cluster(command)) => command.run(is_json),
             Self::Bench(BenchCommand::Interfaces(arguments)) => {
                 block_on(crate::bench::run_benchmark(arguments, is_json))

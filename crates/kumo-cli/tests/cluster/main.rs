@@ -1,5 +1,6 @@
-//! `kumo demo`, `kumo cluster` and `kumo bench`, on real processes.
+//! `kumo demo`, `kumo cluster`, `kumo check` and `kumo bench`, on real processes.
 
 mod benchmarks;
 mod commands;
+mod fault_check;
 mod support;

@@ -4,7 +4,7 @@
 //! must have equal digests; and every outcome and the view must equal those of a plain replay.
 
 mod history;
-mod operation;
+pub(crate) mod operation;
 mod saved;
 
 use std::collections::{HashMap, VecDeque};

@@ -8,10 +8,10 @@ use anyhow::Context;
 use serde_json::value::{RawValue, to_raw_value};
 
 /// A hash of an operation's encoding and its writer's name.
-pub(super) type Fingerprint = NonZeroU64;
+pub(crate) type Fingerprint = NonZeroU64;
 
 /// Returns the fingerprint of a client's JSON `operation`.
-pub(super) fn fingerprint_written(writer: &str, operation: &str) -> anyhow::Result<Fingerprint> {
+pub(crate) fn fingerprint_written(writer: &str, operation: &str) -> anyhow::Result<Fingerprint> {
     let bytes = kumo_ledger::parse_operation(operation.as_bytes());
     Ok(compute_fingerprint(
         writer,
@@ -20,7 +20,7 @@ pub(super) fn fingerprint_written(writer: &str, operation: &str) -> anyhow::Resu
 }
 
 /// Returns the encoding of an `operation` from history, and the fingerprint of what its client sent.
-pub(super) fn parse_recorded(
+pub(crate) fn parse_recorded(
     writer: &str,
     operation: &str,
 ) -> anyhow::Result<(Vec<u8>, Fingerprint)> {

@@ -1,0 +1,34 @@
+//! `kumo check`, with its own cluster and with one that is already running.
+
+use crate::support::{Sandbox, wait_until};
+
+#[test]
+fn seeded_faults_violate_no_promise() {
+    let sandbox = Sandbox::new();
+    let report = sandbox.run_json(
+        "check --seed 1 --seconds 30 --camps 2 --devices 5 --rate 150 --backlog 600 --save record",
+    );
+    assert_eq!(report["violation_count"], 0, "{report}");
+    for count in ["acknowledged_operations", "membership_changes_accepted"] {
+        assert!(report["counts"][count].as_u64() > Some(0), "{report}");
+    }
+    assert!(report["faults"]["partition"].as_u64() > Some(0), "{report}");
+    assert_eq!(sandbox.run_json("check --load-record record"), report);
+    sandbox.assert_clean();
+}
+
+#[test]
+fn running_nodes_are_driven_and_a_false_fault_declaration_fails() {
+    let sandbox = Sandbox::new();
+    let mut launcher = sandbox.spawn_launcher("cluster up --directory c --camps 1 --devices 2");
+    wait_until("the cluster is up", || {
+        launcher.assert_running();
+        sandbox.get_path("c/cluster.json").exists()
+    });
+    let report = sandbox.run_json("check --nodes c/cluster.json --seconds 4 --save record");
+    assert_eq!(report["violation_count"], 0, "{report}");
+    launcher.terminate();
+    let fault = r#"{"kind":"no_majority","nodes":["hub-00"],"interval":{"start":0,"end":1e12}}"#;
+    std::fs::write(sandbox.get_path("faults"), fault).unwrap();
+    sandbox.assert_command_fails("check --load-record record --faults faults", "violations");
+}

@@ -1,0 +1,127 @@
+//! The end of a run: waits until all nodes agree, and reads the final order.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use reqwest::Method;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+
+use super::admin::Admins;
+use super::record::{Body, Entry, Request};
+use super::recorder::Recorder;
+use crate::client::{MAX_PAGE_SIZE, NodeClient, Page};
+use crate::tasks::map_concurrently;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_PAGES_IN_FLIGHT: usize = 8;
+const MAX_DESCRIBED_NODES: usize = 8;
+
+/// Waits up to `timeout` until every node has confirmed all that it holds, at one length, and every
+/// hub votes and has all history. Records the failure, or both digests of every node.
+pub async fn wait_for_convergence(
+    recorder: &Arc<Recorder>,
+    admins: &Admins,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        let has_members = admins.restore_members().await;
+        let states = map_concurrently(0..recorder.clients.len(), usize::MAX, |node| {
+            let recorder = recorder.clone();
+            async move { Ok(read_final_length(&recorder, node).await) }
+        });
+        let states = states.await?;
+        let length = states.iter().flatten().max().copied();
+        let lagging = (0..states.len()).filter(|&node| length.is_none() || states[node] != length);
+        let lagging: Vec<usize> = lagging.collect();
+        if has_members && lagging.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            let mut message = format!(
+                "{} nodes have not converged at length {length:?} after {timeout:?} \
+                 (original members restored: {has_members})",
+                lagging.len()
+            );
+            for &node in lagging.iter().take(MAX_DESCRIBED_NODES) {
+                let client = &recorder.clients[node];
+                let status = client.get_json::<Value>("/v1/status").await;
+                let status = status.map_or_else(|error| error.to_string(), |json| json.to_string());
+                message += &format!("\n  {}: {status}", client.get_name());
+            }
+            recorder.record.lock().run_failures.push(message);
+            return Ok(());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Returns the length of the node's order if the node has nothing left to do.
+async fn read_final_length(recorder: &Recorder, node: usize) -> Option<u64> {
+    let client = &recorder.clients[node];
+    let status: Value = client.get_json("/v1/status").await.ok()?;
+    (status["own_unconfirmed_count"] == 0).then_some(())?;
+    if node < recorder.hub_count {
+        (status["confirmer_state"] == "current").then_some(())?;
+        client.get_json::<Value>("/v1/history?limit=1").await.ok()?;
+    }
+    let mut digests = Vec::new();
+    for view in ["confirmed", "latest"] {
+        let request = client.build_request(Method::GET, format_args!("/v1/digest?view={view}"));
+        match (recorder.send_request(node, Request::Digest, view == "confirmed", request)).await {
+            Ok((_, Body::Digest(digest))) => digests.push(digest),
+            _ => return None,
+        }
+    }
+    (digests[0].length == digests[1].length).then_some(digests[0].length)
+}
+
+/// Records the checkpoints and the confirmed order. Each page comes from the next hub that has it.
+pub async fn fetch_final_order(recorder: &Arc<Recorder>) -> anyhow::Result<()> {
+    let hubs = &recorder.clients[..recorder.hub_count];
+    let mut checkpoints = Vec::new();
+    for hub in hubs {
+        let status = hub.get_status().await.unwrap_or_default();
+        let indexes = checkpoints.len() as u64..status.checkpoint_count;
+        checkpoints.extend(fetch_range(hubs, "checkpoints", indexes).await?);
+    }
+    let get_length = |last: &super::record::Checkpoint| last.confirmed_length;
+    let length = checkpoints.last().map_or(0, get_length);
+    let starts = (0..length).step_by(MAX_PAGE_SIZE).enumerate();
+    let pages = map_concurrently(starts, MAX_PAGES_IN_FLIGHT, |(index, start)| {
+        let mut hubs = hubs.to_vec();
+        hubs.rotate_left(index % recorder.hub_count);
+        let positions = start..length.min(start + MAX_PAGE_SIZE as u64);
+        async move { fetch_range::<Entry>(&hubs, "history", positions).await }
+    });
+    let history = pages.await?.into_iter().flatten().collect();
+    let mut record = recorder.record.lock();
+    (record.history, record.checkpoints) = (history, checkpoints);
+    Ok(())
+}
+
+async fn fetch_range<T: DeserializeOwned>(
+    hubs: &[NodeClient],
+    route: &str,
+    range: std::ops::Range<u64>,
+) -> anyhow::Result<Vec<T>> {
+    let (mut items, mut start) = (Vec::new(), range.start);
+    for hub in hubs {
+        while start < range.end {
+            let limit = (range.end - start).min(MAX_PAGE_SIZE as u64);
+            let path = format!("/v1/{route}?view=confirmed&from={start}&limit={limit}");
+            match hub.get_json::<Page<T>>(path).await {
+                Ok(page) if !page.items.is_empty() => {
+                    start += page.items.len() as u64;
+                    items.extend(page.items);
+                }
+                _ => break,
+            }
+        }
+    }
+    ensure!(start >= range.end, "no hub serves {route} from {start}");
+    Ok(items)
+}

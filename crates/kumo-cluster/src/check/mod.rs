@@ -1,0 +1,199 @@
+//! `kumo check`: records what clients send and get back while nodes fail, and checks the record
+//! against each promise of `docs/guarantees.md`.
+
+mod admin;
+mod clients;
+mod convergence;
+mod disk;
+mod fault;
+mod operations;
+mod promises;
+mod record;
+mod recorder;
+mod schedule;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::Deserialize;
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Node, Placement, read_json};
+use crate::output::{print_result, print_step};
+use crate::tasks::{run_command, run_with_timeout};
+use admin::Admins;
+use clients::LoadArgs;
+use record::Record;
+use recorder::{NodeAddress, Recorder};
+use schedule::Schedule;
+
+/// The body of a retry that must be refused.
+const MISMATCHED_OPERATION: &str = r#"{"type":"kv.put","key":"mismatch","value":0}"#;
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The options of `kumo check`.
+#[derive(Debug, clap::Args)]
+pub struct CheckArguments {
+    /// How long the clients run.
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Number of hubs. With at least 5, hubs are also demoted and promoted.
+    #[arg(long, default_value_t = 5)]
+    confirmers: usize,
+    /// Number of camps.
+    #[arg(long, default_value_t = 3)]
+    camps: usize,
+    /// Number of devices.
+    #[arg(long, default_value_t = 9)]
+    devices: usize,
+    #[command(flatten)]
+    load: LoadArgs,
+    /// How long the nodes may take to agree after the last fault.
+    #[arg(long, default_value_t = 120)]
+    convergence_seconds: u64,
+    /// Keeps the local nodes' data and logs in this new directory.
+    #[arg(long)]
+    directory: Option<PathBuf>,
+    /// Drives the running nodes of these files, in the format of cluster.json, and injects no fault.
+    /// Their database must have no operations, and hub-00 must be its only admin.
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "hub_hosts")]
+    nodes: Vec<PathBuf>,
+    #[command(flatten)]
+    hosts: HostArgs,
+    /// Declares the faults that were injected from outside. It is read after the run.
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+    /// Saves the record as JSON lines.
+    #[arg(long, value_name = "FILE")]
+    save: Option<PathBuf>,
+    /// Checks a saved record instead of running.
+    #[arg(long, value_name = "FILE", conflicts_with = "save")]
+    load_record: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    nodes: Vec<NodeAddress>,
+}
+
+impl CheckArguments {
+    /// Runs the check, and fails if the record violates a promise.
+    pub fn run(self, is_json: bool) -> anyhow::Result<()> {
+        let mut record = match &self.load_record {
+            Some(path) => Record::load(path)?,
+            None => run_command(self.produce_record())?,
+        };
+        if let Some(path) = &self.save {
+            record.save(path)?;
+        }
+        if let Some(path) = &self.faults {
+            let faults = fault::read_faults(path, &record.nodes)?;
+            record.faults.extend(faults);
+        }
+        print_step("checking the record");
+        let report = promises::check_record(&record);
+        print_result(is_json, &report, &report)?;
+        let count = report.violation_count;
+        ensure!(count == 0, "the record has {count} violations");
+        Ok(())
+    }
+
+    async fn produce_record(&self) -> anyhow::Result<Record> {
+        if !self.nodes.is_empty() {
+            let mut nodes = Vec::new();
+            for path in &self.nodes {
+                nodes.extend(read_json::<ClusterFile>(path)?.nodes);
+            }
+            return self.drive_nodes(nodes, None).await;
+        }
+        let plan = ClusterPlan::new(self.confirmers, self.camps, self.devices)?;
+        let mut config = ClusterConfig::new(plan)?;
+        config.directory.clone_from(&self.directory);
+        let is_local = self.hosts.hub_hosts.is_empty();
+        if !is_local {
+            config.plan.secret = self.hosts.secret.clone().unwrap_or_default();
+            config.placement = Placement::Trucks(self.hosts.clone());
+        }
+        let cluster = Cluster::create_new(config)?;
+        if is_local {
+            cluster.connect_all().await?;
+        }
+        let get_address = |node: &Node| NodeAddress {
+            name: node.name.clone(),
+            api_url: node.api_url.clone(),
+            token: node.token.clone(),
+        };
+        let nodes = cluster.get_nodes().iter().map(get_address).collect();
+        self.drive_nodes(nodes, is_local.then_some(&cluster)).await
+    }
+
+    /// Injects faults if `nodes` are those of the local `cluster`.
+    async fn drive_nodes(
+        &self,
+        nodes: Vec<NodeAddress>,
+        cluster: Option<&Arc<Cluster>>,
+    ) -> anyhow::Result<Record> {
+        let recorder = Arc::new(Recorder::new(nodes)?);
+        ensure!(recorder.hub_count > 0, "no node's name starts with \"hub\"");
+        let timeout = Duration::from_secs(self.convergence_seconds);
+        let admins = run_with_timeout(timeout, "the admins", Admins::prepare(&recorder)).await?;
+        let mut tasks = JoinSet::new();
+        clients::spawn_clients(&recorder, self.load, &mut tasks);
+        admins.spawn_clients(self.load.seed, &mut tasks);
+        tasks.spawn(print_progress(recorder.clone()));
+        print_step(format_args!("started at Unix time {}", fault::read_clock()));
+        let duration = Duration::from_secs(self.seconds);
+        let run_to_end = async {
+            match cluster {
+                Some(cluster) => {
+                    let (seed, truck_size) = (self.load.seed, self.load.truck_devices);
+                    let schedule = Schedule::new(cluster, &recorder, seed, truck_size);
+                    schedule.run(duration).await?;
+                }
+                None => sleep(duration).await,
+            }
+            print_step("waiting for the nodes to agree");
+            recorder.stop_clients();
+            tasks.join_all().await;
+            convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
+            print_step("reading the final order");
+            convergence::fetch_final_order(&recorder).await
+        };
+        let result = match cluster {
+            Some(cluster) => cluster.supervise(run_to_end).await,
+            None => run_to_end.await,
+        };
+        let mut record = std::mem::take(&mut *recorder.record.lock());
+        let failure = result.err().map(|error| format!("{error:#}"));
+        record.run_failures.extend(failure);
+        Ok(record)
+    }
+}
+
+async fn print_progress(recorder: Arc<Recorder>) {
+    let (mut start, mut ticks) = (0, tokio::time::interval(PROGRESS_INTERVAL / 10));
+    for tick in 1.. {
+        ticks.tick().await;
+        if recorder.is_stopping() {
+            return;
+        }
+        if tick % 10 != 0 {
+            continue;
+        }
+        let record = recorder.record.lock();
+        let events = &record.events[start.min(record.events.len())..];
+        start = record.events.len();
+        let lengths: Vec<_> = events.iter().flat_map(record::Event::get_lengths).collect();
+        let confirmed_lengths = || lengths.iter().map(|lengths| lengths.confirmed_length);
+        print_step(format_args!(
+            "{} of {} requests succeeded, at confirmed lengths {} to {}",
+            lengths.len(),
+            events.len(),
+            confirmed_lengths().min().unwrap_or(0),
+            confirmed_lengths().max().unwrap_or(0),
+        ));
+    }
+}

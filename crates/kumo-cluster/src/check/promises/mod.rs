@@ -1,0 +1,135 @@
+//! Checks a record against the promises. Each file checks one group, and does no I/O.
+
+mod availability;
+mod durability;
+mod monotonicity;
+mod order;
+mod report;
+#[cfg(test)]
+mod tests;
+mod views;
+
+use std::collections::{BTreeMap, HashMap};
+
+use kumo_log::{EntryId, LogId};
+
+use super::fault::{Fault, FaultKind, Interval};
+use super::record::{Entry, Event, Record, Request};
+use report::Promise;
+pub use report::Report;
+
+/// Returns every violation in `record`, with counts of what was checked.
+pub fn check_record(record: &Record) -> Report {
+    let mut report = Report::new(record);
+    for failure in &record.run_failures {
+        report.add_violation(Promise::Convergence, failure.clone());
+    }
+    // A run that ended early has no final order, against which everything else is checked.
+    if record.history.is_empty() && !record.run_failures.is_empty() {
+        return report;
+    }
+    let index = Index::new(record);
+    if order::check_final_order(&index, &mut report) {
+        durability::check_writes(&index, &mut report);
+        monotonicity::check_sessions(&index, &mut report);
+        views::check_views(&index, &mut report);
+        availability::check_responses(&index, &mut report);
+    }
+    report
+}
+
+/// A record with its lookup tables.
+struct Index<'a> {
+    record: &'a Record,
+    /// The final position of each entry, by log and index.
+    positions: HashMap<LogId, Vec<u64>>,
+    events_by_node: Vec<Vec<&'a Event>>,
+    faults_by_node: Vec<Vec<&'a Fault>>,
+    /// The attempts of each write, by key.
+    attempts: BTreeMap<u64, Vec<&'a Event>>,
+}
+
+impl<'a> Index<'a> {
+    fn new(record: &'a Record) -> Index<'a> {
+        let list_faults = |name| {
+            let faults = record.faults.iter();
+            faults.filter(|fault| fault.nodes.contains(name)).collect()
+        };
+        let mut index = Index {
+            record,
+            positions: HashMap::new(),
+            events_by_node: vec![Vec::new(); record.nodes.len()],
+            faults_by_node: record.nodes.iter().map(list_faults).collect(),
+            attempts: BTreeMap::new(),
+        };
+        for (entry, position) in record.history.iter().zip(0..) {
+            let positions = index.positions.entry(entry.id.log).or_default();
+            positions.push(position);
+        }
+        for event in &record.events {
+            index.events_by_node[event.node].push(event);
+            if let Request::Write { key } = event.request {
+                index.attempts.entry(key).or_default().push(event);
+            }
+        }
+        index
+    }
+
+    /// Returns the entry `id` of the final order.
+    fn find_entry(&self, id: EntryId) -> Option<&'a Entry> {
+        let position = self.positions.get(&id.log)?.get(id.index as usize)?;
+        Some(&self.record.history[*position as usize])
+    }
+
+    /// Returns the number of entries of `log` that precede `position` in the final order.
+    fn count_entries_before(&self, log: LogId, position: u64) -> u64 {
+        let positions = self.positions.get(&log).map_or(&[][..], Vec::as_slice);
+        positions.partition_point(|&other| other < position) as u64
+    }
+
+    /// Lists the faults of `node` whose kind satisfies `is_relevant`.
+    fn list_faults(
+        &self,
+        node: usize,
+        is_relevant: impl Fn(FaultKind) -> bool,
+    ) -> impl Iterator<Item = &'a Fault> {
+        let faults = self.faults_by_node[node].iter().copied();
+        faults.filter(move |fault| is_relevant(fault.kind))
+    }
+
+    fn has_fault(
+        &self,
+        node: usize,
+        is_relevant: impl Fn(FaultKind) -> bool,
+        interval: Interval,
+    ) -> bool {
+        (self.list_faults(node, is_relevant)).any(|fault| fault.interval.overlaps(interval))
+    }
+
+    /// Lists the faults that destroyed what `node` saved at some time in `interval`.
+    fn list_disk_losses(&self, node: usize, interval: Interval) -> impl Iterator<Item = &'a Fault> {
+        let faults = self.list_faults(node, FaultKind::loses_disk);
+        faults.filter(move |fault| {
+            interval.start <= fault.interval.end
+                && fault.backup_time.is_none_or(|time| time <= interval.end)
+        })
+    }
+
+    fn describe_event(&self, event: &Event) -> String {
+        const MAX_RESPONSE_CHARACTERS: usize = 400;
+        let response = serde_json::to_string(&event.response).unwrap_or_default();
+        format!(
+            "{} from {:.3} to {:.3}: {} gave {response:.MAX_RESPONSE_CHARACTERS$}",
+            self.record.nodes[event.node],
+            event.interval.start,
+            event.interval.end,
+            serde_json::to_string(&event.request).unwrap_or_default(),
+        )
+    }
+
+    /// Reports that `event` violates `promise`.
+    fn report_event(&self, report: &mut Report, promise: Promise, problem: &str, event: &Event) {
+        let message = format!("{problem}: {}", self.describe_event(event));
+        report.add_violation(promise, message);
+    }
+}

@@ -1,0 +1,168 @@
+//! What a node has shown must bound what it shows or writes later: its confirmed length (P2), the
+//! position of its writes (P3), and its first answers after losing its disk.
+
+use std::collections::BTreeMap;
+
+use super::{Index, Promise, Report};
+use crate::check::fault::{FaultKind, Interval};
+use crate::check::record::{Event, Request};
+
+/// A hub has synced a checkpoint, and recorded it in its boot marker, this long after showing it.
+const MARKER_DELAY_SECONDS: f64 = 10.0;
+
+/// A value that a node showed at some time in `interval`.
+#[derive(Clone, Copy)]
+struct Sample<'a> {
+    interval: Interval,
+    value: u64,
+    event: &'a Event,
+}
+
+pub(super) fn check_sessions(index: &Index<'_>, report: &mut Report) {
+    for node in 0..index.record.nodes.len() {
+        let mut session = Session {
+            index,
+            node,
+            report,
+        };
+        session.check_confirmed_lengths();
+        session.check_causality();
+    }
+}
+
+struct Session<'a, 'b> {
+    index: &'a Index<'a>,
+    node: usize,
+    report: &'b mut Report,
+}
+
+impl<'a> Session<'a, '_> {
+    fn collect_samples(&self, get_value: impl Fn(&Event) -> Option<u64>) -> Vec<Sample<'a>> {
+        let create_sample = |&event: &&'a Event| {
+            Some(Sample {
+                interval: event.interval,
+                value: get_value(event)?,
+                event,
+            })
+        };
+        let events = self.index.events_by_node[self.node].iter();
+        events.filter_map(create_sample).collect()
+    }
+
+    fn check_confirmed_lengths(&mut self) {
+        let (index, node) = (self.index, self.node);
+        let reads = self.collect_samples(|event| {
+            Some(
+                event
+                    .get_lengths()
+                    .filter(|_| event.is_read())?
+                    .confirmed_length,
+            )
+        });
+        let problem = "the confirmed length decreased";
+        self.check_bounds(
+            Promise::P2,
+            problem,
+            &reads,
+            &reads,
+            FaultKind::ends_process,
+        );
+        if !index.record.nodes[node].starts_with("hub") {
+            return;
+        }
+        let is_disturbance = |kind: FaultKind| {
+            use FaultKind::{FullDisk, Pause, SlowDisk};
+            kind.ends_process() || matches!(kind, Pause | FullDisk | SlowDisk)
+        };
+        let mut durable = reads.clone();
+        durable.retain_mut(|sample| {
+            sample.interval = sample.interval.extend_by(MARKER_DELAY_SECONDS);
+            !index.has_fault(node, is_disturbance, sample.interval)
+        });
+        let (problem, resets) = ("answered before catching up", FaultKind::clears_boot_marker);
+        self.check_bounds(Promise::CatchUp, problem, &durable, &reads, resets);
+    }
+
+    /// Compares final positions. An entry that is not in the final order bounds every position.
+    fn check_causality(&mut self) {
+        let index = self.index;
+        let get_seen_length = |event: &Event| {
+            let ends = event.get_entries().iter().map(|seen| {
+                (index.find_entry(seen.id)).map_or(u64::MAX, |entry| entry.position + 1)
+            });
+            ends.chain([event.get_lengths()?.confirmed_length]).max()
+        };
+        let is_write = |event: &Event| matches!(event.request, Request::Write { .. });
+        let mut writes = self.collect_samples(|event| {
+            let first = event.get_entries().first().filter(|_| is_write(event))?;
+            Some(index.find_entry(first.id)?.position)
+        });
+        // Any earlier attempt may have made the entry.
+        for write in &mut writes {
+            if let Request::Write { key } = write.event.request {
+                write.interval.start = index.attempts[&key][0].interval.start;
+            }
+        }
+        self.report.add_count("causality_checks", writes.len());
+        let seen = self.collect_samples(get_seen_length);
+        let problem = "a write precedes an entry that its node had shown";
+        self.check_bounds(
+            Promise::P3,
+            problem,
+            &seen,
+            &writes,
+            FaultKind::ends_process,
+        );
+        // What a node has shown may be unsynced, but what it has acknowledged survives a restart.
+        let saved = self.collect_samples(|event| {
+            let last = event.get_entries().last().filter(|_| is_write(event))?;
+            Some(index.find_entry(last.id)?.position + 1)
+        });
+        let problem = "a write precedes an earlier write of its node";
+        self.check_bounds(Promise::P3, problem, &saved, &writes, FaultKind::loses_disk);
+    }
+
+    /// Reports each of `samples` that is below one of `bounds` that ended before it began, unless a
+    /// fault that satisfies `resets` is between them.
+    fn check_bounds(
+        &mut self,
+        promise: Promise,
+        problem: &str,
+        bounds: &[Sample<'a>],
+        samples: &[Sample<'a>],
+        resets: fn(FaultKind) -> bool,
+    ) {
+        let (index, node) = (self.index, self.node);
+        let faults: Vec<Interval> = (index.list_faults(node, resets))
+            .map(|fault| fault.interval)
+            .collect();
+        let find_period = |sample: &Sample<'_>| {
+            let is_clear = !faults.iter().any(|fault| fault.overlaps(sample.interval));
+            let is_earlier = |fault: &&Interval| fault.end < sample.interval.start;
+            is_clear.then(|| faults.iter().filter(is_earlier).count())
+        };
+        // Per period between faults, the bounds that raise the maximum, by end time.
+        let mut maxima: BTreeMap<usize, Vec<&Sample<'_>>> = BTreeMap::new();
+        for (period, bound) in bounds.iter().filter_map(|b| Some((find_period(b)?, b))) {
+            let maxima = maxima.entry(period).or_default();
+            if maxima.last().is_none_or(|last| last.value < bound.value) {
+                maxima.push(bound);
+            }
+        }
+        for sample in samples {
+            let Some(maxima) = find_period(sample).and_then(|period| maxima.get(&period)) else {
+                continue;
+            };
+            let count = maxima.partition_point(|bound| bound.interval.end < sample.interval.start);
+            if let Some(bound) = maxima[..count].last().filter(|b| b.value > sample.value) {
+                let problem = format!(
+                    "{problem} ({} < {}, from {})",
+                    sample.value,
+                    bound.value,
+                    index.describe_event(bound.event)
+                );
+                index.report_event(self.report, promise, &problem, sample.event);
+            }
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! Replays the final order, and compares each response with the replay at its confirmed length:
+//! confirmed answers never change (P2), and equal entries give equal views (P4).
+
+use std::collections::{BTreeMap, HashMap};
+
+use kumo_ledger::Ledger;
+use kumo_ledger::query::{self, PageRequest};
+use kumo_log::PublicKey;
+use kumo_view::reference::Replay;
+use kumo_view::{Context, Reason, Writer};
+use serde_json::{Value, json};
+
+use super::{Index, Promise, Report, order};
+use crate::check::record::{
+    Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Request,
+};
+use crate::client::{Digest, MAX_PAGE_SIZE};
+
+/// Hashing or copying the replay visits every row. A run may visit this many, and
+/// [`ROW_VISITS_PER_ENTRY`] more per entry; beyond that, such checks are sampled.
+const INITIAL_ROW_VISITS: usize = 20_000_000;
+const ROW_VISITS_PER_ENTRY: usize = 40;
+
+/// The rows and members after a prefix of the order.
+#[derive(Clone)]
+struct Model {
+    replay: Replay<'static>,
+    roles: HashMap<String, Vec<String>>,
+}
+
+impl Model {
+    /// The hubs are the first confirmers, and the first of them is the admin.
+    fn new(nodes: &[String]) -> Model {
+        let hubs = nodes.iter().filter(|name| name.starts_with("hub"));
+        let list_roles = |(index, name): (usize, &String)| {
+            let roles = &["admin", "confirmer", "writer"][usize::from(index > 0)..];
+            (
+                name.clone(),
+                roles.iter().map(|&role| role.into()).collect(),
+            )
+        };
+        Model {
+            replay: Replay::new(&Ledger),
+            roles: hubs.enumerate().map(list_roles).collect(),
+        }
+    }
+
+    fn has_role(&self, name: &str, role: &str) -> bool {
+        (self.roles.get(name)).is_some_and(|roles| roles.iter().any(|other| other == role))
+    }
+
+    /// Applies `entry`, and returns whether `reason` is its outcome.
+    fn apply_entry(&mut self, entry: &Entry, reason: Option<&str>) -> bool {
+        let operation = entry.operation.as_ref();
+        let Some(json) = operation.filter(|_| entry.kind == EntryKind::Operation) else {
+            return true;
+        };
+        let bytes = kumo_ledger::parse_recorded_operation(json.get().as_bytes());
+        // The ledger identifies writers by name.
+        let writer = &Writer {
+            key: PublicKey([0; 32]),
+            name: entry.writer.clone(),
+            is_admin: self.has_role(&entry.writer, "admin"),
+            is_revoked: !self.has_role(&entry.writer, "writer"),
+        };
+        let outcome = self.replay.apply_operation(
+            &Context {
+                id: entry.id,
+                writer,
+            },
+            &bytes.unwrap_or_default(),
+            entry.writer_outcome == Some(Outcome::Applied),
+        );
+        outcome.reason().map(Reason::name) == reason
+    }
+
+    fn apply_changes(&mut self, changes: Vec<Value>) {
+        for mut change in changes {
+            let name = change["name"].as_str().unwrap_or_default().to_owned();
+            match serde_json::from_value(change["roles"].take()) {
+                Ok(roles) => self.roles.insert(name, roles),
+                Err(_) => self.roles.remove(&name),
+            };
+        }
+    }
+
+    fn read_rows(&self, request: &Request) -> Option<Value> {
+        let (rows, limit) = (&self.replay, MAX_PAGE_SIZE);
+        let page = PageRequest { after: None, limit };
+        Some(match request {
+            Request::Stock { site } => {
+                json!(query::list_stock(rows, Some(site), None, page).ok()?.items)
+            }
+            Request::Value { key } => json!(Vec::from_iter(query::get_value(rows, key).ok()?)),
+            _ => return None,
+        })
+    }
+}
+
+struct Checker<'a, 'b> {
+    index: &'a Index<'a>,
+    report: &'b mut Report,
+    model: Model,
+    remaining_row_visits: usize,
+}
+
+pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
+    compare_digests(index, report);
+    let mut events_by_length: BTreeMap<u64, Vec<(&Event, Lengths)>> = BTreeMap::new();
+    for event in &index.record.events {
+        if let Some(lengths) = event.get_lengths() {
+            let events = events_by_length.entry(lengths.confirmed_length);
+            events.or_default().push((event, lengths));
+        }
+    }
+    let mut checker = Checker {
+        index,
+        report,
+        model: Model::new(&index.record.nodes),
+        remaining_row_visits: INITIAL_ROW_VISITS,
+    };
+    let (history, mut start) = (&index.record.history, 0);
+    let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
+    for end in [0].into_iter().chain(ends) {
+        checker.apply_checkpoint(&history[start as usize..end as usize]);
+        if end as usize == history.len() {
+            checker.remaining_row_visits = usize::MAX;
+        }
+        checker.check_events(&events_by_length.remove(&end).unwrap_or_default());
+        start = end;
+    }
+    for (event, _) in events_by_length.into_values().flatten() {
+        let problem = "no checkpoint of the final order has this confirmed length";
+        index.report_event(report, Promise::P2, problem, event);
+    }
+}
+
+/// Views of the same confirmed length, or of the same entries, must have the same hashes.
+fn compare_digests(index: &Index<'_>, report: &mut Report) {
+    let mut first_digests: HashMap<(u64, &str), (&Event, &Digest)> = HashMap::new();
+    for event in &index.record.events {
+        let Ok((_, Body::Digest(digest))) = &event.response else {
+            continue;
+        };
+        let (promise, heads_hash) = match digest.length == digest.confirmed_length {
+            true => (Promise::P2, ""),
+            false => (Promise::P4, digest.heads_hash.as_str()),
+        };
+        let (first_event, first) = *first_digests
+            .entry((digest.confirmed_length, heads_hash))
+            .or_insert((event, digest));
+        let name = match promise {
+            Promise::P2 => "confirmed_digests_compared",
+            _ => "tentative_digests_compared",
+        };
+        report.add_count(name, usize::from(first_event.node != event.node));
+        if (first.length, &first.order_hash, &first.view_hash)
+            != (digest.length, &digest.order_hash, &digest.view_hash)
+        {
+            let problem = format!("differs from {}", index.describe_event(first_event));
+            index.report_event(report, promise, &problem, event);
+        }
+    }
+}
+
+impl Checker<'_, '_> {
+    fn apply_checkpoint(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            if !self.model.apply_entry(entry, entry.reason.as_deref()) {
+                let message = format!("a plain replay gives another outcome for {entry:?}");
+                self.report.add_violation(Promise::P4, message);
+            }
+        }
+        let applied = entries.iter().filter(|entry| entry.reason.is_none());
+        let changes = applied.filter_map(Entry::parse_changes).flatten();
+        self.model.apply_changes(changes.collect());
+        let is_revoked = |entry: &&Entry| entry.reason.as_deref() == Some("writer_revoked");
+        let is_conflict = |entry: &&Entry| {
+            entry.reason.is_some() && entry.writer_outcome == Some(Outcome::Applied)
+        };
+        let (report, all) = (&mut *self.report, || entries.iter());
+        report.add_count("revoked_operations", all().filter(is_revoked).count());
+        report.add_count("conflicts", all().filter(is_conflict).count());
+        report.add_count("anchors", all().flat_map(|entry| entry.weight).count());
+        let row_visits = ROW_VISITS_PER_ENTRY * entries.len();
+        self.remaining_row_visits = self.remaining_row_visits.saturating_add(row_visits);
+    }
+
+    /// Returns whether the budget allows one more visit of every row.
+    fn spend_row_visits(&mut self) -> bool {
+        let remaining = (self.remaining_row_visits).checked_sub(self.model.replay.rows().len());
+        self.remaining_row_visits = remaining.unwrap_or(self.remaining_row_visits);
+        remaining.is_some()
+    }
+
+    /// Checks responses whose confirmed length is the model's.
+    fn check_events(&mut self, events: &[(&Event, Lengths)]) {
+        let mut is_hash_checked = false;
+        for &(event, lengths) in events {
+            let is_all_confirmed = lengths.length == lengths.confirmed_length;
+            let is_correct = match &event.response {
+                _ if event.is_confirmed_view && !is_all_confirmed => false,
+                Ok((_, Body::Entries(_))) => {
+                    self.check_tail(event, lengths);
+                    self.has_final_entries(event, lengths)
+                }
+                Ok((_, Body::Rows(rows))) if is_all_confirmed => {
+                    self.report.add_count("row_reads_replayed", 1);
+                    self.model.read_rows(&event.request).as_ref() == Some(rows)
+                }
+                // `compare_digests` covers the other digests of this length.
+                Ok((_, Body::Digest(digest)))
+                    if is_all_confirmed && !is_hash_checked && self.spend_row_visits() =>
+                {
+                    is_hash_checked = true;
+                    self.report.add_count("view_hashes_replayed", 1);
+                    self.model.replay.compute_digest().view_hash.to_string() == digest.view_hash
+                }
+                _ => true,
+            };
+            if !is_correct {
+                let problem = "differs from the final order at its confirmed length";
+                (self.index).report_event(self.report, Promise::P2, problem, event);
+            }
+        }
+    }
+
+    /// Whether exactly the entries below the confirmed length are confirmed, and those are final.
+    fn has_final_entries(&mut self, event: &Event, lengths: Lengths) -> bool {
+        event.get_entries().iter().all(|seen| {
+            let is_confirmed = seen.position < lengths.confirmed_length;
+            self.report
+                .add_count("confirmed_entries_compared", is_confirmed.into());
+            let is_final = |entry: &Entry| match is_confirmed {
+                true => entry.position == seen.position && entry.reason == seen.reason,
+                false => entry.position >= lengths.confirmed_length,
+            };
+            (seen.status).is_none_or(|status| (status == ReceiptStatus::Confirmed) == is_confirmed)
+                && (self.index.find_entry(seen.id)).map_or(!is_confirmed, is_final)
+        })
+    }
+
+    /// Checks the outcomes of a history page that has the start of the unconfirmed tail, and the
+    /// order of one that has all of it.
+    fn check_tail(&mut self, event: &Event, lengths: Lengths) {
+        let (index, start, page) = (self.index, lengths.confirmed_length, event.get_entries());
+        let tail = &page[page.partition_point(|seen| seen.position < start)..];
+        if !matches!(event.request, Request::History)
+            || tail.first().is_none_or(|first| first.position != start)
+        {
+            return;
+        }
+        let entries: Vec<&Entry> = (tail.iter())
+            .map_while(|seen| index.find_entry(seen.id))
+            .collect();
+        if entries.len() as u64 == lengths.length - start {
+            self.report.add_count("tentative_orders_recomputed", 1);
+            let is_confirmer = |name: &str| self.model.has_role(name, "confirmer");
+            if !order::follows_rule(index, start, &entries, &[], is_confirmer) {
+                let problem = "the tail's order differs from the rule's";
+                index.report_event(self.report, Promise::P4, problem, event);
+            }
+        }
+        if self.spend_row_visits() {
+            self.report
+                .add_count("tentative_outcomes_replayed", entries.len());
+            let mut model = self.model.clone();
+            let mut pairs = entries.iter().zip(tail);
+            let differing =
+                pairs.find(|(entry, seen)| !model.apply_entry(entry, seen.reason.as_deref()));
+            if let Some((_, seen)) = differing {
+                let problem = format!("a plain replay gives another outcome than {seen:?}");
+                index.report_event(self.report, Promise::P4, &problem, event);
+            }
+        }
+    }
+}
