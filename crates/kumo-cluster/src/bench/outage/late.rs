@@ -17,8 +17,6 @@ use crate::verify::verify_history;
 const HOLDER: usize = 1;
 const LATE_BATCH_SIZE: usize = 100;
 const BYTE_POLL_INTERVAL: Duration = Duration::from_micros(100);
-/// The pause after each trial, so that no background work runs into the next.
-const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The options of `kumo bench tail late`.
 #[derive(Debug, clap::Args)]
@@ -32,6 +30,9 @@ pub struct LateArgs {
     /// Trials of each kind. Each has its own device, whose writes precede everything before.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=30))]
     trials: u8,
+    /// Seconds before each trial. Below 5, the view takes them for a stream, and waits for more.
+    #[arg(long, default_value_t = 6)]
+    interval_seconds: u16,
     #[command(flatten)]
     common: CommonArgs,
 }
@@ -96,7 +97,7 @@ impl LateArgs {
 
         let mut results = Vec::new();
         for &(device, late_count) in &trials {
-            sleep(TRIAL_INTERVAL).await;
+            sleep(Duration::from_secs(self.interval_seconds.into())).await;
             sides[device].clear();
             sides[HOLDER] = vec![HOLDER, device];
             let trial = measure_trial(outage, &sides, late_count).await?;
