@@ -1,14 +1,18 @@
 //! The confirmed view: a store, and the layers that have not been flushed to it yet.
 
-use std::sync::Arc;
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use kumo_log::{DecodeError, Hash, codec};
 use kumo_order::EntryLocation;
 use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
+use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Application, Digest, OutcomeCode, ViewError,
+    Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
     digest::EntryHash,
     execution::{ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_COUNT, RowChanges},
     receipt_index,
@@ -46,8 +50,19 @@ impl ConfirmedPoint {
     }
 }
 
+/// Changes that are flushed by themselves, so that a capture can then read the store instead of keeping them
+/// in memory.
+struct CapturedChanges {
+    layers: LayerList,
+    point: ConfirmedPoint,
+    rows: Weak<RwLock<RowStack>>,
+}
+
 pub(crate) struct ConfirmedView {
     store: Box<dyn ViewStore>,
+    /// The unflushed changes up to each capture, oldest first.
+    captured: VecDeque<CapturedChanges>,
+    /// The unflushed changes after those.
     layers: LayerList,
     point: ConfirmedPoint,
     flushed_length: u64,
@@ -63,6 +78,7 @@ impl ConfirmedView {
     pub fn new(application: Arc<dyn Application>, store: Box<dyn ViewStore>) -> Self {
         Self {
             store,
+            captured: VecDeque::new(),
             layers: LayerList::default(),
             point: ConfirmedPoint::default(),
             flushed_length: 0,
@@ -74,6 +90,7 @@ impl ConfirmedView {
 
     /// Returns to the state of the store.
     pub fn reload(&mut self) -> Result<(), ViewError> {
+        self.captured.clear();
         self.layers = LayerList::default();
         self.drop_cache();
         let metadata = self.store.snapshot().get(METADATA_KEY)?;
@@ -95,7 +112,20 @@ impl ConfirmedView {
     }
 
     pub fn build_stack(&self) -> RowStack {
-        RowStack::from_store(self.store.snapshot()).with_layers(&self.layers)
+        let stack = RowStack::from_store(self.store.snapshot());
+        self.iter_layer_lists().fold(stack, RowStack::with_layers)
+    }
+
+    /// Returns the current rows, which do not change with the view.
+    pub fn capture_rows(&mut self) -> ConfirmedCapture {
+        self.join_released_captures();
+        let (point, rows) = (self.point, Arc::new(RwLock::new(self.build_stack())));
+        self.captured.push_back(CapturedChanges {
+            layers: std::mem::take(&mut self.layers),
+            point,
+            rows: Arc::downgrade(&rows),
+        });
+        ConfirmedCapture { point, rows }
     }
 
     pub fn unflushed_entry_count(&self) -> u64 {
@@ -103,7 +133,7 @@ impl ConfirmedView {
     }
 
     pub fn unflushed_bytes(&self) -> usize {
-        self.layers.memory_bytes()
+        self.iter_layer_lists().map(LayerList::memory_bytes).sum()
     }
 
     pub fn cache_bytes(&self) -> usize {
@@ -112,7 +142,7 @@ impl ConfirmedView {
 
     pub fn drop_cache(&mut self) {
         self.executor = self.executor.clone_empty();
-        self.is_cache_complete = self.layers.layers().is_empty();
+        self.is_cache_complete = self.unflushed_bytes() == 0;
         self.tracker = ChangeTracker::default();
     }
 
@@ -213,17 +243,53 @@ impl ConfirmedView {
     /// Commits the layers and the point to the store, atomically and durably. After a failure, the layers
     /// still override whatever the store has.
     pub fn flush(&mut self) -> Result<(), ViewError> {
-        let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
-        self.layers
-            .visit_rows(|key, value| ingestion.write(key, value))?;
-        ingestion.write(METADATA_KEY, Some(&self.point.encode()))?;
-        ingestion.commit()?;
+        self.join_released_captures();
+        while let Some(changes) = self.captured.front() {
+            commit_layers(&mut *self.store, &changes.layers, &changes.point)?;
+            if let Some(rows) = changes.rows.upgrade() {
+                *rows.write() = RowStack::from_store(self.store.snapshot());
+            }
+            self.captured.pop_front();
+        }
+        commit_layers(&mut *self.store, &self.layers, &self.point)?;
         self.store.sync()?;
         self.is_cache_complete = true;
         self.layers = LayerList::default();
         self.flushed_length = self.point.digest.length;
         Ok(())
     }
+
+    fn iter_layer_lists(&self) -> impl Iterator<Item = &LayerList> {
+        self.captured
+            .iter()
+            .map(|changes| &changes.layers)
+            .chain([&self.layers])
+    }
+
+    /// Moves the changes of each capture that was dropped to those that follow them.
+    fn join_released_captures(&mut self) {
+        let is_released = |changes: &CapturedChanges| changes.rows.strong_count() == 0;
+        while let Some(index) = self.captured.iter().position(is_released)
+            && let Some(released) = self.captured.remove(index)
+        {
+            let next = self
+                .captured
+                .get_mut(index)
+                .map(|changes| &mut changes.layers);
+            next.unwrap_or(&mut self.layers).prepend(released.layers);
+        }
+    }
+}
+
+fn commit_layers(
+    store: &mut dyn ViewStore,
+    layers: &LayerList,
+    point: &ConfirmedPoint,
+) -> Result<(), ViewStoreError> {
+    let mut ingestion = store.begin_ingestion(IngestionMode::Update)?;
+    layers.visit_rows(|key, value| ingestion.write(key, value))?;
+    ingestion.write(METADATA_KEY, Some(&point.encode()))?;
+    ingestion.commit()
 }
 
 /// Appends the entries of `batch` at `items` to the order of `digest`, and leaves them in the cache.

@@ -1,7 +1,10 @@
 //! Hooks for building snapshots from a confirmed view, and for installing them.
 
+use std::sync::Arc;
+
 use kumo_chain::Checkpoint;
 use kumo_store::view_store::{IngestionMode, ViewStoreError};
+use parking_lot::RwLock;
 
 use crate::{
     AdditiveHash, ConfirmedPoint, RowVisitor, Rows, ViewError,
@@ -21,17 +24,17 @@ pub trait CheckpointObserver: Send + Sync + 'static {
     fn handle_capture(&self, capture: ConfirmedCapture);
 }
 
-/// The rows of a confirmed view. Holding it keeps their memory and files alive.
+/// The rows of a confirmed view. Holding it keeps their files alive, and their memory until the next flush.
 #[derive(Clone)]
 pub struct ConfirmedCapture {
     /// The checkpoints that the rows result from.
     pub point: ConfirmedPoint,
-    pub(crate) rows: RowStack,
+    pub(crate) rows: Arc<RwLock<RowStack>>,
 }
 
 impl Rows for ConfirmedCapture {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewError> {
-        self.rows.get_view_row(key)
+        self.rows.read().get_view_row(key)
     }
 
     fn scan(
@@ -40,7 +43,9 @@ impl Rows for ConfirmedCapture {
         end: Option<&[u8]>,
         visit: &mut RowVisitor<'_>,
     ) -> Result<(), ViewError> {
-        self.rows.scan_view_rows(start, end, visit)
+        // A flush must not wait for the scan.
+        let rows = self.rows.read().clone();
+        rows.scan_view_rows(start, end, visit)
     }
 }
 

@@ -161,17 +161,21 @@ impl LayerList {
         if layer.rows.is_empty() {
             return;
         }
-        let is_full = self.0.len() >= MAX_LAYER_COUNT;
+
         while let Some(older) = self.0.pop_if(|older| {
             older.row_count() <= MERGE_RATIO * layer.row_count()
                 && older.row_count() < LARGE_LAYER_ROWS
         }) {
             layer = Layer::merge(&older, &layer);
         }
-        while let Some(older) = self.0.pop_if(|_| is_full) {
-            layer = Layer::merge(&older, &layer);
-        }
         self.0.push(Arc::new(layer));
+        self.limit_layer_count();
+    }
+
+    /// Puts the layers of `older` below these.
+    pub fn prepend(&mut self, older: Self) {
+        self.0.splice(..0, older.0);
+        self.limit_layer_count();
     }
 
     pub fn layers(&self) -> &[Arc<Layer>] {
@@ -206,5 +210,16 @@ impl LayerList {
             }
         }
         Ok(())
+    }
+
+    /// Merges the smallest adjacent layers until there are at most [`MAX_LAYER_COUNT`].
+    fn limit_layer_count(&mut self) {
+        while self.0.len() > MAX_LAYER_COUNT {
+            let count_rows =
+                |&index: &usize| self.0[index - 1].row_count() + self.0[index].row_count();
+            let index = (1..self.0.len()).min_by_key(count_rows).unwrap_or(1);
+            let newer = self.0.remove(index);
+            self.0[index - 1] = Arc::new(Layer::merge(&self.0[index - 1], &newer));
+        }
     }
 }

@@ -7,7 +7,7 @@ use kumo_log::{EntryId, Hash};
 use kumo_order::TailSnapshot;
 
 use super::{Step, ViewWorker, pacing::SHALLOW_ENTRY_COUNT};
-use crate::{ConfirmedCapture, OutcomeCode, Reason, ViewError, execution::OrderedBatch};
+use crate::{OutcomeCode, Reason, ViewError, execution::OrderedBatch};
 
 /// No further checkpoint is added to a batch whose entries have this size.
 const MAX_BATCH_BYTES: usize = 12 << 20;
@@ -151,10 +151,7 @@ impl ViewWorker {
         }
         self.maintenance.record_batch(now, entries.order.len());
         if let Some(observer) = self.shared.observer.get().filter(|_| batch.is_capture_due) {
-            observer.handle_capture(ConfirmedCapture {
-                point: *self.confirmed.point(),
-                rows: self.confirmed.build_stack(),
-            });
+            observer.handle_capture(self.confirmed.capture_rows());
         }
         self.enforce_budgets(now)
     }

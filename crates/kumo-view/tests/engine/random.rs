@@ -1,16 +1,23 @@
 //! Seeded runs of writes, late deliveries, anchors, checkpoints, membership changes and restarts.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use kumo_chain::{Change, Role};
+use kumo_chain::{Change, Checkpoint, Role};
 use kumo_log::EntryId;
-use kumo_view::{Event, Outcome, RebaseStrategy, ViewConfig, ViewKind, ViewReader};
+use kumo_view::{
+    AdditiveHash, CheckpointObserver, ConfirmedCapture, Event, Outcome, RebaseStrategy, ViewConfig,
+    ViewKind, ViewReader,
+};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::{
     application::*,
-    check::{check_converged, check_order, check_replay},
+    check::{check_converged, check_order, check_replay, read_all_rows},
     world::{LOCAL_MEMBER, MEMBER_COUNT, NEAR, World, describe_member},
 };
 
@@ -24,6 +31,37 @@ struct Subscriber {
     outcomes: BTreeMap<EntryId, Outcome>,
 }
 
+/// The view after every third checkpoint.
+#[derive(Clone, Default)]
+struct Captures(Arc<Mutex<Vec<ConfirmedCapture>>>);
+
+impl CheckpointObserver for Captures {
+    fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64) -> bool {
+        checkpoint.index.is_multiple_of(3)
+    }
+
+    fn handle_capture(&self, capture: ConfirmedCapture) {
+        self.0.lock().unwrap().push(capture);
+    }
+}
+
+impl Captures {
+    /// Checks that each capture still has its rows, and drops some.
+    fn check_rows(&self, random: &mut ChaCha8Rng) {
+        self.0.lock().unwrap().retain(|capture| {
+            let rows = read_all_rows(capture);
+            let terms = rows
+                .iter()
+                .map(|(key, value)| AdditiveHash::from_row(key, value));
+            assert_eq!(
+                terms.fold(AdditiveHash::default(), |sum, term| sum + term),
+                capture.point.digest.view_hash
+            );
+            random.random_ratio(3, 4)
+        });
+    }
+}
+
 struct Run {
     world: World,
     random: ChaCha8Rng,
@@ -31,6 +69,7 @@ struct Run {
     has_anchors: bool,
     subscriber: Subscriber,
     old_reader: Option<ViewReader>,
+    captures: Captures,
 }
 
 impl Run {
@@ -46,8 +85,11 @@ impl Run {
             rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
                 [seed as usize % 2],
         };
+        let (world, captures) = (World::new(config), Captures::default());
+        world.handle.set_observer(captures.clone());
         Self {
-            world: World::new(config),
+            world,
+            captures,
             random,
             time_ms: 0,
             has_anchors: seed % 5 < 3,
@@ -145,7 +187,9 @@ impl Run {
                     self.world.worker.flush().unwrap();
                 }
                 self.old_reader = None;
+                self.captures.0.lock().unwrap().clear();
                 self.world.restart_view(|_| {});
+                self.world.handle.set_observer(self.captures.clone());
                 self.subscriber = Subscriber::default();
             }
             47..51 => self.world.now += Duration::from_millis(400),
@@ -158,6 +202,7 @@ impl Run {
                     assert_eq!(self.world.handle.get_status().last_error, None);
                 }
                 self.check_published_view();
+                self.captures.check_rows(&mut self.random);
             }
             _ => drop(
                 self.world
