@@ -21,51 +21,65 @@ Only fjall was safe, so the plan was `lsm-tree`, the crate under it, without fja
 two limits that no setting removes. It has no multi-get, so each of 100,000 sorted keys pays for a filter probe, an index
 search and a cache lookup. And each ingestion syncs a table, a version file and their directories before it returns.
 
-## Measurement
+## First attempt: a store written here
 
-`experiments/view-store-lsm-tree` loads the standard view, writes the keys of 9.36 million operations with compaction, and
-then measures the merge's 104,304 keys. CPU milliseconds, median and worst of three alternating runs, on a 32-core EPYC
-guest with a load average near 100 from other jobs. `lsm-tree` has pinned filters and indexes and a 4 MiB cache.
+With one row per value, `lsm-tree` took 297 ms for reads, writes and compaction, more than the whole goal. So a two-level
+LSM tree of 1,100 lines was written for the view, which took 58 ms, and was the default for an hour. It was withdrawn,
+because durable storage should come from a maintained library, and because the comparison had left out the obvious third
+option. It is kept in `experiments/view-store`.
 
-| Store | Load | Read at once | Read in 30 steps | Write | Compaction per merge | Peak MB |
-| --- | --- | --- | --- | --- | --- | --- |
-| `lsm-tree` | 236, 236 | 164, 168 | 305, 314 | 23, 28 | 110, 110 | 31.2 |
-| `lsm-tree` with LZ4 | 260, 278 | 170, 189 | 245, 389 | 22, 34 | 114, 123 | 17.3 |
-| `DiskViewStore` | 57, 63 | 30, 31 | 140, 143 | 8, 8 | 20, 23 | 22.5 |
-
-Read, write and compaction together take 297 ms with the library, which is more than the whole goal, and 58 ms without it.
-That decided it: the view store is written here, as the one exception to using libraries for storage. It is small
-because the view asks for little: one writer, sorted batches, and no durability beyond what a replay can restore. The
-`ViewStore` trait keeps it replaceable. `docs/formats/view-store.md` has the format.
-
-## What each part gains
-
-One constant changed at a time; the run with the median time for 30 steps, of five. Differences under 20% are noise.
+What each of its parts gained, in CPU milliseconds; differences under 20% are noise:
 
 | Variant | Read at once | Read in 30 steps | Compaction per merge | Peak MB |
 | --- | --- | --- | --- | --- |
-| As built: 1 KiB blocks | 31 | 124 | 21 | 22.5 |
+| 1 KiB blocks | 31 | 124 | 21 | 22.5 |
 | 512-byte blocks | 31 | 164 | 22 | 23.7 |
 | 4 KiB blocks | 30 | 159 | 22 | 21.6 |
 | No Bloom filters on deltas | 41 | 188 | 22 | 22.5 |
 | Only adjacent blocks read together | 31 | 147 | 21 | 22.5 |
 | Deltas folded at a quarter of the base, not half | 28 | 130 | 33 | 21.4 |
 
-The first version searched each block from its start for every key, which was 76% of a dense multi-get. Continuing from
-the previous key took the multi-get on a store without deltas from 213 to 80 ns per key (least of 300 samples).
+Searching each block from its start for every key was 76% of a dense multi-get. Continuing from the previous key took it
+from 213 to 80 ns per key. The page search still does this.
+
+## Choice: pages of rows in `lsm-tree`
+
+The library's cost is per lookup, not per byte, so each value holds a page of consecutive rows, and a commit rewrites the
+pages that it touches. Files, checksums, atomic commits, compaction and recovery stay with the library.
+
+`cargo run --release` in `experiments/view-store` loads the standard view, writes the keys of 9.36 million operations with
+compaction, and then measures the merge's 104,304 keys. CPU milliseconds, median and worst of three alternating runs, on a
+32-core EPYC guest with a load average near 200 from other jobs. Pages are compressed with LZ4; the sample values repeat,
+so real views are larger.
+
+| Store | Read at once | Read in 30 steps | Write | Compaction per merge | Peak MB |
+| --- | --- | --- | --- | --- | --- |
+| `lsm-tree`, one row per value | 196, 204 | 343, 366 | 26, 30 | 114, 121 | 31.2 |
+| The store written here | 41, 43 | 181, 183 | 8, 9 | 23, 24 | 22.5 |
+| `lsm-tree`, 1 KiB pages | 80, 81 | 368, 399 | 109, 118 | 46, 47 | 9.4 |
+| `lsm-tree`, 2 KiB pages | 47, 53 | 315, 362 | 91, 101 | 32, 34 | 7.1 |
+| **`lsm-tree`, 4 KiB pages** | 25, 35 | 216, 303 | 59, 82 | 20, 23 | 6.0 |
+
+Reads cost about what the custom store's do. A commit costs about 50 ms more, and happens once per 12 MiB of changed rows
+or when the node is idle.
+
+Reading the library's source showed three things that its documentation does not say:
+
+- It writes a checksum of its list of tables and never reads it, so a flipped sequence number could silently bring back an
+  old page. The store checks it before opening the tree.
+- A snapshot by sequence number keeps every table that is written while it lives. A device holds one for minutes, so the
+  store holds the tables of one version instead. That uses items outside the documented API, hence the exact version pin.
+- An abandoned ingestion leaves its files until the next start, so a full disk would stay full. The store deletes them.
 
 ## Rejected
 
-- **Memory mapping** would remove the system call from sparse reads. Mapped pages count as resident memory, against a goal
-  of 20 MiB idle, and an I/O error would become a signal.
-- **A block cache.** The operating system already caches the files, and the engine keeps hot rows. A sparse read costs about
-  1.3 microseconds, so the size of the engine's batches matters more than anything in the store.
-- **Compression.** Shared prefixes bring a stock row to about 13 bytes. LZ4 would save disk space that is not scarce, and
-  add its time to every read.
+- **Memory mapping.** Mapped pages count as resident memory, against a goal of 20 MiB idle, and an I/O error would become
+  a signal.
+- **Pages in redb**, not measured: a long reader keeps every page that is freed meanwhile, and a damaged branch page panics.
 - **Packing UUID keys into 16 bytes** would save about 2 MB per 100,000 open tasks, but lists would no longer be in name
   order.
 
 ## Limits
 
-Table indexes stay in memory: about 50 bytes per KiB of rows, so 1 MB for the standard view and 50 MB for a view of 1 GB.
-Merging deltas is one step, and can be as large as half of the base.
+Page boundaries and table indexes stay in memory: about 100 bytes per page. A commit writes 4 KiB for each page that it
+touches, so scattered changes to a view of many gigabytes are written with a high amplification.

@@ -144,6 +144,7 @@ pub fn check_view_store(input: &[u8]) {
     static SAMPLE: LazyLock<(Files, Rows)> = LazyLock::new(create_view_store);
     let (files, rows) = &*SAMPLE;
     let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("tables")).unwrap();
     for (name, bytes) in edit_files(files, input) {
         std::fs::write(directory.path().join(name), bytes).unwrap();
     }
@@ -173,7 +174,7 @@ fn scan_rows(snapshot: &dyn StoreSnapshot) -> Result<Rows, ViewStoreError> {
 
 fn create_view_store() -> (Files, Rows) {
     let directory = tempfile::tempdir().unwrap();
-    let mut store = DiskViewStore::open_with_table_size(directory.path(), 2048).unwrap();
+    let mut store = DiskViewStore::open_with_page_size(directory.path(), 256).unwrap();
     for stride in [1, 3, 11] {
         let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
         for index in (0..500_u32).step_by(stride) {
@@ -185,17 +186,16 @@ fn create_view_store() -> (Files, Rows) {
         ingestion.commit().unwrap();
     }
     store.sync().unwrap();
-    let entries = std::fs::read_dir(directory.path())
-        .unwrap()
-        .map(Result::unwrap);
-    let mut files: Files = entries
-        .map(|entry| {
-            (
-                entry.file_name().into_string().unwrap(),
-                std::fs::read(entry.path()).unwrap(),
-            )
-        })
-        .collect();
+    let mut files = Files::new();
+    for prefix in ["", "tables/"] {
+        for entry in std::fs::read_dir(directory.path().join(prefix)).unwrap() {
+            let path = entry.unwrap().path();
+            let name = path.file_name().unwrap().display();
+            if path.is_file() {
+                files.push((format!("{prefix}{name}"), std::fs::read(&path).unwrap()));
+            }
+        }
+    }
     files.sort();
     (files, scan_rows(&*store.snapshot()).unwrap())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use kumo_store::view_store::{
     DiskViewStore, IngestionMode, MAX_KEY_BYTES, MemoryViewStore, StoreSnapshot, ViewStore,
@@ -13,13 +13,14 @@ use rand_chacha::ChaCha8Rng;
 use tempfile::tempdir;
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
+type RowList = Vec<(Vec<u8>, Vec<u8>)>;
 type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
-/// Small enough that a few thousand rows make many base tables.
-const TABLE_BYTES: u64 = 4096;
+/// Small enough that a few thousand rows make many pages.
+const PAGE_BYTES: usize = 128;
 
 fn open_store(directory: &Path) -> DiskViewStore {
-    DiskViewStore::open_with_table_size(directory, TABLE_BYTES).unwrap()
+    DiskViewStore::open_with_page_size(directory, PAGE_BYTES).unwrap()
 }
 
 /// Keys use few distinct bytes, so that many are prefixes of each other.
@@ -64,7 +65,7 @@ fn read_range(
     snapshot: &dyn StoreSnapshot,
     start: &[u8],
     end: Option<&[u8]>,
-) -> Result<Vec<(Vec<u8>, Vec<u8>)>, ViewStoreError> {
+) -> Result<RowList, ViewStoreError> {
     let mut cursor = snapshot.range(start, end);
     let mut rows = Vec::new();
     while let Some((key, value)) = cursor.next_row()? {
@@ -124,9 +125,29 @@ fn run_random_history(store: &mut dyn ViewStore, seed: u64) -> Rows {
     rows
 }
 
+/// The paths of the files in the store's directory and its subdirectories.
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory)
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = paths
+        .flat_map(|path| {
+            if path.is_dir() {
+                list_files(&path)
+            } else {
+                vec![path]
+            }
+        })
+        .collect();
+    files.sort();
+    files
+}
+
 fn copy_directory(source: &Path, destination: &Path) {
-    for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
-        fs::copy(entry.path(), destination.join(entry.file_name())).unwrap();
+    for file in list_files(source) {
+        let copy = destination.join(file.strip_prefix(source).unwrap());
+        fs::create_dir_all(copy.parent().unwrap()).unwrap();
+        fs::copy(file, copy).unwrap();
     }
 }
 
@@ -169,28 +190,27 @@ fn invalid_keys_and_dropped_ingestions_change_nothing() {
         drop(ingestion);
         assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
     }
-    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
+    assert_eq!(list_files(&directory.path().join("tables")).len(), 0);
 }
 
 #[test]
-fn crash_at_any_step_restores_the_last_synced_rows() {
+fn crash_at_any_step_restores_the_last_committed_rows() {
     let mut random = ChaCha8Rng::seed_from_u64(7);
     let directory = tempdir().unwrap();
     let mut store = open_store(directory.path());
-    let (mut rows, mut synced_rows) = (Rows::new(), Rows::new());
+    let mut rows = Rows::new();
     for step in 0..60 {
         if step % 4 == 0 {
             let changes = generate_changes(&mut random, 800, 0.3);
             ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
         } else {
             store.compact().unwrap();
-            synced_rows = rows.clone();
         }
         let crashed = tempdir().unwrap();
         copy_directory(directory.path(), crashed.path());
         let mut recovered = open_store(crashed.path());
         while step % 5 == 0 && recovered.compact().unwrap() {}
-        assert_eq!(read_all(&*recovered.snapshot()).unwrap(), synced_rows);
+        assert_eq!(read_all(&*recovered.snapshot()).unwrap(), rows);
     }
 }
 
@@ -204,16 +224,13 @@ fn corruption_gives_an_error_or_an_empty_store_and_never_a_wrong_row() {
         let mut store = open_store(directory.path());
         ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
     }
-    let mut file_names: Vec<_> = fs::read_dir(directory.path())
-        .unwrap()
-        .map(|entry| entry.unwrap().file_name())
-        .collect();
-    file_names.sort();
+    let mut detected_count = 0;
     for trial in 0..150 {
         let damaged = tempdir().unwrap();
         copy_directory(directory.path(), damaged.path());
-        let path = damaged.path().join(&file_names[trial % file_names.len()]);
-        let mut bytes = fs::read(&path).unwrap();
+        let files = list_files(damaged.path());
+        let path = &files[trial % files.len()];
+        let mut bytes = fs::read(path).unwrap();
         let offset = random.random_range(0..bytes.len());
         match random.random_range(0..4) {
             0 => bytes.truncate(offset),
@@ -224,10 +241,14 @@ fn corruption_gives_an_error_or_an_empty_store_and_never_a_wrong_row() {
         let mut store = open_store(damaged.path());
         let snapshot = store.snapshot();
         if store.discarded_corruption().is_none() {
-            assert!(matches!(
-                read_all(&*snapshot),
-                Err(ViewStoreError::Corrupt(_))
-            ));
+            match read_all(&*snapshot) {
+                // The damage is in a page that a later ingestion replaced.
+                Ok(actual) => assert_eq!(actual, rows),
+                Err(error) => {
+                    assert!(matches!(error, ViewStoreError::Corrupt(_)), "{error}");
+                    detected_count += 1;
+                }
+            }
             for (key, expected) in &rows {
                 assert!(
                     snapshot.get(key).is_err() || snapshot.get(key).unwrap().unwrap() == *expected
@@ -235,14 +256,16 @@ fn corruption_gives_an_error_or_an_empty_store_and_never_a_wrong_row() {
             }
             store.clear().unwrap();
         }
+        while store.compact().unwrap() {}
         assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
     }
+    assert!(detected_count > 0);
 }
 
 #[test]
 fn compaction_bounds_disk_use_under_overwrites() {
     let directory = tempdir().unwrap();
-    let mut store = open_store(directory.path());
+    let mut store = DiskViewStore::open(directory.path()).unwrap();
     for round in 0..100_u32 {
         let changes = (0..5000_u32)
             .filter(|index| round == 0 || index % 10 == round % 10)
@@ -255,9 +278,9 @@ fn compaction_bounds_disk_use_under_overwrites() {
             &changes,
         );
         while store.compact().unwrap() {}
-        let disk_bytes: u64 = fs::read_dir(directory.path())
-            .unwrap()
-            .map(|entry| entry.unwrap().metadata().unwrap().len())
+        let disk_bytes: u64 = list_files(directory.path())
+            .iter()
+            .map(|file| file.metadata().unwrap().len())
             .sum();
         assert!(
             disk_bytes < 5000 * 20 * 17 / 10,

@@ -5,13 +5,11 @@
 //! crash may lose the newest ingestions. It never exposes part of one, and damaged data gives
 //! [`ViewStoreError::Corrupt`] instead of a wrong or missing row.
 
-mod block;
 mod disk;
-mod filter;
+mod ingestion;
 mod memory;
-mod scan;
-mod table;
-mod version;
+mod page;
+mod pages;
 
 use std::io;
 use std::sync::Arc;
@@ -119,19 +117,8 @@ pub enum ViewStoreError {
     KeyLength(usize),
 }
 
-impl ViewStoreError {
-    /// Copies a read error, so that a failed cursor can report it on every call.
-    fn duplicate(&self) -> Self {
-        match self {
-            Self::Corrupt(problem) => Self::Corrupt(problem.clone()),
-            Self::Io(error) => io::Error::new(error.kind(), error.to_string()).into(),
-            other => io::Error::other(other.to_string()).into(),
-        }
-    }
-}
-
 /// Checks that `key` may be ingested after `previous_key`, which is empty for the first key.
-fn check_next_key(previous_key: &[u8], key: &[u8]) -> Result<(), ViewStoreError> {
+pub fn check_next_key(previous_key: &[u8], key: &[u8]) -> Result<(), ViewStoreError> {
     if key.is_empty() || key.len() > MAX_KEY_BYTES {
         return Err(ViewStoreError::KeyLength(key.len()));
     }

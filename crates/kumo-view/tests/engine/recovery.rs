@@ -33,7 +33,7 @@ fn create_flushed_world() -> World {
 
 /// Flips bits in the rows of the largest file of the confirmed store.
 fn damage_store(world: &World) {
-    let files = std::fs::read_dir(world.directory.path().join("confirmed")).unwrap();
+    let files = std::fs::read_dir(world.directory.path().join("confirmed/tables")).unwrap();
     let paths = files.map(|file| file.unwrap().path());
     let path = paths
         .max_by_key(|path| path.metadata().unwrap().len())

@@ -100,7 +100,10 @@ pub fn describe_member(member: usize, roles: &[Role]) -> Member {
 }
 
 fn open_stores(directory: &TempDir, file_system: &MemoryFileSystem) -> ViewStores {
-    let open_store = |name| Box::new(DiskViewStore::open(&directory.path().join(name)).unwrap());
+    // Small pages keep the metadata apart from the first rows.
+    let open_store = |name| {
+        Box::new(DiskViewStore::open_with_page_size(&directory.path().join(name), 256).unwrap())
+    };
     ViewStores {
         confirmed: open_store("confirmed"),
         overlay: open_store("overlay"),

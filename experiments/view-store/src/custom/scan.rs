@@ -120,7 +120,7 @@ impl MergeCursor {
             self.failure = self.skip_current_key().err();
         }
         if let Some(failure) = &self.failure {
-            return Err(failure.duplicate());
+            return Err(super::duplicate_error(&failure));
         }
         self.is_consumed = (self.cursors.first())
             .is_some_and(|(_, cursor)| self.end.as_ref().is_none_or(|end| cursor.key < *end));

@@ -3,6 +3,9 @@
 //!
 //! Run with `cargo run --release`.
 
+#[allow(dead_code)]
+mod custom;
+
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,23 +36,26 @@ fn list_rows(keys: &Keys) -> impl Iterator<Item = (&[u8], &[u8])> {
         .filter_map(|key| Some((&key[..], get_sample_value(key)?)))
 }
 
-impl Store for DiskViewStore {
+struct View<S>(S);
+
+impl<S: ViewStore> Store for View<S> {
     fn read_keys(&self, keys: &Keys) -> usize {
         let (keys, mut count) = (keys.iter().map(Vec::as_slice).collect::<Vec<_>>(), 0);
-        self.snapshot()
+        self.0
+            .snapshot()
             .get_sorted(&keys, &mut |_, _| count += 1)
             .unwrap();
         count
     }
 
     fn write_keys(&mut self, keys: &Keys) {
-        let mut ingestion = self.begin_ingestion(IngestionMode::Update).unwrap();
+        let mut ingestion = self.0.begin_ingestion(IngestionMode::Update).unwrap();
         list_rows(keys).for_each(|(key, value)| ingestion.write(key, Some(value)).unwrap());
         ingestion.commit().unwrap();
     }
 
     fn run_compaction(&mut self) -> bool {
-        self.compact().unwrap()
+        self.0.compact().unwrap()
     }
 }
 
@@ -167,12 +173,24 @@ fn main() {
     );
     for _ in 0..3 {
         let run = |name, open| run_scenario(name, open, &setup, &backlogs, &merge_steps);
-        run("DiskViewStore", |path| {
-            Box::new(DiskViewStore::open(path).unwrap())
+        run("custom", |path| {
+            Box::new(View(custom::CustomViewStore::open(path).unwrap()))
+        });
+        run("1 KiB pages", |path| {
+            Box::new(View(
+                DiskViewStore::open_with_page_size(path, 1024).unwrap(),
+            ))
+        });
+        run("2 KiB pages", |path| {
+            Box::new(View(
+                DiskViewStore::open_with_page_size(path, 2048).unwrap(),
+            ))
+        });
+        run("4 KiB pages", |path| {
+            Box::new(View(
+                DiskViewStore::open_with_page_size(path, 4096).unwrap(),
+            ))
         });
         run("lsm-tree", |path| open_tree(path, CompressionType::None));
-        run("lsm-tree, LZ4", |path| {
-            open_tree(path, CompressionType::Lz4)
-        });
     }
 }

@@ -1,0 +1,209 @@
+//! One immutable state of the disk store: the page boundaries and the tables that hold the pages.
+//!
+//! A tree key is a 4-byte generation, a kind and the lowest key that the page may hold. Replacing all
+//! rows starts a new generation.
+
+use std::sync::Arc;
+
+use lsm_tree::table::filter::standard_bloom::Builder as Filter;
+use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
+
+use super::page::{PageReader, PageSearch};
+use super::{Row, RowCursor, StoreSnapshot, ViewStoreError};
+
+/// The value of every boundary.
+pub(super) const FORMAT_VERSION: [u8; 1] = [1];
+
+#[derive(Clone, Copy)]
+pub(super) enum KeyKind {
+    /// The value is the page.
+    Page = 0,
+    /// Says that the page exists, so that opening the store reads no page.
+    Boundary = 1,
+}
+
+pub(super) type Boundary = Arc<[u8]>;
+type Lookup = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Slice>> + Send + Sync;
+
+#[derive(Clone)]
+pub(super) struct Pages {
+    generation: u32,
+    /// The lowest key that each page may hold. The first is empty, unless there is no page.
+    boundaries: Arc<[Boundary]>,
+    lookup: Arc<Lookup>,
+}
+
+pub(super) fn get_generation_start(generation: u32) -> [u8; 4] {
+    generation.to_be_bytes()
+}
+
+pub(super) fn build_tree_key(generation: u32, kind: KeyKind, boundary: &[u8]) -> Vec<u8> {
+    [
+        &get_generation_start(generation)[..],
+        &[kind as u8],
+        boundary,
+    ]
+    .concat()
+}
+
+impl Pages {
+    /// Takes the tree's current tables, which stay on disk until the result is dropped.
+    ///
+    /// A snapshot by sequence number would also keep every table that is written meanwhile.
+    pub fn new(tree: &AnyTree, generation: u32, boundaries: Arc<[Boundary]>) -> Self {
+        let version = tree.current_version();
+        let lookup = move |key: &[u8]| {
+            let hash = Filter::get_hash(key);
+            let runs = version.iter_levels().flat_map(|level| level.iter());
+            let mut tables = runs.filter_map(|run| run.get_for_key(key));
+            let item = tables.find_map(|table| table.get(key, SeqNo::MAX, hash).transpose());
+            Ok(item
+                .transpose()?
+                .filter(|item| !item.is_tombstone())
+                .map(|item| item.value))
+        };
+        Self {
+            generation,
+            boundaries,
+            lookup: Arc::new(lookup),
+        }
+    }
+
+    /// Reads the boundaries of the newest generation.
+    pub fn load(tree: &AnyTree) -> Result<Self, ViewStoreError> {
+        let last_key = tree
+            .last_key_value(SeqNo::MAX, None)
+            .map(Guard::key)
+            .transpose()?;
+        let generation = last_key
+            .and_then(|key| key.first_chunk().copied())
+            .map_or(0, u32::from_be_bytes);
+        let prefix = build_tree_key(generation, KeyKind::Boundary, &[]);
+        let boundaries = tree.prefix(&prefix, SeqNo::MAX, None).map(|item| {
+            let (key, version) = item.into_inner()?;
+            if *version != FORMAT_VERSION {
+                return Err(ViewStoreError::Corrupt(format!(
+                    "unknown page format version {version:?}"
+                )));
+            }
+            Ok(Boundary::from(&key[prefix.len()..]))
+        });
+        Ok(Self::new(
+            tree,
+            generation,
+            boundaries.collect::<Result<_, _>>()?,
+        ))
+    }
+
+    /// Reads the same pages from the tree's current tables.
+    pub fn follow_tree(&mut self, tree: &AnyTree) {
+        *self = Self::new(tree, self.generation, self.boundaries.clone());
+    }
+
+    pub fn generation(&self) -> u32 {
+        self.generation
+    }
+
+    pub fn boundaries(&self) -> &[Boundary] {
+        &self.boundaries
+    }
+
+    /// The index of the page for `key`, which is not in a page before `first_index`.
+    pub fn find_page(&self, first_index: usize, key: &[u8]) -> usize {
+        let later = self.boundaries.get(first_index + 1..).unwrap_or_default();
+        // The keys of a batch are close together, so the search widens from the last page.
+        let mut limit = 1;
+        while later
+            .get(limit - 1)
+            .is_some_and(|boundary| **boundary <= *key)
+        {
+            limit *= 2;
+        }
+        let (start, end) = (limit / 2, (limit - 1).min(later.len()));
+        first_index + start + later[start..end].partition_point(|boundary| **boundary <= *key)
+    }
+
+    /// The page at `index`, which is empty past the last one.
+    pub fn read_page(&self, index: usize) -> Result<Slice, ViewStoreError> {
+        let Some(boundary) = self.boundaries.get(index) else {
+            return Ok(Slice::empty());
+        };
+        let page = (self.lookup)(&build_tree_key(self.generation, KeyKind::Page, boundary))?;
+        page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
+    }
+}
+
+impl StoreSnapshot for Pages {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewStoreError> {
+        let page = self.read_page(self.find_page(0, key))?;
+        Ok(PageSearch::new(&page).find_value(key)?.map(<[u8]>::to_vec))
+    }
+
+    fn get_sorted(
+        &self,
+        keys: &[&[u8]],
+        visit: &mut dyn FnMut(usize, &[u8]),
+    ) -> Result<(), ViewStoreError> {
+        let (mut keys, mut page_index) = (keys.iter().enumerate().peekable(), 0);
+        while let Some((_, first_key)) = keys.peek() {
+            page_index = self.find_page(page_index, first_key);
+            let (page, end) = (
+                self.read_page(page_index)?,
+                self.boundaries.get(page_index + 1),
+            );
+            let mut search = PageSearch::new(&page);
+            while let Some((index, key)) =
+                keys.next_if(|(_, key)| end.is_none_or(|end| **key < &**end))
+            {
+                if let Some(value) = search.find_value(key)? {
+                    visit(index, value);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn range(&self, start: &[u8], end: Option<&[u8]>) -> Box<dyn RowCursor> {
+        Box::new(PageCursor {
+            pages: self.clone(),
+            next_index: self.find_page(0, start),
+            reader: PageReader::default(),
+            start: Some(start.to_vec()),
+            end: end.map(<[u8]>::to_vec),
+        })
+    }
+}
+
+struct PageCursor {
+    pages: Pages,
+    next_index: usize,
+    reader: PageReader,
+    /// Absent once a row has reached it.
+    start: Option<Vec<u8>>,
+    end: Option<Vec<u8>>,
+}
+
+impl RowCursor for PageCursor {
+    fn next_row(&mut self) -> Result<Option<Row<'_>>, ViewStoreError> {
+        let is_in_range = |key: &[u8]| self.end.as_deref().is_none_or(|end| key < end);
+        loop {
+            if self.reader.advance()? {
+                self.start
+                    .take_if(|start| self.reader.row().0 >= &start[..]);
+                if self.start.is_none() {
+                    return Ok(Some(self.reader.row()).filter(|(key, _)| is_in_range(key)));
+                }
+            } else if self
+                .pages
+                .boundaries
+                .get(self.next_index)
+                .is_some_and(|key| is_in_range(key))
+            {
+                self.reader.open(self.pages.read_page(self.next_index)?);
+                self.next_index += 1;
+            } else {
+                return Ok(None);
+            }
+        }
+    }
+}
