@@ -91,10 +91,8 @@ impl Replica {
             guard.chain().membership().get_roles(&self.key),
             self.get_own_roles(),
         ];
-        match roles.map(|roles| roles.contains(Role::Writer)) {
-            [true, true] => {}
-            [false, true] => return Err(RequestError::CatchingUp),
-            [_, false] => return Err(RequestError::NotWriter),
+        if !roles.iter().all(|roles| roles.contains(Role::Writer)) {
+            return Err(RequestError::NotWriter);
         }
 
         let heads = self.compute_write_heads(&guard, head)?;
