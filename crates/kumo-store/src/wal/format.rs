@@ -52,6 +52,14 @@ pub(super) struct Write {
     pub changes: Vec<RecordChange>,
 }
 
+impl Write {
+    /// Whether later ids cannot overflow, and a block's id is odd: it is the id after a batch's.
+    pub fn has_valid_batch_id(&self) -> bool {
+        let is_valid = |id: u64| id < 1 << 63 && (id % 2 == 1) == self.block.is_some();
+        self.batch_id.is_none_or(is_valid)
+    }
+}
+
 /// Describes a re-encoding of consecutive batches.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct BlockHeader {

@@ -135,6 +135,7 @@ impl WalScan {
             let payload = scanner.read_payload(&header)?.unwrap_or_default();
             if header.kind == WRITE_FRAME
                 && let Ok((mut write, _)) = codec::decode_prefix::<Write>("WAL write", payload)
+                && write.has_valid_batch_id()
             {
                 // Summaries are read again, one at a time.
                 write
