@@ -75,8 +75,7 @@ impl DataDirectory {
         if !self.path.join(SETTINGS_FILE).exists() {
             self.write_settings(settings)?;
         }
-        let token = hex::encode(generate_random_bytes::<32>());
-        write_private_file(&self.path.join(TOKEN_FILE), &(token + "\n"))?;
+        self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
         // The identity comes last, so that an interrupted call can be repeated.
         write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
         sync_directory(&self.path.join(".."))
@@ -95,6 +94,11 @@ impl DataDirectory {
             "" => Err(SetupError::invalid_file(&path, "the token is empty")),
             token => Ok(token.to_owned()),
         }
+    }
+
+    /// Replaces `api-token`. A running node keeps the token that it started with.
+    pub fn write_api_token(&self, token: &str) -> Result<(), SetupError> {
+        write_private_file(&self.path.join(TOKEN_FILE), &format!("{token}\n"))
     }
 
     /// Reads `kumo.toml`. A missing file gives the defaults.

@@ -4,7 +4,6 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicI64;
 
-use anyhow::Context;
 use kumo_chain::Genesis;
 use kumo_log::Keypair;
 use kumo_node::{DataDirectory, Identity, Settings};
@@ -91,9 +90,9 @@ impl Node {
             if !is_new_key {
                 self.remove_boot_marker(genesis);
             }
-            let token_path = self.data_directory.join("api-token");
-            return fs::write(&token_path, format!("{}\n", self.token))
-                .with_context(|| format!("cannot write {}", token_path.display()));
+        }
+        if directory.read_api_token().ok().as_ref() != Some(&self.token) {
+            directory.write_api_token(&self.token)?;
         }
         let stored_settings = directory.read_settings()?;
         let settings = settings.merge(stored_settings.clone());
