@@ -1,0 +1,195 @@
+//! Requesting the entries that peers offer, from one peer per log.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use kumo_log::{Head, LogId};
+
+use super::{EntryExchange, LocalLogs, MESH_DELAY};
+use crate::{
+    replication::{Access, LogRange, Message, Peers},
+    topology::{LinkId, LinkKind},
+};
+
+/// How long a peer may deliver nothing before another is asked for the same log.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The first and the longest delay before entries that did not arrive are requested again.
+const RETRY_DELAYS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(30);
+
+/// An outstanding `Want` for one log.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    pub link: LinkId,
+    sequence: u64,
+    end: u64,
+}
+
+impl EntryExchange {
+    /// Records what the peer of `link` can supply.
+    pub fn handle_have(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        link: LinkId,
+        ranges: Vec<LogRange>,
+    ) {
+        let Some(peer) = peers.get(link) else { return };
+        let due_at = if peer.kind == LinkKind::Mesh {
+            now + MESH_DELAY
+        } else {
+            now
+        };
+        let session = self.sessions.entry(link).or_default();
+        for mut range in ranges {
+            // A later batch on the bulk lane can overtake this message.
+            let offered_end = session
+                .logs
+                .get(&range.log)
+                .map_or(0, |state| state.offer.end);
+            range.indexes.end = range.indexes.end.max(offered_end);
+            session.record_offer(range, due_at);
+        }
+    }
+
+    /// Ends the requests up to `sequence` on `link`. What did not arrive, and is still on offer, is
+    /// requested again after a delay.
+    pub fn handle_want_completed(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        sequence: u64,
+        ranges: Vec<LogRange>,
+        local: &impl LocalLogs,
+    ) {
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
+        let mut ranges: BTreeMap<_, _> = ranges.into_iter().map(|r| (r.log, r.indexes)).collect();
+        let completed = self.requests.extract_if(.., |_, request| {
+            request.link == link && request.sequence <= sequence
+        });
+        let is_unmet = |(log, request): &(LogId, Request)| {
+            local
+                .get_first_missing(log)
+                .is_some_and(|index| index < request.end)
+        };
+        let unmet: Vec<_> = completed.filter(is_unmet).collect();
+        if unmet.is_empty() {
+            session.retry_delay = Duration::ZERO;
+            return;
+        }
+        session.retry_delay = (session.retry_delay * 2).clamp(RETRY_DELAYS.start, RETRY_DELAYS.end);
+        for (log, _) in unmet {
+            let mut indexes = ranges.remove(&log).unwrap_or_default();
+            if let Some(state) = session.logs.get(&log).filter(|_| !indexes.is_empty()) {
+                // A `Have` on the control lane can overtake this message.
+                indexes.end = indexes.end.max(state.offer.end);
+            }
+            session.missing.remove(&log);
+            session.record_offer(LogRange { log, indexes }, now + session.retry_delay);
+        }
+        self.recheck_offers();
+    }
+
+    /// Records that a run which ends at `head` arrived on `link`, stored or not.
+    pub fn record_received(&mut self, now: Duration, link: LinkId, head: Head, is_stored: bool) {
+        let session = self.sessions.entry(link).or_default();
+        session.progress_at = now;
+        let Some(state) = session.get_log(head.log) else {
+            return;
+        };
+        state.known_length = state.known_length.max(head.length);
+        if !is_stored && head.length > state.offer.end {
+            let range = LogRange {
+                log: head.log,
+                indexes: state.offer.start..head.length,
+            };
+            session.record_offer(range, now + session.retry_delay);
+        }
+    }
+
+    /// Asks the peer of `link` for the last entry of each of `heads`, although it is stored. Lengths
+    /// alone cannot show that the peer has another branch of a log; the run that it sends does.
+    pub fn request_stored_entries(&mut self, peers: &mut Peers, link: LinkId, heads: &[Head]) {
+        let session = self.sessions.entry(link).or_default();
+        session.want_count += 1;
+        let describe = |head: &Head| LogRange {
+            log: head.log,
+            indexes: head.length.saturating_sub(1)..head.length,
+        };
+        let (sequence, ranges) = (session.want_count, heads.iter().map(describe).collect());
+        peers.send(link, &Message::Want { sequence, ranges });
+    }
+
+    /// Asks the peer of `link` for the offered entries that no other peer is delivering.
+    pub(super) fn request_missing(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        link: LinkId,
+        local: &impl LocalLogs,
+    ) -> Duration {
+        let request_at = self
+            .sessions
+            .get(&link)
+            .map_or(Duration::MAX, |s| s.request_at);
+        if peers
+            .get(link)
+            .is_none_or(|peer| peer.access == Access::Unknown)
+        {
+            return Duration::MAX;
+        }
+        if now < request_at {
+            return request_at;
+        }
+        let Some(mut session) = self.sessions.remove(&link) else {
+            return Duration::MAX;
+        };
+        let sequence = session.want_count + 1;
+        let (mut ranges, mut request_at) = (Vec::new(), Duration::MAX);
+        session.missing.retain(|log, due_at| {
+            let offer = session
+                .logs
+                .get(log)
+                .map_or(0..0, |state| state.offer.clone());
+            let Some(mut start) = local
+                .get_first_missing(log)
+                .filter(|start| *start < offer.end)
+            else {
+                return false;
+            };
+            let mut ready_at = *due_at;
+            match self.requests.get(log).filter(|request| request.end > start) {
+                Some(request) if request.link == link => start = request.end,
+                Some(request) => {
+                    let other = self.sessions.get(&request.link);
+                    ready_at = ready_at.max(other.map_or(now, |s| s.progress_at + STALL_TIMEOUT));
+                }
+                None => {}
+            }
+            if now < ready_at {
+                request_at = request_at.min(ready_at);
+            } else if offer.contains(&start) {
+                ranges.push(LogRange {
+                    log: *log,
+                    indexes: start..offer.end,
+                });
+                self.requests.insert(
+                    *log,
+                    Request {
+                        link,
+                        sequence,
+                        end: offer.end,
+                    },
+                );
+            }
+            true
+        });
+        session.request_at = request_at;
+        if !ranges.is_empty() {
+            (session.want_count, session.progress_at) = (sequence, now);
+            peers.send(link, &Message::Want { sequence, ranges });
+        }
+        self.sessions.insert(link, session);
+        request_at
+    }
+}

@@ -1,0 +1,180 @@
+//! The exchange of unconfirmed entries.
+//!
+//! Fresh entries are pushed. A backlog is announced with `Have`, and the receiver asks one peer per log
+//! for it with `Want`, so that it crosses a link once however many peers store it.
+
+mod fetching;
+mod sending;
+mod session;
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::LogId;
+
+use self::{fetching::Request, session::Session};
+use super::{LogRange, Peers};
+use crate::topology::{LinkId, LinkKind};
+
+/// How long a confirmer waits for another's push before it announces or asks.
+const MESH_DELAY: Duration = Duration::from_millis(300);
+
+/// The logs that a node stores.
+pub trait LocalLogs {
+    /// The logs that have unconfirmed entries.
+    fn list_logs(&self) -> Vec<LogId>;
+    /// The indexes of the entries of `log` that may be sent. They start at its confirmed length.
+    fn get_available(&self, log: &LogId) -> Range<u64>;
+    /// The length up to which `log` is anchored.
+    fn get_anchored_length(&self, log: &LogId) -> u64;
+    /// The index of the first entry of `log` that is not stored, unless the log takes no more.
+    fn get_first_missing(&self, log: &LogId) -> Option<u64>;
+    /// Encodes the next batch of `pending`, and removes what it covers or what cannot be sent.
+    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>) -> Option<Bytes>;
+}
+
+/// The state of the entry exchange with every peer.
+#[derive(Debug, Default)]
+pub struct EntryExchange {
+    sessions: BTreeMap<LinkId, Session>,
+    requests: BTreeMap<LogId, Request>,
+    /// Whether this node is a confirmer, which sends its camps whole anchored segments only.
+    is_confirmer: bool,
+}
+
+impl EntryExchange {
+    /// Sets whether this node is a confirmer.
+    pub fn set_confirmer(&mut self, is_confirmer: bool) {
+        if is_confirmer != self.is_confirmer {
+            self.is_confirmer = is_confirmer;
+            self.sessions
+                .values_mut()
+                .for_each(|session| session.is_sharing = false);
+        }
+    }
+
+    /// Forgets a closed link. What was requested there is requested elsewhere.
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.sessions.remove(&link);
+        self.requests.retain(|_, request| request.link != link);
+        self.recheck_offers();
+    }
+
+    /// Checks every unmet offer again, since confirmed or stored lengths have jumped.
+    pub fn recheck_offers(&mut self) {
+        self.sessions
+            .values_mut()
+            .for_each(|session| session.request_at = Duration::ZERO);
+    }
+
+    /// Records that `log` grew, by entries from `source` or by local ones.
+    pub fn record_stored(
+        &mut self,
+        now: Duration,
+        peers: &Peers,
+        log: LogId,
+        source: Option<LinkId>,
+    ) {
+        let is_from_mesh = source
+            .and_then(|link| peers.get(link))
+            .is_some_and(|peer| peer.kind == LinkKind::Mesh);
+        for (&link, session) in &mut self.sessions {
+            let Some(peer) = peers.get(link) else {
+                continue;
+            };
+            let is_mesh = peer.kind == LinkKind::Mesh;
+            if let Some(due_at) = session.missing.get_mut(&log) {
+                *due_at = if is_mesh {
+                    now + MESH_DELAY
+                } else {
+                    (*due_at).min(now)
+                };
+                session.request_at = session.request_at.min(*due_at);
+            }
+            if !session.is_sharing || Some(link) == source {
+                continue;
+            }
+            if is_mesh && is_from_mesh {
+                if session.unannounced.is_empty() {
+                    session.announce_at = now + MESH_DELAY;
+                }
+                session.unannounced.insert(log);
+            } else {
+                session.unpushed.insert(log);
+            }
+        }
+    }
+
+    /// Forgets what was said about `log`, whose local branch was discarded.
+    pub fn reset_log(&mut self, log: LogId) {
+        self.requests.remove(&log);
+        for session in self.sessions.values_mut() {
+            session.pending.remove(&log);
+            if let Some(state) = session.logs.remove(&log) {
+                session.record_offer(
+                    LogRange {
+                        log,
+                        indexes: state.offer,
+                    },
+                    Duration::ZERO,
+                );
+            }
+        }
+    }
+
+    /// The length of `log` that the peer of `link` stores once the queued messages have arrived.
+    pub fn get_known_length(&self, link: LinkId, log: &LogId) -> u64 {
+        let Some(session) = self.sessions.get(&link) else {
+            return 0;
+        };
+        match session.pending.get(log) {
+            Some(pending) => pending.start,
+            None => session.logs.get(log).map_or(0, |state| state.known_length),
+        }
+    }
+
+    /// Whether the peer of `link` is known to have an entry that it has not seen confirmed.
+    pub fn is_awaiting_confirmation(&self, link: LinkId) -> bool {
+        self.sessions
+            .get(&link)
+            .is_some_and(|session| !session.logs.is_empty())
+    }
+
+    /// Forgets what the peer of `link` has of logs that are now wholly confirmed.
+    pub fn forget_confirmed(&mut self, link: LinkId, local: &impl LocalLogs) {
+        let Some(Session {
+            logs,
+            missing,
+            pending,
+            ..
+        }) = self.sessions.get_mut(&link)
+        else {
+            return;
+        };
+        logs.retain(|log, state| {
+            let is_open = local.get_first_missing(log).is_some();
+            let length = state.known_length.max(state.announced_length);
+            is_open && length > local.get_available(log).start
+        });
+        missing.retain(|log, _| logs.contains_key(log));
+        pending.retain(|log, _| logs.contains_key(log));
+    }
+
+    /// Sends the announcements, requests and batches that are due. Returns when to call again.
+    pub fn advance(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        local: &mut impl LocalLogs,
+    ) -> Duration {
+        let links: Vec<_> = peers.iter().map(|(link, _)| link).collect();
+        let mut deadline = Duration::MAX;
+        for link in links {
+            self.sessions.entry(link).or_default();
+            deadline = deadline.min(self.report_growth(now, peers, link, local));
+            self.send_batches(peers, link, local);
+            deadline = deadline.min(self.request_missing(now, peers, link, local));
+        }
+        deadline
+    }
+}

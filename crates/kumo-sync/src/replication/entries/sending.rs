@@ -1,0 +1,196 @@
+//! Pushing, announcing and sending this node's entries.
+
+use std::time::Duration;
+
+use kumo_log::LogId;
+
+use super::{EntryExchange, LocalLogs, session::Session};
+use crate::{
+    replication::{LogRange, Message, Peer, Peers},
+    topology::{LinkId, LinkKind},
+};
+
+/// The most entries of one log that are pushed without an announcement, except between confirmers.
+const MAX_PUSHED_ENTRIES: u64 = 256;
+/// How long a new link waits for a route to a majority before a backlog flows away from confirmers.
+const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
+/// The longest time for which a stream of entries is gathered on a link that leads away from the
+/// confirmers. Every receiver pays one signature check per log and push.
+const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
+
+impl EntryExchange {
+    /// Queues the entries that a member asked for.
+    pub fn handle_want(
+        &mut self,
+        link: LinkId,
+        sequence: u64,
+        ranges: Vec<LogRange>,
+        local: &impl LocalLogs,
+    ) {
+        let session = self.sessions.entry(link).or_default();
+        let mut logs = session
+            .open_want
+            .take()
+            .map(|(_, logs)| logs)
+            .unwrap_or_default();
+        for LogRange { log, indexes } in ranges {
+            let available = local.get_available(&log);
+            if available.contains(&indexes.start) && !indexes.is_empty() {
+                session.queue_range(log, indexes.start..indexes.end.min(available.end));
+            }
+            if !available.is_empty() {
+                logs.insert(log);
+            }
+        }
+        session.open_want = Some((sequence, logs));
+    }
+
+    /// Records that the anchored lengths grew.
+    pub fn record_anchored(&mut self, peers: &Peers, local: &impl LocalLogs) {
+        let mut logs = None;
+        for (&link, session) in &mut self.sessions {
+            if session.is_sharing && self.is_confirmer && is_downward(peers, link) {
+                session
+                    .unpushed
+                    .extend(logs.get_or_insert_with(|| local.list_logs()).iter());
+            }
+        }
+    }
+
+    /// Pushes or announces the logs that grew.
+    pub(super) fn report_growth(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        link: LinkId,
+        local: &impl LocalLogs,
+    ) -> Duration {
+        let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
+            return Duration::MAX;
+        };
+        let is_downward = is_downward(peers, link);
+        update_sharing(
+            session,
+            peer,
+            peers.shares_entries_with(link),
+            is_downward,
+            local,
+        );
+        let is_anchored_only = self.is_confirmer && is_downward;
+        let was_anchored_only = std::mem::replace(&mut session.is_anchored_only, is_anchored_only);
+        if session.is_sharing && was_anchored_only && !is_anchored_only {
+            session.unannounced.extend(local.list_logs());
+        }
+        let get_shared = |log: &LogId| {
+            let available = local.get_available(log);
+            let limit = if is_anchored_only {
+                local.get_anchored_length(log)
+            } else {
+                u64::MAX
+            };
+            available.start..available.end.min(limit)
+        };
+        let push_at = session.pushed_at + session.push_delay;
+        if is_downward && !session.unpushed.is_empty() {
+            if now < push_at {
+                return push_at;
+            }
+            session.push_delay = match now < push_at + session.push_delay.max(MAX_PUSH_DELAY / 16) {
+                true => (session.push_delay * 2).clamp(MAX_PUSH_DELAY / 16, MAX_PUSH_DELAY),
+                false => Duration::ZERO,
+            };
+            session.pushed_at = now;
+        }
+        for log in std::mem::take(&mut session.unpushed) {
+            let indexes = session.get_unreported(&log, &get_shared(&log));
+            if indexes.is_empty() || session.unannounced.contains(&log) {
+                continue;
+            }
+            if peer.kind == LinkKind::Mesh || indexes.end - indexes.start <= MAX_PUSHED_ENTRIES {
+                session.queue_range(log, indexes);
+            } else {
+                session.unannounced.insert(log);
+            }
+        }
+        if session.unannounced.is_empty() {
+            return Duration::MAX;
+        }
+        if now < session.announce_at {
+            return session.announce_at;
+        }
+        let mut ranges = Vec::new();
+        for log in std::mem::take(&mut session.unannounced) {
+            let indexes = get_shared(&log);
+            if !session.get_unreported(&log, &indexes).is_empty() {
+                session.logs.entry(log).or_default().announced_length = indexes.end;
+                ranges.push(LogRange { log, indexes });
+            }
+        }
+        if !ranges.is_empty() {
+            peers.send(link, &Message::Have(ranges));
+        }
+        Duration::MAX
+    }
+
+    pub(super) fn send_batches(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        local: &mut impl LocalLogs,
+    ) {
+        let Some(session) = self.sessions.get_mut(&link) else {
+            return;
+        };
+        while !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity) {
+            match local.take_batch(&mut session.pending) {
+                Some(batch) => peers.send(link, &Message::Batch(batch)),
+                None => session.pending.clear(),
+            }
+        }
+        if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
+            let describe = |log| LogRange {
+                log,
+                indexes: local.get_available(&log),
+            };
+            let ranges = logs.into_iter().map(describe).collect();
+            peers.send(link, &Message::WantCompleted { sequence, ranges });
+        }
+    }
+}
+
+/// Whether `link` leads away from the confirmers.
+fn is_downward(peers: &Peers, link: LinkId) -> bool {
+    !peers.is_upward(link)
+        && peers
+            .get(link)
+            .is_some_and(|peer| peer.kind != LinkKind::Mesh)
+}
+
+/// Announces the backlog when sharing begins, and abandons the transfer when it ends.
+fn update_sharing(
+    session: &mut Session,
+    peer: &Peer,
+    is_sharing: bool,
+    is_downward: bool,
+    local: &impl LocalLogs,
+) {
+    if is_sharing == session.is_sharing {
+        return;
+    }
+    session.is_sharing = is_sharing;
+    if is_sharing {
+        session.unannounced = local.list_logs().into_iter().collect();
+        session.announce_at = peer.opened_at + NEW_LINK_DELAY * u32::from(is_downward);
+        return;
+    }
+    session.unpushed.clear();
+    session.unannounced.clear();
+    for (log, pending) in std::mem::take(&mut session.pending) {
+        if let Some(state) = session.logs.get_mut(&log) {
+            (state.known_length, state.announced_length) = (pending.start, pending.start);
+        }
+    }
+    if let Some((_, logs)) = &mut session.open_want {
+        logs.clear();
+    }
+}

@@ -1,0 +1,83 @@
+//! What one node knows about one peer's unconfirmed entries.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use kumo_log::LogId;
+
+use crate::replication::LogRange;
+
+/// The most logs that are tracked for one peer. Its offers of further logs are ignored.
+const MAX_LOGS_PER_PEER: usize = 100_000;
+
+/// What one peer has of one log.
+#[derive(Debug, Default)]
+pub(super) struct PeerLog {
+    /// The length that the peer stores, or will once the queued batches arrive.
+    pub known_length: u64,
+    /// The length that the peer knows this node to store.
+    pub announced_length: u64,
+    /// What the peer can supply.
+    pub offer: Range<u64>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Session {
+    pub logs: BTreeMap<LogId, PeerLog>,
+    pub is_sharing: bool,
+    /// Whether only anchored entries are shared.
+    pub is_anchored_only: bool,
+    /// Logs that grew, and are to be pushed.
+    pub unpushed: BTreeSet<LogId>,
+    pub pushed_at: Duration,
+    /// Doubles while pushes follow each other closely, and is zero after a pause.
+    pub push_delay: Duration,
+    /// Logs that grew, and are to be announced at `announce_at`.
+    pub unannounced: BTreeSet<LogId>,
+    pub announce_at: Duration,
+    /// Entries to send.
+    pub pending: BTreeMap<LogId, Range<u64>>,
+    /// The peer's newest `Want`, and the logs of those not yet completed.
+    pub open_want: Option<(u64, BTreeSet<LogId>)>,
+    /// Logs to ask the peer for, and when.
+    pub missing: BTreeMap<LogId, Duration>,
+    pub request_at: Duration,
+    pub want_count: u64,
+    pub progress_at: Duration,
+    pub retry_delay: Duration,
+}
+
+impl Session {
+    pub fn get_log(&mut self, log: LogId) -> Option<&mut PeerLog> {
+        let has_room = self.logs.len() < MAX_LOGS_PER_PEER || self.logs.contains_key(&log);
+        has_room.then(|| self.logs.entry(log).or_default())
+    }
+
+    pub fn record_offer(&mut self, range: LogRange, due_at: Duration) {
+        let Some(state) = self.get_log(range.log) else {
+            return;
+        };
+        state.known_length = state.known_length.max(range.indexes.end);
+        state.offer = range.indexes;
+        self.missing.entry(range.log).or_insert(due_at);
+        self.request_at = self.request_at.min(due_at);
+    }
+
+    pub fn queue_range(&mut self, log: LogId, indexes: Range<u64>) {
+        let state = self.logs.entry(log).or_default();
+        state.known_length = state.known_length.max(indexes.end);
+        state.announced_length = state.announced_length.max(indexes.end);
+        let pending = self.pending.entry(log).or_insert(indexes.clone());
+        *pending = pending.start.min(indexes.start)..pending.end.max(indexes.end);
+    }
+
+    /// The part of `available` that the peer neither stores nor knows this node to store.
+    pub fn get_unreported(&self, log: &LogId, available: &Range<u64>) -> Range<u64> {
+        let state = self.logs.get(log);
+        let reported = state.map_or(0, |state| state.known_length.max(state.announced_length));
+        available.start.max(reported)..available.end
+    }
+}
