@@ -123,3 +123,24 @@ fn commands_grow_the_confirmer_set() {
     hub.kill();
     peers[0].write_confirmed(&[build_receive("a", "rice", 1)]);
 }
+
+#[test]
+fn device_that_was_removed_while_offline_uploads_and_downloads_nothing() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer"]);
+    hub.kill();
+    let receipt = device.write(json!({"type": "kv.put", "key": "late", "value": 1}));
+    device.kill();
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    remove_member(&hub, "tablet").expect_ok();
+    hub.write_confirmed(&[json!({"type": "kv.put", "key": "secret", "value": 1})]);
+
+    device.start(&["--site", "tablet", "--peer", &hub.listen_address]);
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    wait_until("the hub confirms the late write", || {
+        hub.get(&path).body["status"] == "confirmed"
+    });
+    assert_eq!(hub.get(&path).body["reason"], "writer_revoked");
+    assert_eq!(device.get("/v1/kv/secret").status, 404);
+}
