@@ -27,6 +27,11 @@ MUTATIONS = {
         "self.durable_lengths.get(log).copied().unwrap_or(u64::MAX)",
         "u64::MAX",
     ),
+    "spill-before-fsync": (
+        "kumo-replica/src/writes.rs",
+        ".append_local_batch(",
+        ".append_batch(",
+    ),
     "ignore-boot-marker": (
         "kumo-replica/src/confirmation.rs",
         "marker: self.marker.votes(),",

@@ -314,7 +314,7 @@ impl Replica {
     ) -> Result<(), RequestError> {
         let mut writer = self.own_logs.writers[own_log as usize].clone();
         self.storage
-            .append_batch(Batch::encode(writer.append(entries)), changes)?;
+            .append_local_batch(Batch::encode(writer.append(entries)), changes)?;
         self.own_logs
             .durable_lengths
             .entry(writer.head().log)

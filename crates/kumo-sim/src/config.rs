@@ -130,6 +130,7 @@ impl ClusterConfig {
         config.view.unflushed_bytes = choose(random, &[0, 1000, 12 << 20]);
         config.view.cache_bytes = choose(random, &[0, 12 << 20]);
         config.view.step_entry_count = choose(random, &[2, 16, 131_072]);
+        config.view.withheld_entry_count = choose(random, &[1, 4, 1024]);
         let strategies = [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix];
         config.view.rebase_strategy = choose(random, &strategies);
         config.snapshots = SnapshotConfig {

@@ -180,6 +180,23 @@ impl Storage {
         self.change_tail(|tail, wal, _| tail.append_batch(wal, batch, changes))
     }
 
+    /// Like [`append_batch`](Self::append_batch), for entries that must not reach a peer before
+    /// they are durable. Until then no spill merges them into one run with durable entries, since
+    /// a run can only be sent up to its end.
+    pub fn append_local_batch(
+        &mut self,
+        batch: Batch,
+        changes: Vec<RecordChange>,
+    ) -> Result<Insertion, StoreError> {
+        let sequence = self.sequence + 1;
+        self.change_tail(|tail, wal, _| {
+            let id = wal.get_next_batch_id();
+            let insertion = tail.append_batch(wal, batch, changes)?;
+            tail.unsynced_local_ids.push_back((sequence, id));
+            Ok(insertion)
+        })
+    }
+
     /// Atomically appends consecutive checkpoints, whose certificate and packs the caller has
     /// verified. The last one should carry the certificate. Returns the unconfirmed branches that
     /// they contradict.
@@ -324,6 +341,10 @@ impl Storage {
         self.run_write(|_| sync.result.map_err(StoreError::into_stopped))?;
         self.durable = sync.point;
         self.history.finish_sync(&sync.point);
+        if let Some(tail) = &mut self.tail {
+            tail.unsynced_local_ids
+                .retain(|(sequence, _)| *sequence > sync.point.sequence);
+        }
         // The data is durable even if a full disk refuses the watermark.
         if let Err(error) = self.run_write(|storage| storage.wal.finish_sync(&sync.point)) {
             tracing::warn!("cannot update the WAL after a sync: {error}");

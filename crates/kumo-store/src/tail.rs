@@ -1,6 +1,6 @@
 //! Keeps the graph of unconfirmed entries and the WAL's batches in step.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +22,8 @@ pub(crate) struct Tail {
     /// The batches that have a detached run, by WAL id.
     pins: BTreeMap<u64, Pin>,
     reattached_ranges: Vec<(LogId, Range<u64>)>,
+    /// The sequence number and id of each batch that must not be merged until it is durable.
+    pub unsynced_local_ids: VecDeque<(u64, u64)>,
     spill_count: u64,
     is_spilling: bool,
     /// The first failure to read a block, on any thread.
@@ -86,6 +88,7 @@ impl Tail {
             detached_runs: BTreeMap::new(),
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
+            unsynced_local_ids: VecDeque::new(),
             spill_count: 0,
             is_spilling: false,
             load_failure: Arc::default(),
@@ -120,7 +123,13 @@ impl Tail {
     /// Chooses the oldest batches for one block, if those in memory exceed `memory_bytes`. It
     /// supersedes any outstanding job.
     pub fn begin_spill(&mut self, memory_bytes: usize) -> Option<SpillJob> {
-        let plan = self.graph.plan_spill(memory_bytes)?;
+        let end_id = self
+            .unsynced_local_ids
+            .front()
+            .map_or(u64::MAX, |(_, id)| *id);
+        let plan = self
+            .graph
+            .plan_spill_before(memory_bytes, BatchId(end_id))?;
         let number = self.spill_count;
         (self.spill_count, self.is_spilling) = (number + 1, true);
         Some(SpillJob { number, plan })

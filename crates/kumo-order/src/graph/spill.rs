@@ -95,7 +95,13 @@ impl SpillPlan {
 impl Graph {
     /// Chooses the oldest batches in memory for one block, if all of them exceed `memory_budget` bytes.
     pub fn plan_spill(&self, memory_budget: usize) -> Option<SpillPlan> {
-        if self.memory_bytes <= memory_budget {
+        self.plan_spill_before(memory_budget, BatchId(u64::MAX))
+    }
+
+    /// Like [`plan_spill`](Self::plan_spill), but leaves the batches from `end_id` on in memory.
+    pub fn plan_spill_before(&self, memory_budget: usize, end_id: BatchId) -> Option<SpillPlan> {
+        let first_id = *self.memory_batch_ids.first()?;
+        if self.memory_bytes <= memory_budget || first_id >= end_id {
             return None;
         }
         let mut plan = SpillPlan {
@@ -104,7 +110,7 @@ impl Graph {
             held_anchors: None,
         };
         let (mut entry_count, mut byte_count) = (0, 0);
-        for (_, record) in self.batches.range(self.memory_batch_ids.first()?..) {
+        for (_, record) in self.batches.range(first_id..end_id) {
             let Some(batch) = record.batch.as_memory_batch() else {
                 break;
             };

@@ -12,8 +12,8 @@ use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
 use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
 
-use crate::Violation;
 use crate::violation::{ensure, violation};
+use crate::{NodeId, Violation};
 use model::{Model, ModelEntry};
 pub(crate) use writes::{Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
@@ -95,6 +95,7 @@ impl Checker {
     /// with the outcomes and rows of a plain replay. Returns the length of each log in it.
     pub fn check_view(
         &mut self,
+        node: NodeId,
         confirmed: &ViewReader,
         latest: &ViewReader,
     ) -> Result<Lengths, CheckError> {
@@ -113,6 +114,7 @@ impl Checker {
         });
         let entries: Vec<_> = entries.collect();
         let mut lengths = model.get_lengths();
+        self.ledger.check_durability(node, &entries)?;
         self.ledger.record_forked_logs(&entries);
         self.ledger.check_order(lengths.clone(), &entries)?;
         let ordered = model.order_entries(entries, &[])?;

@@ -42,6 +42,7 @@ pub(crate) struct Write {
     pub may_be_lost: bool,
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
+    pub is_first_attempt: bool,
 }
 
 /// Identifies one entry of a write.
@@ -144,6 +145,23 @@ impl WriteLedger {
                 }
             }
             lengths.insert(id.log, id.index + 1);
+        }
+        Ok(())
+    }
+
+    /// Checks that `entries`, which `node` holds, include no other node's write that is not durable
+    /// there: a power loss could take its idempotency key, and a retry would repeat it.
+    pub fn check_durability(&self, node: NodeId, entries: &[ModelEntry]) -> Result<(), Violation> {
+        for (id, _) in entries.iter().filter_map(find_tag) {
+            let write = self.get(id);
+            let is_unsynced =
+                write.state == WriteState::Pending && write.is_first_attempt && write.can_retry;
+            ensure!(
+                write.node == node || !is_unsynced,
+                ExactlyOnce,
+                "{id:?} left node {} before its fsync",
+                write.node
+            );
         }
         Ok(())
     }

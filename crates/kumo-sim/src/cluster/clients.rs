@@ -279,6 +279,7 @@ impl Cluster {
             state: WriteState::Pending,
             seen_lengths: Default::default(),
             may_be_lost: self.nodes[node].is_forked,
+            is_first_attempt: true,
             can_retry: !self.nodes[node].is_forked,
         });
         let reader_node = match self.config.defect {
@@ -297,6 +298,7 @@ impl Cluster {
         let record = &mut self.checker.ledger.writes[write.0];
         let (node, request) = (record.node, record.request.clone());
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
+        record.is_first_attempt = previous_state == WriteState::Pending;
         if previous_state == WriteState::Unknown {
             record.may_be_lost |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;

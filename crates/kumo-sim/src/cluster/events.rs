@@ -215,7 +215,7 @@ impl Cluster {
             );
             *served = length;
         }
-        let result = self.checker.check_view(&confirmed, &latest);
+        let result = self.checker.check_view(node, &confirmed, &latest);
         self.excuse_read_failure(node, result)
     }
 

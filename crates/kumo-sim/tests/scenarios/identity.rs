@@ -113,6 +113,8 @@ fn a_device_accepts_writes_while_its_earlier_ones_wait_for_a_discarded_branch() 
 fn no_entry_reaches_a_peer_before_its_fsync() -> TestResult {
     let mut config = ClusterConfig::new(1, 1);
     config.max_sync_delay = Duration::from_millis(500);
+    // Spilling merges consecutive entries under the last one's signature.
+    config.storage.tail_memory_bytes = 0;
     let mut cluster = start_cluster_with(config)?;
     for _ in 0..20 {
         let writes: Vec<_> = (0..32)

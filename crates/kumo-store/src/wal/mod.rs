@@ -96,6 +96,11 @@ impl Wal {
         Ok(id)
     }
 
+    /// The id that the next batch gets.
+    pub fn get_next_batch_id(&self) -> u64 {
+        self.next_batch_id
+    }
+
     /// Appends a block that replaces the batches up to `last_id`. Its own id is `last_id + 1`.
     pub fn append_block(
         &mut self,
