@@ -1,0 +1,94 @@
+# Rebasing the unconfirmed tail
+
+## Problem
+
+A late entry can sort anywhere in the loose tail, and everything after it may change its outcome. Autobase needs 140 s to
+put one write in front of 200,000. The goals were 20 ms for one late write, 100 ms for 8,000, at most 3 applies per entry
+under a stream of late batches, and flat memory at a tail of 9.6 million.
+
+A prototype had measured undo plus redo of 200,000 entries at 146 ms over a `BTreeMap`, 38 ms over a hash map and 2.7 ms
+over interned slots, with pre-decoded operations. So operations declare their keys, and the overlay works on slots.
+
+## Two designs
+
+Each executed entry keeps a record: its payload, and for each slot that it used the value before and after.
+
+- **Whole suffix** undoes to the first changed position and executes everything after it.
+- **Changed inputs** undoes in the same way, then compares each entry's slots with the values that it saw last time. If
+  they are equal it repeats the recorded writes, and otherwise executes the entry.
+
+`view_benchmark rebase` (an example of `kumo-ledger`), 200,000 entries from 30 logs over 100,000 keys, each late write
+sorted first. Milliseconds of CPU from the new target to its publication, ordering included: the median of three runs'
+medians, then the worst sample. Otherwise idle 32-core AMD EPYC guest. Every run equals a plain replay.
+
+| Keys | Late writes | Changed inputs: ms | Applies | MiB | Whole suffix: ms | Applies | MiB |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Uniform | 1 | **10.3**, 11.0 | 3 | 26.9 | 20.0, 21.8 | 199,982 | 26.9 |
+| Uniform | 8,000 | **23.6**, 36.3 | 16,369 | 33.1 | 33.5, 37.5 | 223,980 | 33.1 |
+| Zipf | 1 | **9.5**, 11.5 | 223 | 22.2 | 18.1, 18.8 | 199,982 | 22.2 |
+| Zipf | 8,000 | **27.2**, 29.3 | 124,514 | 26.5 | 29.5, 32.8 | 223,980 | 26.5 |
+| 8 nearly empty keys | 1 | **10.3**, 15.9 | 105 | 25.8 | 24.4, 26.3 | 199,982 | 33.0 |
+| 8 nearly empty keys | 8,000 | **36.9**, 42.7 | 155,759 | 40.2 | 43.5, 48.0 | 223,980 | 50.5 |
+
+**Changed inputs is the default.** `RebaseStrategy::WholeSuffix` is the other, and the property test runs both.
+
+- The guess was that it would lose on hot keys, where most inputs change and the comparison is wasted. It did not: a
+  failed comparison reads only what the execution reads next. On nearly empty keys a difference also dies out, because a
+  rejected issue absorbs it.
+- It costs no more memory. Undo needs the value before, and confirming without execution needs the value after, so both
+  designs keep the same records. Whole suffix used more on hot keys, where each execution wrote its conflict row again.
+- It is still linear in the suffix, at about 50 ns per entry. Per-key version chains would skip unchanged entries, but
+  their positions, the order's hash and the outcome list change anyway. That was not built.
+
+## Making the redo cheap
+
+The first version took 23.6 ms for one late write and 57.7 ms for 8,000 (Zipf, changed inputs; whole suffix 51.9 and
+65.8), and missed the goal. Three changes went in together, and were not timed apart:
+
+- A record keeps its payload, so a redo of loose entries reads only their ids. Before, it loaded every entry again. This
+  costs 7.6 MiB per 200,000 entries. Loading lazily was rejected: with spilled batches, each load can decode a whole batch.
+- A deep undo resets all slots in sequence and repeats the short prefix, instead of walking 200,000 records backwards.
+- Records and slots are prefetched 64 entries at a time.
+
+## Coalescing
+
+The worker takes only the newest target, so a slow rebase coalesces arrivals by itself. That is not enough: a 10 ms rebase
+keeps up with 100 late writes a second, at a full core.
+
+Each new entry earns 3 applies, and reusing 4 entries costs 1. A reorder deeper than 1,024 entries runs at once if it is the
+first in 5 s, or if half the credit covers it. Otherwise it waits until late entries have stopped for 100 ms (doubling to
+1.6 s), or for at most 10 s plus 3 µs per entry. Reads and writes use the last published view meanwhile.
+
+Two earlier rules failed the test in which the lighter side of a heal is rebased behind a stream of checkpoints:
+
+- A free allowance of 4,096 entries was added to the credit on every reorder, so it was spent again each time.
+- Spending all the credit left nothing for the reorder that ends the stream, which is forced.
+
+The bound of 3 holds for a stream. It cannot hold for arrivals that are seconds apart and must each become visible, or for
+reorders shallower than 1,024 entries; there, changed inputs keeps the count low.
+
+## Spilling
+
+Past 48 MiB, the window's older entries become a segment: a file with each key's value before the segment and every write
+to it. The keys' last values go to a second view store, which reads stack on the confirmed one. A checkpoint that matches
+any prefix of a segment takes its rows from the file. An undo reverts whole segments.
+
+`view_benchmark tail`, 3 million standard operations on 900,000 rows, CPU on a heavily loaded machine, run side by side:
+
+| Stage | First version | Now | Applies |
+| --- | --- | --- | --- |
+| Apply and spill | 7.8 s | 5.0 s | 1 per entry |
+| Restart | 0.17 s | 0.28 s | the window only: 142,506 and 198,006 |
+| Confirm in 30 checkpoints | 1.4 s | 1.7 s | 0 |
+
+The first version kept half of the window at each spill, so every entry was copied and published twice, and it grouped
+writes through linked lists. Now an anchored window keeps a sixteenth, and a counting sort groups the writes. Confirmation
+did not change, so its difference is the machine's noise.
+
+**A bug that the property test found, at seed 76.** The overlay store got only the rows whose value differed across a
+segment. A conflict that a segment created and then resolved had no row there, and appeared once a checkpoint confirmed its
+creation alone. The store now gets every written row.
+
+Entries are matched by id. Their 128-bit hash would not do: XXH3 collisions can be constructed, so a stolen key could fork
+with two entries of one hash. Instead the overlay is discarded whenever the graph withdraws a held entry, or a writer in it
+changes roles.
