@@ -65,13 +65,15 @@ impl Liveness {
     }
 
     /// `is_first` discards the handshake time, which includes any partition that the dial waited out.
-    pub fn record_round_trip(&mut self, round_trip: Duration, is_first: bool) {
+    /// A pong far above the `base` round trip was queued or stalled, and must not slow a failover.
+    pub fn record_round_trip(&mut self, round_trip: Duration, base: Duration, is_first: bool) {
         let previous = if is_first {
             Duration::ZERO
         } else {
             self.peak_delay * 7 / 8
         };
-        self.peak_delay = round_trip.clamp(previous, MAX_DELAY);
+        let limit = (2 * base + MIN_TIMEOUT).min(MAX_DELAY);
+        self.peak_delay = round_trip.min(limit).max(previous);
     }
 
     /// Records that a timer fired `delay` late. Peers on an overloaded machine are late too.
@@ -111,11 +113,19 @@ mod tests {
     #[test]
     fn timeout_grows_with_the_round_trip() {
         let mut liveness = Liveness::new(SECOND, 40 * SECOND);
-        liveness.record_round_trip(Duration::ZERO, true);
+        liveness.record_round_trip(Duration::ZERO, Duration::ZERO, true);
         liveness.record_ping(SECOND);
         assert_eq!(liveness.get_failure_time(), 3 * SECOND);
-        liveness.record_round_trip(10 * SECOND, false);
+        liveness.record_round_trip(10 * SECOND, 10 * SECOND, false);
         assert_eq!(liveness.get_failure_time(), 33 * SECOND);
+    }
+
+    #[test]
+    fn stalled_pong_extends_the_timeout_only_up_to_a_limit() {
+        let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.record_round_trip(30 * SECOND, SECOND / 2, false);
+        liveness.record_ping(SECOND);
+        assert_eq!(liveness.get_failure_time(), 12 * SECOND);
     }
 
     #[test]

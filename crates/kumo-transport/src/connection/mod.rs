@@ -344,8 +344,8 @@ impl Connection {
                     Duration::from_millis(arrival_ms),
                 );
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
-                self.liveness.record_round_trip(round_trip, is_first);
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
+                self.liveness.record_round_trip(round_trip, base, is_first);
                 self.round_trip_micros
                     .store(base.as_micros() as u64, Ordering::Relaxed);
             }

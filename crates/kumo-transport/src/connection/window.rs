@@ -49,6 +49,11 @@ pub(super) struct Window {
     is_rate_known: bool,
     /// How long pongs wait behind the peer's own data. That is no queue of this end's bytes.
     return_delay: Duration,
+    /// When the last answered ping arrived, on the peer's clock.
+    last_arrival: Duration,
+    /// Until when the window allows for data that waits at the peer behind a lost packet.
+    lossy_until: Duration,
+    is_lossy: bool,
     /// The smallest difference in seconds between the two clocks' times of a pong, and when it was set.
     min_clock_offset: Option<(f64, Duration)>,
 }
@@ -57,6 +62,10 @@ impl Window {
     /// The round trip of the path with empty queues.
     pub fn base_round_trip(&self) -> Option<Duration> {
         self.base_round_trip
+    }
+
+    fn get_rate(&self) -> f64 {
+        self.max_rates[0].max(self.max_rates[1])
     }
 
     fn compute_size(&self) -> u64 {
@@ -68,8 +77,9 @@ impl Window {
         } else {
             INITIAL_WINDOW_BYTES
         };
-        let rate = self.max_rates[0].max(self.max_rates[1]);
-        let size = rate * (2 * base + self.return_delay + EXTRA_DELAY).as_secs_f64();
+        let round_trip_count = if self.is_lossy { 4 } else { 2 };
+        let size = self.get_rate()
+            * (round_trip_count * base + self.return_delay + EXTRA_DELAY).as_secs_f64();
         (size as u64).clamp(min_size, MAX_WINDOW_BYTES)
     }
 
@@ -114,6 +124,24 @@ impl Window {
         Duration::try_from_secs_f64(offset - min_offset).unwrap_or_default()
     }
 
+    /// Detects packet loss by its effect: TCP holds data back until the gap is repaired, and then
+    /// delivers it far faster than the path could. A queue on the path never does that.
+    fn detect_loss(
+        &mut self,
+        now: Duration,
+        byte_count: u64,
+        ping_count: usize,
+        peer_time: Duration,
+    ) {
+        let gap = peer_time.saturating_sub(std::mem::replace(&mut self.last_arrival, peer_time));
+        let is_burst =
+            ping_count > 1 || byte_count as f64 > 8.0 * gap.as_secs_f64() * self.get_rate();
+        if is_burst && byte_count >= MIN_WINDOW_BYTES / PINGS_PER_WINDOW && self.is_rate_known {
+            self.lossy_until = now + 8 * self.base_round_trip.unwrap_or_default();
+        }
+        self.is_lossy = now < self.lossy_until;
+    }
+
     /// Acknowledges the oldest `ping_count` pings. Returns the newest one's round trip, or `None`
     /// if there are not that many. `peer_time` is when it arrived, on the peer's clock.
     pub fn record_pong(
@@ -126,6 +154,12 @@ impl Window {
             return None;
         }
         let ping = self.pings.drain(..ping_count).next_back()?;
+        self.detect_loss(
+            now,
+            ping.offset - self.acknowledged_count,
+            ping_count,
+            peer_time,
+        );
         self.acknowledged_count = ping.offset;
         let round_trip = now
             .saturating_sub(ping.sent_at)
@@ -158,24 +192,29 @@ mod tests {
     use super::*;
 
     /// Sends for 120 s through a bottleneck, after a first pong with `initial_round_trip`. Pongs wait
-    /// `return_delay` in a queue. Returns the bottleneck's utilization and its final queueing delay.
+    /// `return_delay` in a queue. One packet per `loss_interval` bytes is lost, and repaired 1.3 round
+    /// trips later. Returns the bottleneck's utilization and its final queueing delay.
     fn run_transfer(
         rate: f64,
+        loss_interval: usize,
         [initial_round_trip, round_trip, return_delay]: [Duration; 3],
     ) -> (f64, Duration) {
         let (mut window, start) = (Window::default(), initial_round_trip);
         window.record_ping(Duration::ZERO);
         window.record_pong(start, 1, start / 2);
         let (mut now, mut idle_at, mut byte_count) = (start, start, 0);
-        let mut arrival_times = VecDeque::new();
+        let (mut arrival_times, mut repaired_at) = (VecDeque::new(), start);
         while now < start + Duration::from_secs(120) {
             while window.is_open() {
                 let length = window.compute_batch_length();
                 idle_at = idle_at.max(now) + Duration::from_secs_f64(length as f64 / rate);
                 byte_count += length;
+                if byte_count % loss_interval < length {
+                    repaired_at = idle_at + round_trip * 13 / 10;
+                }
                 if window.record_sent(length) {
                     window.record_ping(now);
-                    arrival_times.push_back(idle_at + round_trip / 2);
+                    arrival_times.push_back(idle_at.max(repaired_at) + round_trip / 2);
                 }
             }
             let arrival_time = arrival_times
@@ -192,7 +231,7 @@ mod tests {
     fn window_fills_the_link_and_keeps_the_queue_short() {
         for (rate, round_trip_ms) in [(2.5e3, 2000), (64e3, 600), (250e3, 600), (12.5e6, 100)] {
             let delays = [round_trip_ms, round_trip_ms, 0].map(Duration::from_millis);
-            let (utilization, delay) = run_transfer(rate, delays);
+            let (utilization, delay) = run_transfer(rate, usize::MAX, delays);
             assert!(
                 utilization > 0.97,
                 "utilization {utilization} at rate {rate}"
@@ -203,14 +242,32 @@ mod tests {
 
     #[test]
     fn window_fills_the_link_while_the_other_direction_is_saturated() {
-        let (utilization, delay) = run_transfer(250e3, [600, 600, 900].map(Duration::from_millis));
+        let (utilization, delay) = run_transfer(
+            250e3,
+            usize::MAX,
+            [600, 600, 900].map(Duration::from_millis),
+        );
         assert!(utilization > 0.93, "utilization {utilization}");
         assert!(delay < Duration::from_millis(900), "delay {delay:?}");
     }
 
     #[test]
+    fn window_fills_a_link_that_loses_packets() {
+        // Losses of 1% and 5%. With no allowance for them, the second utilization is 0.68.
+        for (loss_interval, min_utilization) in [(145_000, 0.95), (29_000, 0.75)] {
+            let delays = [600, 600, 0].map(Duration::from_millis);
+            let (utilization, _) = run_transfer(250e3, loss_interval, delays);
+            assert!(
+                utilization > min_utilization,
+                "utilization {utilization} with loss_interval {loss_interval}"
+            );
+        }
+    }
+
+    #[test]
     fn window_recovers_when_the_path_becomes_longer() {
-        let (utilization, _) = run_transfer(250e3, [20, 600, 0].map(Duration::from_millis));
+        let (utilization, _) =
+            run_transfer(250e3, usize::MAX, [20, 600, 0].map(Duration::from_millis));
         assert!(utilization > 0.85, "utilization {utilization}");
     }
 

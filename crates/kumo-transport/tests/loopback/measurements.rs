@@ -1,12 +1,12 @@
 //! Measurements for `journal/transport.md`. They print figures and assert only correctness:
-//! `cargo test --release -p kumo-transport --test loopback -- --ignored --nocapture`.
+//! `cargo test --release -p kumo-transport --test loopback -- --ignored --nocapture NAME`.
 
 use std::time::Duration;
 
 use kumo_transport::{Event, Lane};
 use tokio::time::{Instant, sleep};
 
-use crate::support::{Pair, Shape, create_message};
+use crate::support::{Node, Pair, Shape, create_config, create_members, create_message};
 
 /// Sends `length` bytes on the bulk lane, with a control message every `interval`.
 async fn measure_transfer(
@@ -55,7 +55,7 @@ async fn measure_transfer(
     latencies.sort();
     println!(
         "{kbit_per_second} kbit/s, {round_trip_ms} ms: connect {connect_time:.2?} ({handshake_bytes} B), {length} B in \
-         {duration:.2?} (floor {:.2} s), one-way control latency p50 {:.0?}, max {:.0?}",
+         {duration:.2?} (floor {:.2} s), one-way control latency p50 {:.2?}, max {:.2?}",
         length as f64 / kbit_per_second / 125.0 + round_trip_ms as f64 / 2000.0,
         latencies[latencies.len() / 2],
         latencies[latencies.len() - 1],
@@ -91,4 +91,41 @@ async fn measure_idle_uplink_traffic() {
         byte_count / 60
     );
     assert_eq!(transport.connection_count(), 1);
+}
+
+/// Downloads 4 MiB over the link of `scripts/lossy-link.py` with `port`, while uploading.
+async fn measure_lossy_download(port: u16, upload_length: usize) {
+    let reflected_address = ([192, 0, 2, 2], port).into();
+    let mut config = create_config(0, "hub", &[]);
+    config.listen = ([192, 0, 2, 1], port).into();
+    config.advertise = Some(kumo_transport::Address::from(reflected_address));
+    let mut hub = Node::start(config, create_members(1, 2));
+    let mut device = Node::start(
+        create_config(1, "camp", &[reflected_address]),
+        create_members(1, 2),
+    );
+    let (hub_link, device_link) = (hub.wait_for_link().await.0, device.wait_for_link().await.0);
+    let (download, upload) = (create_message(4 << 20), create_message(upload_length));
+    let started_at = Instant::now();
+    hub.transport.send(hub_link, Lane::Bulk, download.clone());
+    device
+        .transport
+        .send(device_link, Lane::Bulk, upload.clone());
+    let receive = async |node: &mut Node, expected| {
+        assert!(node.wait_for_message().await.1 == expected);
+        started_at.elapsed()
+    };
+    let (down_time, up_time) =
+        tokio::join!(receive(&mut device, download), receive(&mut hub, upload));
+    println!("4 MiB down in {down_time:.1?}, {upload_length} B up in {up_time:.1?}");
+}
+
+#[tokio::test]
+#[ignore = "a measurement that runs only under scripts/lossy-link.py"]
+async fn measure_throughput_with_packet_loss() {
+    let mut tasks = tokio::task::JoinSet::new();
+    for (port, upload_length) in (7400..).zip([0, 0, 0, 2 << 20, 2 << 20, 2 << 20]) {
+        tasks.spawn(measure_lossy_download(port, upload_length));
+    }
+    assert_eq!(tasks.join_all().await.len(), 6);
 }

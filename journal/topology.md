@@ -1,0 +1,34 @@
+# Topology: a path-vector tree instead of a relay election
+
+## Problem
+
+Each camp should hold one uplink, replace it within seconds, and merge quickly when groups meet. Any nodes that can
+reach each other must also connect with no hub, without 1,215 nodes dialing each other.
+
+## Choice
+
+An election per site needs separate rules for a relay that loses only its uplink, for relays that meet, and for sites
+with no hub. One ranking of routes covers them all: a majority hub before a minority hub before no hub, then the
+nearest relay, the smallest relay key and the shortest path. A route lists its nodes, which prevents loops and tells a
+device its relay's address. Two nodes with a majority are always connected, so only the others search, and a healthy
+fleet dials nothing. Only this design was built.
+
+In the simulator, 1,215 nodes settle within 5 s and under three handshakes each, with two or three camps per hub.
+
+## What the tests and clusters found
+
+| Finding | Fix | Result |
+| --- | --- | --- |
+| Devices take turns to search for their relay, and each had its own burst of probes. | Only relays get a burst. | With no hub, from 374 handshakes per camp in 5 minutes (40 camps) to 12 (8 camps). |
+| On random reachability graphs, seed 66 oscillated: two devices of different sites each preferred the other's route, because it passed through their own site's relay. The first guess, too few bridges at a minority hub, was wrong. | A route through another site is ranked by length alone. | 1,000 seeds connect and then stop changing. |
+| On `lan`, every truck group reached a hub as fast as its neighbours, and downloaded the snapshot before the groups merged. | A relay whose site may be merging leaves a new uplink unused for 25 ms, and a replaced uplink closes at once. | Download from 14.9 to 2.9 MB, upload from 3.4 to 1.8 MB (one run each). |
+| Hubs that started before their enrolment backed off for up to 8 s each. | They wait on an open connection. | Adding 14 hubs went from 21.2 to 6.3 s. |
+| Gossip waited 250 ms to batch, so two new confirmers did not know each other when the founder died. | No delay on a new link or in a small cluster. | The test passes. |
+| Starting 1,215 processes on an overloaded machine made 62,000 connections, probably most of them probes after slow handshakes. | The first probe waits 4 ms longer per known address. | 35,000 connections, under a higher load. Still ten times the simulator's count. |
+
+## Left open
+
+- Two pairs of devices from different camps, cut off among 1,215 addresses, took 29 s in one run and over 90 s in
+  another. Nothing says where to look, and faster probing costs every camp bytes in a real outage.
+- When an uplink returns, the first hub to answer wins, so camps are uneven (0 to 7 per hub) until they move to their
+  preferred hubs five minutes later. Moving at once would interrupt the merge.
