@@ -28,6 +28,7 @@ enum Fault {
     Wipe,
     Restore,
     BitFlip,
+    Truncation,
     CorruptView,
     FullDisk,
     FailedFsync,
@@ -39,7 +40,7 @@ enum Fault {
 }
 
 /// Each fault with its name in the statistics and its weight.
-const FAULTS: [(Fault, &str, usize); 21] = [
+const FAULTS: [(Fault, &str, usize); 22] = [
     (Fault::MinorityPartition, "minority partition", 3),
     (Fault::Partition, "partition", 5),
     (Fault::OneWayPartition, "one-way partition", 3),
@@ -53,6 +54,7 @@ const FAULTS: [(Fault, &str, usize); 21] = [
     (Fault::Wipe, "wipe", 2),
     (Fault::Restore, "restore", 3),
     (Fault::BitFlip, "bit flip", 2),
+    (Fault::Truncation, "truncated or deleted file", 2),
     (Fault::CorruptView, "corrupt view store", 1),
     (Fault::FullDisk, "full disk", 2),
     (Fault::FailedFsync, "failed fsync", 1),
@@ -154,6 +156,7 @@ impl FaultInjector {
                 None => self.back_up_disks(cluster),
             },
             Fault::BitFlip => cluster.flip_bit(node, ""),
+            Fault::Truncation => cluster.truncate_file(node, ""),
             Fault::CorruptView => cluster.corrupt_view(node),
             Fault::FullDisk => cluster.set_free_bytes(node, Some(choose(random, &[0, 100, 1000]))),
             Fault::FailedFsync => cluster.fail_next_sync(node),
@@ -212,7 +215,7 @@ impl FaultInjector {
         let clone_count =
             cluster.nodes.len() - config.hub_count - config.device_count - config.spare_count;
         match fault {
-            Fault::Wipe | Fault::Restore | Fault::BitFlip => {
+            Fault::Wipe | Fault::Restore | Fault::BitFlip | Fault::Truncation => {
                 !is_hub || self.can_lose_state(cluster, node)
             }
             Fault::Clone => {

@@ -77,6 +77,8 @@ impl From<StoreError> for ApiError {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::MissingCheckpoint { .. } => Self::pruned(error),
+            // The checkpoint is being refetched.
+            StoreError::Damaged { .. } => Self::catching_up(error),
             _ => Self::internal(error),
         }
     }

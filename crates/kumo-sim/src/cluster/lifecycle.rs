@@ -122,17 +122,36 @@ impl Cluster {
 
     /// Inverts a random bit of a random file whose path starts with `prefix`.
     pub fn flip_bit(&mut self, node: NodeId, prefix: &str) {
+        if let Some((path, offset)) = self.choose_damage(node, prefix) {
+            tracing::info!(now = ?self.now, "flip a bit of node {node} in {path} at {offset}");
+            self.nodes[node]
+                .disk
+                .flip_bit(&path, offset * 8 + self.random.random_range(0..8));
+        }
+    }
+
+    /// Shortens or deletes a random file whose path starts with `prefix`.
+    pub fn truncate_file(&mut self, node: NodeId, prefix: &str) {
+        if let Some((path, length)) = self.choose_damage(node, prefix) {
+            // A process that appends to a deleted file cannot tell, so only a stopped one loses files.
+            let is_deleted = self.nodes[node].process.is_none() && self.random.random();
+            let length = Some(length).filter(|_| !is_deleted);
+            tracing::info!(now = ?self.now, "truncate a file of node {node}, {path}, to {length:?}");
+            self.nodes[node].disk.truncate_file(&path, length);
+        }
+    }
+
+    /// Draws a file and an offset in it, and records that the disk is about to be damaged.
+    fn choose_damage(&mut self, node: NodeId, prefix: &str) -> Option<(String, u64)> {
         let mut files = self.nodes[node].disk.list_files();
         files.retain(|(path, length)| path.starts_with(prefix) && *length > 0);
-        let Some((path, length)) = files.choose(&mut self.random) else {
-            return;
-        };
-        let bit_index = self.random.random_range(0..length * 8);
-        tracing::info!(now = ?self.now, "flip a bit of node {node} in {path} at {}", bit_index / 8);
-        let state = &mut self.nodes[node];
-        state.disk.flip_bit(path, bit_index);
-        (state.is_damaged, state.has_latent_damage) = (true, true);
+        let (path, length) = files.choose(&mut self.random)?.clone();
+        (
+            self.nodes[node].is_damaged,
+            self.nodes[node].has_latent_damage,
+        ) = (true, true);
         self.record_disk_loss(node, &BTreeSet::new());
+        Some((path, self.random.random_range(0..length)))
     }
 
     /// Makes the view store of `node` fail its checksums.

@@ -167,6 +167,23 @@ impl MemoryFileSystem {
         offset < inode.bytes.len()
     }
 
+    /// Shortens the file at `path` to `length` or, without one, deletes it, as a file system repair
+    /// may. Unlike the [`FileSystem`] calls, this is durable at once and never fails.
+    pub fn truncate_file(&self, path: &str, length: Option<u64>) {
+        let disk = &mut *self.disk.lock();
+        match (disk.names.get(path).copied(), length) {
+            (Some(inode), Some(length)) => {
+                let inode = &mut disk.inodes[inode];
+                inode.bytes.truncate(length as usize);
+                inode.durable_bytes.truncate(length as usize);
+            }
+            _ => {
+                disk.names.remove(path);
+                disk.durable_names.remove(path);
+            }
+        }
+    }
+
     fn create_handle(&self, inode: usize) -> Arc<dyn File> {
         let disk = Arc::clone(&self.disk);
         Arc::new(MemoryFile { disk, inode })

@@ -105,6 +105,8 @@ impl History {
         let (Some(first), Some(last)) = (records.first(), records.last()) else {
             return Ok(());
         };
+        self.reader
+            .probe_damage(last.checkpoint.index.saturating_add(1));
         self.verify_backfill(records)?;
         let slices = pack::decode(&first.pack)
             .map_err(|error| StoreError::new_invalid_checkpoint(first.checkpoint.index, error))?;

@@ -186,6 +186,16 @@ impl HistoryReader {
         Some(range.start.max(first_index)..range.end).filter(|range| !range.is_empty())
     }
 
+    /// Reads from `first_index` up to an intact checkpoint, so that a long run of damage becomes
+    /// one missing range, which ends where a stored checkpoint authenticates it.
+    pub(super) fn probe_damage(&self, first_index: u64) {
+        for index in first_index..self.checkpoint_count() {
+            if !matches!(self.read_record(index), Err(StoreError::Damaged { .. })) {
+                break;
+            }
+        }
+    }
+
     /// Returns the hash that the chain has after `checkpoint_count` checkpoints, from what follows.
     pub(super) fn read_parent_hash(&self, checkpoint_count: u64) -> Result<Hash, StoreError> {
         self.read_header(checkpoint_count)
@@ -204,7 +214,10 @@ impl HistoryReader {
             let open_segment = self.catalog.lock().find_open_segment(info);
             let file = match open_segment {
                 Some(segment) => segment.file.clone(),
-                None => FrameFile::open(&*self.file_system, &info.format_path())?,
+                None => match FrameFile::open(&*self.file_system, &info.format_path()) {
+                    Err(error) if error.is_not_found() => continue,
+                    file => file?,
+                },
             };
             let chain = segment::read_state(&file)?;
             if let Some(chain) = chain.filter(|c| c.checkpoint_count() <= checkpoint_count) {

@@ -104,6 +104,23 @@ fn any_flipped_history_bit_is_harmless_or_repaired_by_refetching() {
 }
 
 #[test]
+fn a_truncated_history_segment_is_refetched_in_two_rounds() {
+    let (disk, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..20);
+    let (path, length) = list_paths(&disk, "history/").remove(1);
+    disk.open_file(&path).unwrap().truncate(length / 3).unwrap();
+    for mut storage in [open_storage(&disk.copy_disk()), storage] {
+        let history = storage.history().clone();
+        assert!((0..20).any(|index| history.read_record(index).is_err()));
+        let _ = storage.backfill_history(get_records(history.find_missing_range(0).unwrap()));
+        storage
+            .backfill_history(get_records(history.find_missing_range(0).unwrap()))
+            .unwrap();
+        assert!((0..20).all(|index| history.read_record(index).is_ok()));
+    }
+}
+
+#[test]
 fn a_deleted_history_keeps_the_unconfirmed_entries_that_follow_it() {
     let (disk, mut storage) = create_storage();
     save_checkpoints(&mut storage, 0..4);
