@@ -154,7 +154,11 @@ impl EntriesBuilder {
     }
 
     /// Returns the list.
-    pub fn finish(self) -> Entries {
+    pub fn finish(mut self) -> Entries {
+        // Memory budgets count the entries' bytes, so a large list keeps little spare capacity.
+        if self.bytes.capacity() - self.bytes.len() > (self.bytes.len() / 8).max(64) {
+            self.bytes.shrink_to_fit();
+        }
         Entries {
             range: 0..self.ends.len(),
             buffer: Arc::new(self),

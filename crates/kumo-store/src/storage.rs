@@ -21,7 +21,7 @@ use crate::wal::{RecordChange, Wal, WalScan};
 const GENESIS_KEY: &[u8] = b"\0genesis";
 
 /// At this multiple of `tail_memory_bytes`, maintenance spills without waiting for a [`SpillJob`].
-const FORCED_SPILL_RATIO: usize = 3;
+const FORCED_SPILL_RATIO: usize = 2;
 
 /// Size limits of [`Storage`]. The simulator makes them small, to reach every path often.
 #[derive(Clone, Copy, Debug)]

@@ -9,6 +9,8 @@ use std::time::Duration;
 const LARGE_STEP: Duration = Duration::from_millis(5);
 /// The wait after such a step. It exceeds the time for which the view keeps its cache.
 const TRIM_DELAY: Duration = Duration::from_secs(3);
+/// A long tail keeps the view busy for minutes, and fragments the heap meanwhile.
+const BUSY_TRIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the memory that other threads free.
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -31,18 +33,29 @@ pub fn limit_retained_memory() {
 /// Decides when to release the free pages inside the heap.
 pub(super) struct TrimSchedule {
     deadline: Duration,
+    trimmed_at: Duration,
 }
 
 impl TrimSchedule {
     pub fn new(now: Duration) -> Self {
         Self {
             deadline: now + TRIM_DELAY,
+            trimmed_at: now,
         }
     }
 
     /// Records a step of the view that ran from `start` to `end`.
-    pub fn record_step(&mut self, start: Duration, end: Duration) {
+    pub fn record_step(
+        &mut self,
+        start: Duration,
+        end: Duration,
+        has_long_tail: impl Fn() -> bool,
+    ) {
         if end.saturating_sub(start) >= LARGE_STEP {
+            if end >= self.trimmed_at + BUSY_TRIM_INTERVAL && has_long_tail() {
+                self.deadline = end;
+                self.trim_if_due(end);
+            }
             self.deadline = end + TRIM_DELAY;
         }
     }
@@ -50,7 +63,7 @@ impl TrimSchedule {
     /// Trims the heap if that is due, and returns when it is due next.
     pub fn trim_if_due(&mut self, now: Duration) -> Duration {
         if now >= self.deadline {
-            self.deadline = now + MAX_TRIM_INTERVAL;
+            (self.trimmed_at, self.deadline) = (now, now + MAX_TRIM_INTERVAL);
             // SAFETY: `malloc_trim` takes an integer, and locks the allocator itself.
             #[cfg(all(target_os = "linux", target_env = "gnu"))]
             #[allow(unsafe_code)]

@@ -265,7 +265,7 @@ fn run_view(shared: &Shared, mut worker: ViewWorker) -> ViewWorker {
         let start = shared.clock.read_monotonic();
         let step = worker.step(start);
         let now = shared.clock.read_monotonic();
-        trim_schedule.record_step(start, now);
+        trim_schedule.record_step(start, now, || shared.view.get_status().is_spilled);
         if let Step::Idle { deadline } = step {
             let trim_deadline = trim_schedule.trim_if_due(now);
             let deadline = deadline.map_or(trim_deadline, |deadline| deadline.min(trim_deadline));
