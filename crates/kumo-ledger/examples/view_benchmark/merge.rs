@@ -136,14 +136,7 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
         &fs::read(arguments.input_directory.join(SCENARIO_FILE))?,
     )?;
     let directory = tempfile::tempdir()?;
-    fs::create_dir(directory.path().join("confirmed"))?;
-    for file in fs::read_dir(arguments.input_directory.join("confirmed"))? {
-        let file = file?;
-        fs::copy(
-            file.path(),
-            directory.path().join("confirmed").join(file.file_name()),
-        )?;
-    }
+    copy_directory(&arguments.input_directory, directory.path())?;
     let (history, first_index) = (History::default(), chain.checkpoint_count() as usize);
     // The setup's checkpoints are never read, so any record can stand for them.
     let placeholder = (checkpoints[0].0.clone(), Vec::new());
@@ -181,5 +174,17 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
         read_memory_mib("VmHWM")?,
         read_memory_mib("VmRSS")?,
     );
+    Ok(())
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    fs::create_dir_all(destination)?;
+    for file in fs::read_dir(source)? {
+        let file = file?;
+        match file.file_type()?.is_dir() {
+            true => copy_directory(&file.path(), &destination.join(file.file_name()))?,
+            false => drop(fs::copy(file.path(), destination.join(file.file_name()))?),
+        }
+    }
     Ok(())
 }
