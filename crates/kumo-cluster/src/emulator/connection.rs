@@ -16,6 +16,8 @@ use super::route::{MAX_CHUNK_SIZE, Route, SEGMENT_SIZE};
 
 /// How far ahead of a bottleneck a connection queues. It hides late timers, so the link stays full.
 const QUEUE_DURATION: Duration = Duration::from_millis(20);
+/// The window covers the one-way delay and two retransmissions.
+const MAX_DELAY_FACTOR: u32 = 5;
 const MIN_WINDOW_SIZE: usize = 2 * MAX_CHUNK_SIZE;
 const MAX_WINDOW_SIZE: usize = 8 << 20;
 
@@ -112,7 +114,7 @@ async fn forward_direction(
     mut writer: impl AsyncWrite + Unpin,
 ) -> io::Result<()> {
     let delay = route.compute_delay();
-    let window_size = match route.compute_capacity(2 * delay + QUEUE_DURATION) {
+    let window_size = match route.compute_capacity(MAX_DELAY_FACTOR * delay + QUEUE_DURATION) {
         None if delay.is_zero() => MIN_WINDOW_SIZE,
         capacity => capacity
             .unwrap_or(MAX_WINDOW_SIZE)
@@ -139,7 +141,8 @@ async fn forward_direction(
                 .map_err(io::Error::other)?;
             is_shaped = network.wait_until_open(route).await;
             let transmission_end = is_shaped.then(|| route.reserve(Instant::now(), size));
-            let arrival = transmission_end.map(|instant| instant + delay);
+            let arrival =
+                transmission_end.map(|end| end + delay + route.sample_retransmission_delay(size));
             if sender
                 .send((arrival, buffer[..size].to_vec(), permit))
                 .is_err()

@@ -3,7 +3,7 @@
 //! Every node listens on its own loopback IP address and advertises a port of the emulator, which
 //! identifies the source of a connection by its IP address. A partition is silent: bytes, closes and
 //! new connections stall, and continue after the heal if both ends are still open. The emulator does
-//! not model packet loss, slow start, retransmission backoff or header overhead.
+//! not model congestion control, retransmission backoff or header overhead.
 
 mod connection;
 mod profile;

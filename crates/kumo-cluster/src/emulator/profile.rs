@@ -7,6 +7,7 @@ use anyhow::{Context, bail, ensure};
 
 /// The largest value of a key in a [`LinkOverride`].
 const MAX_OVERRIDE_VALUE: f64 = 1e9;
+const MAX_LOSS_PERCENT: f64 = 50.0;
 
 /// The parameters of one link. The default is unshaped.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -17,6 +18,9 @@ pub struct LinkShape {
     pub up_rate: Option<f64>,
     /// Bytes per second towards a site.
     pub down_rate: Option<f64>,
+    /// The probability that a packet is lost. It then arrives one round trip late, and so does
+    /// everything behind it. The sender does not slow down, as with BBR.
+    pub loss_probability: f64,
     /// How long a flapping link works in each period.
     pub online_duration: Duration,
     /// How long a flapping link silently passes nothing in each period. Zero disables flapping.
@@ -80,7 +84,7 @@ pub struct LinkArgs {
     #[arg(long, value_enum, default_value_t)]
     pub links: ProfileName,
     /// Overrides for every uplink, as KEY=NUMBER,... with the keys rtt_ms, kbit, up_kbit,
-    /// down_kbit, and online_s with offline_s for a link that flaps.
+    /// down_kbit, loss_percent, and online_s with offline_s for a link that flaps.
     #[arg(long, value_name = "OVERRIDES")]
     pub uplink: Option<LinkOverride>,
     /// Overrides for the uplinks of trucks, applied after --uplink.
@@ -123,6 +127,7 @@ pub struct LinkOverride {
     round_trip: Option<Duration>,
     up_rate: Option<f64>,
     down_rate: Option<f64>,
+    loss_probability: Option<f64>,
     online_duration: Option<Duration>,
     offline_duration: Option<Duration>,
 }
@@ -133,6 +138,7 @@ impl LinkOverride {
             round_trip: self.round_trip.unwrap_or(shape.round_trip),
             up_rate: self.up_rate.or(shape.up_rate),
             down_rate: self.down_rate.or(shape.down_rate),
+            loss_probability: self.loss_probability.unwrap_or(shape.loss_probability),
             online_duration: self.online_duration.unwrap_or(shape.online_duration),
             offline_duration: self.offline_duration.unwrap_or(shape.offline_duration),
         }
@@ -163,10 +169,16 @@ impl FromStr for LinkOverride {
                 "kbit" => (result.up_rate, result.down_rate) = (rate, rate),
                 "up_kbit" => result.up_rate = rate,
                 "down_kbit" => result.down_rate = rate,
+                "loss_percent" if value <= MAX_LOSS_PERCENT => {
+                    result.loss_probability = Some(value / 100.0)
+                }
+                "loss_percent" => {
+                    bail!("loss_percent is {value}; expected at most {MAX_LOSS_PERCENT}")
+                }
                 "online_s" => result.online_duration = Some(duration),
                 "offline_s" => result.offline_duration = Some(duration),
                 _ => bail!(
-                    "unknown key {key:?}; expected rtt_ms, kbit, up_kbit, down_kbit, online_s or offline_s"
+                    "unknown key {key:?}; expected rtt_ms, kbit, up_kbit, down_kbit, loss_percent, online_s or offline_s"
                 ),
             }
         }
@@ -200,7 +212,8 @@ mod tests {
         for (text, key) in [
             ("kbit=0", "kbit"),
             ("rtt_ms=-1", "rtt_ms"),
-            ("loss=1", "loss"),
+            ("jitter=1", "jitter"),
+            ("loss_percent=51", "loss_percent"),
             ("rtt_ms", "rtt_ms"),
             ("offline_s=1", "online_s"),
         ] {

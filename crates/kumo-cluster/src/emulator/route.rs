@@ -105,6 +105,22 @@ impl Route {
             .unwrap_or(now)
     }
 
+    /// Returns the time that retransmissions add to a chunk of `size` bytes.
+    pub(super) fn sample_retransmission_delay(&self, size: usize) -> Duration {
+        let packet_count = size.div_ceil(SEGMENT_SIZE) as i32;
+        let mut round_trip_count = 0;
+        for bottleneck in &self.bottlenecks {
+            let probability = bottleneck.shape.loss_probability;
+            let mut is_lost =
+                probability > 0.0 && !rand::random_bool((1.0 - probability).powi(packet_count));
+            while is_lost {
+                round_trip_count += 1;
+                is_lost = rand::random_bool(probability);
+            }
+        }
+        2 * self.compute_delay() * round_trip_count
+    }
+
     pub(super) fn count_bytes(&self, size: usize) {
         for bottleneck in &self.bottlenecks {
             bottleneck
@@ -117,6 +133,29 @@ impl Route {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lost_packets_cost_whole_round_trips() {
+        let round_trip = Duration::from_secs(1);
+        let sum_delays = |loss_probability| {
+            let shape = LinkShape {
+                round_trip,
+                loss_probability,
+                ..LinkShape::default()
+            };
+            let route = Route {
+                source: 0,
+                target: 1,
+                bottlenecks: vec![Bottleneck::new(shape, None)],
+            };
+            (0..10_000)
+                .map(|_| route.sample_retransmission_delay(SEGMENT_SIZE))
+                .sum::<Duration>()
+        };
+        assert_eq!(sum_delays(0.0), Duration::ZERO);
+        // The mean is 2,500 and the standard deviation 56.
+        assert!((2_000..3_000).contains(&sum_delays(0.2).as_secs()));
+    }
 
     #[test]
     fn routes_share_a_bottleneck_and_idle_time_is_not_credited() {
