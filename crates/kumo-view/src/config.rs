@@ -30,8 +30,8 @@ impl Default for ViewConfig {
     fn default() -> Self {
         Self {
             overlay_bytes: 48 << 20,
-            unflushed_bytes: 12 << 20,
-            cache_bytes: 12 << 20,
+            unflushed_bytes: 16 << 20,
+            cache_bytes: 16 << 20,
             step_entry_count: 131_072,
             withheld_entry_count: 1024,
             rebase_strategy: RebaseStrategy::default(),

@@ -41,6 +41,9 @@ pub struct MergeArguments {
     /// Checkpoints that arrive between two runs of the worker.
     #[arg(long, default_value_t = 1)]
     checkpoints_per_target: usize,
+    /// The simulated time between two targets, in microseconds.
+    #[arg(long, default_value_t = 100_000)]
+    interval_us: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +147,10 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
         .chain(checkpoints)
         .collect();
     let (handle, mut worker) = open_disk_view(directory.path(), ViewConfig::default(), &history)?;
-    let mut graph = Graph::new(&chain);
+    let (mut graph, interval) = (
+        Graph::new(&chain),
+        Duration::from_micros(arguments.interval_us),
+    );
     let mut apply_target = |target: TailSnapshot, now| {
         let start_ms = read_cpu_ms();
         handle.set_target(target);
@@ -159,10 +165,12 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
             chain = chain.apply(checkpoint)?;
             graph.apply_checkpoint(checkpoint, pack, &chain)?;
         }
-        apply_ms += apply_target(graph.snapshot(), Duration::from_secs(1));
+        apply_ms += apply_target(graph.snapshot(), interval * target_count);
         target_count += 1;
     }
-    let flush_ms = apply_target(graph.snapshot(), Duration::from_secs(1000));
+    let end = interval * target_count + Duration::from_millis(500);
+    apply_ms += apply_target(graph.snapshot(), end);
+    let flush_ms = apply_target(graph.snapshot(), end + Duration::from_secs(1000));
     let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
     ensure!(
         reader.digest() == expected,

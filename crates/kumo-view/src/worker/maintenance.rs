@@ -5,8 +5,10 @@ use std::time::Duration;
 use super::{Step, ViewWorker};
 use crate::ViewError;
 
-/// Flushing waits until no batch of this many entries has been applied for [`SETTLE_INTERVAL`].
-const LARGE_BATCH_ENTRIES: usize = 1024;
+/// The view is busy while this many entries are confirmed per [`COUNT_INTERVAL`], in batches of any size.
+/// It keeps its cache and its unflushed changes until it has not been busy for [`SETTLE_INTERVAL`].
+const BUSY_ENTRY_COUNT: usize = 512;
+const COUNT_INTERVAL: Duration = Duration::from_secs(1);
 const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A settled view is flushed if it has this many unflushed entries, or this much memory to release.
 const SETTLED_ENTRY_COUNT: u64 = 16_384;
@@ -29,7 +31,11 @@ pub(super) struct Maintenance {
     pub has_discarded_overlay: bool,
     /// When the oldest unflushed change was made.
     first_change: Option<Duration>,
-    last_large_batch: Duration,
+    /// When the last batch of a busy period was applied.
+    pub last_busy_batch: Option<Duration>,
+    /// The entries applied since `count_start`, which is at most [`COUNT_INTERVAL`] before the last batch.
+    recent_entry_count: usize,
+    count_start: Duration,
     /// Whether there are unflushed outcomes from a peer, which a replay would not restore.
     pub has_imported_outcomes: bool,
     uncompacted_commit_count: u32,
@@ -40,8 +46,12 @@ pub(super) struct Maintenance {
 impl Maintenance {
     pub fn record_batch(&mut self, now: Duration, entry_count: usize) {
         self.first_change.get_or_insert(now);
-        if entry_count >= LARGE_BATCH_ENTRIES {
-            self.last_large_batch = now;
+        if now >= self.count_start + COUNT_INTERVAL {
+            (self.count_start, self.recent_entry_count) = (now, 0);
+        }
+        self.recent_entry_count += entry_count;
+        if self.recent_entry_count >= BUSY_ENTRY_COUNT {
+            self.last_busy_batch = Some(now);
         }
     }
 
@@ -103,7 +113,7 @@ impl ViewWorker {
         now: Duration,
         deadline: Option<Duration>,
     ) -> Result<Step, ViewError> {
-        let settle_time = self.maintenance.last_large_batch + SETTLE_INTERVAL;
+        let settle_time = self.maintenance.last_busy_batch.unwrap_or_default() + SETTLE_INTERVAL;
         let has_large_cache = self.confirmed.cache_bytes() > SETTLED_BYTES;
         if has_large_cache && now >= settle_time {
             self.confirmed.drop_cache();

@@ -134,6 +134,11 @@ impl ViewWorker {
             self.run_command(command, now)?;
             return Ok(Step::Busy);
         }
+        if let Some(time) = self.find_batch_time(now) {
+            return Ok(Step::Idle {
+                deadline: Some(time),
+            });
+        }
         match self.retry_deadline {
             Some(deadline) if now < deadline && self.status.last_error.is_some() => {
                 return Ok(Step::Idle {

@@ -10,6 +10,12 @@ use crate::published::Published;
 /// The longest that entries wait while few others are confirmed.
 const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
 
+/// A busy stream of checkpoints is applied at most this often. A batch of a few thousand entries reads
+/// nearly as many of the store's pages as one of [`FULL_BATCH_ENTRIES`].
+const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
+/// This many confirmed entries never wait for more.
+const FULL_BATCH_ENTRIES: u64 = 65_536;
+
 /// Unconfirmed entries that the node holds, and that the view does not have yet.
 #[derive(Clone, Copy)]
 pub(super) struct Withholding {
@@ -19,6 +25,30 @@ pub(super) struct Withholding {
 }
 
 impl ViewWorker {
+    /// When to take the next target, if its checkpoints should wait for more. They never wait while the view
+    /// has unconfirmed entries, whose writers may be waiting for them.
+    pub(super) fn find_batch_time(&self, now: Duration) -> Option<Duration> {
+        let time = self.maintenance.last_busy_batch? + MIN_BATCH_INTERVAL;
+        let confirmed_length = self.confirmed.point().digest.length;
+        if now >= time
+            || self.round.is_some()
+            || self.shared.get_published()?.digest.length > confirmed_length
+        {
+            return None;
+        }
+        let target_length = self
+            .shared
+            .inbox
+            .lock()
+            .target
+            .as_ref()?
+            .chain()
+            .confirmed_length();
+        (confirmed_length + 1..confirmed_length + FULL_BATCH_ENTRIES)
+            .contains(&target_length)
+            .then_some(time)
+    }
+
     /// Starts a round if there is a new target, or if withheld entries are due.
     pub(super) fn take_target(&mut self, now: Duration) {
         let mut inbox = self.shared.inbox.lock();

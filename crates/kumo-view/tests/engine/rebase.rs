@@ -175,11 +175,30 @@ fn with_a_quorum_a_large_batch_waits_for_its_checkpoints_but_not_forever() {
         (world.read(ViewKind::Latest).length(), count_applied(&world)),
         (3000, 3000)
     );
-    assert_eq!(deadline, Some(Duration::from_secs(1)));
-    world.now = Duration::from_secs(1);
+    world.now += Duration::from_secs(1);
+    assert_eq!(deadline, Some(world.now));
     world.run_until_idle();
     assert_eq!(
         (world.read(ViewKind::Latest).length(), count_applied(&world)),
         (6000, 6000)
     );
+}
+
+#[test]
+fn a_stream_of_large_checkpoints_is_applied_in_batches_unless_a_writer_waits() {
+    let mut world = World::new(ViewConfig::default());
+    let confirm_more = |world: &mut World| {
+        world.append_operations(2, 0, &generate_operations(2000));
+        world.confirm_everything();
+        world.set_target();
+        (
+            world.run_until_idle(),
+            world.read(ViewKind::Latest).confirmed_length(),
+        )
+    };
+    assert_eq!(confirm_more(&mut world).1, 2000);
+    let deadline = world.now + Duration::from_millis(100);
+    assert_eq!(confirm_more(&mut world), (Some(deadline), 2000));
+    world.write_locally(0, &[[ADD, 1, 1]]).unwrap();
+    assert_eq!(confirm_more(&mut world).1, 6001);
 }

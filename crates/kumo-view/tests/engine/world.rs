@@ -188,6 +188,7 @@ impl World {
     /// Sets the target, and steps through any deferral.
     pub fn run_until_published(&mut self) {
         self.handle.set_quorum(false);
+        self.now += Duration::from_millis(100);
         self.set_target();
         while let Some(deadline) = self.run_until_idle()
             && self.handle.get_status().is_reorder_deferred
