@@ -6,4 +6,5 @@ mod random;
 mod rebase;
 mod receipts;
 mod recovery;
+mod threads;
 mod world;
