@@ -1,7 +1,12 @@
 //! The final order must be causal (P3), and the one that the reference rule gives (P4).
 
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::thread;
+
 use kumo_log::{EntryId, Head};
 use kumo_order::reference::{self, Lengths};
+use parking_lot::Mutex;
 
 use super::{Index, Promise, Report};
 use crate::check::record::{Entry, EntryKind};
@@ -35,7 +40,7 @@ pub(super) fn check_final_order(index: &Index<'_>, report: &mut Report) -> bool 
             report.add_violation(Promise::P1, message);
         }
     }
-    let mut start = 0;
+    let (mut segments, mut start) = (Vec::new(), 0);
     for (number, checkpoint) in checkpoints.iter().enumerate() {
         let end = checkpoint.confirmed_length;
         let Some(entries) = history.get(start as usize..end as usize) else {
@@ -43,25 +48,53 @@ pub(super) fn check_final_order(index: &Index<'_>, report: &mut Report) -> bool 
             report.add_violation(Promise::P2, message);
             return false;
         };
-        let entries: Vec<&Entry> = entries.iter().collect();
-        if !follows_rule(index, start, &entries, &checkpoint.cuts, |_| false) {
-            let message = format!("the order of checkpoint {number} differs from the rule's");
-            report.add_violation(Promise::P4, message);
-        }
+        segments.push(Segment {
+            description: format!("checkpoint {number}"),
+            start,
+            entries: entries.iter().collect(),
+            cuts: &checkpoint.cuts,
+            confirmers: Vec::new(),
+        });
         start = end;
     }
+    check_segments(index, report, &segments);
     true
 }
 
-/// Whether `entries` are in the rule's order, given that the first `start` entries of the final order
-/// are emitted. An anchor counts if `is_confirmer` holds for its writer.
-pub(super) fn follows_rule(
-    index: &Index<'_>,
-    start: u64,
-    entries: &[&Entry],
-    cuts: &[Lengths],
-    is_confirmer: impl Fn(&str) -> bool,
-) -> bool {
+/// Entries that a node ordered after the first `start` entries of the final order.
+pub(super) struct Segment<'a> {
+    pub description: String,
+    pub start: u64,
+    pub entries: Vec<&'a Entry>,
+    pub cuts: &'a [Lengths],
+    /// The writers whose anchors count.
+    pub confirmers: Vec<&'a str>,
+}
+
+/// Compares each segment with the reference, on all cores: its cost is entries times logs.
+pub(super) fn check_segments(index: &Index<'_>, report: &mut Report, segments: &[Segment<'_>]) {
+    let (next_index, differing) = (AtomicUsize::new(0), Mutex::new(BTreeSet::new()));
+    let compare_segments = || {
+        while let Some(segment) = segments.get(next_index.fetch_add(1, Ordering::Relaxed)) {
+            if !follows_rule(index, segment) {
+                differing.lock().insert(&segment.description);
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().map_or(1, usize::from) {
+            scope.spawn(compare_segments);
+        }
+    });
+    for description in differing.into_inner() {
+        let message = format!("the order differs from the rule's in {description}");
+        report.add_violation(Promise::P4, message);
+    }
+}
+
+fn follows_rule(index: &Index<'_>, segment: &Segment<'_>) -> bool {
+    let (start, entries, cuts) = (segment.start, &segment.entries, segment.cuts);
+    let is_confirmer = |name: &str| segment.confirmers.contains(&name);
     // The reference starts every log at index 0, so the emitted entries are subtracted.
     let rebase = |log, length: u64| length.saturating_sub(index.count_entries_before(log, start));
     let convert_entry = |entry: &&Entry| reference::Entry {

@@ -102,6 +102,8 @@ struct Checker<'a, 'b> {
     report: &'b mut Report,
     model: Model,
     remaining_row_visits: usize,
+    /// The unconfirmed tails that were read completely.
+    tails: Vec<order::Segment<'a>>,
 }
 
 pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
@@ -118,6 +120,7 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
         report,
         model: Model::new(&index.record.nodes),
         remaining_row_visits: INITIAL_ROW_VISITS,
+        tails: Vec::new(),
     };
     let (history, mut start) = (&index.record.history, 0);
     let ends = (index.record.checkpoints.iter()).map(|checkpoint| checkpoint.confirmed_length);
@@ -129,6 +132,7 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
         checker.check_events(&events_by_length.remove(&end).unwrap_or_default());
         start = end;
     }
+    order::check_segments(index, checker.report, &checker.tails);
     for (event, _) in events_by_length.into_values().flatten() {
         let problem = "no checkpoint of the final order has this confirmed length";
         index.report_event(report, Promise::P2, problem, event);
@@ -255,11 +259,16 @@ impl Checker<'_, '_> {
             .collect();
         if entries.len() as u64 == lengths.length - start {
             self.report.add_count("tentative_orders_recomputed", 1);
-            let is_confirmer = |name: &str| self.model.has_role(name, "confirmer");
-            if !order::follows_rule(index, start, &entries, &[], is_confirmer) {
-                let problem = "the tail's order differs from the rule's";
-                index.report_event(self.report, Promise::P4, problem, event);
-            }
+            let anchors = entries.iter().filter(|entry| entry.weight.is_some());
+            let writers = anchors.map(|entry| entry.writer.as_str());
+            self.tails.push(order::Segment {
+                description: index.describe_event(event),
+                start,
+                confirmers: (writers.filter(|name| self.model.has_role(name, "confirmer")))
+                    .collect(),
+                entries: entries.clone(),
+                cuts: &[],
+            });
         }
         if self.spend_row_visits() {
             self.report
