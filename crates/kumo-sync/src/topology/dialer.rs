@@ -70,6 +70,8 @@ pub(super) struct DialPlan<'a> {
     pub own_key: PublicKey,
     pub own_site: SiteId,
     pub is_confirmer: bool,
+    /// Whether the node knows itself as a member.
+    pub is_enrolled: bool,
     /// Unset for a device that searches for its relay. Those take turns, so they probe slowly.
     pub is_relay: bool,
     pub linked_peers: &'a BTreeMap<PublicKey, LinkId>,
@@ -86,6 +88,18 @@ impl DialPlan<'_> {
         };
         let is_linked = |key| key == self.own_key || self.linked_peers.contains_key(&key);
         has_purpose && !target.key.is_some_and(is_linked)
+    }
+
+    /// Lengthens `interval` with the `dial_count` unanswered dials. On an overloaded network they
+    /// are only slow, and more would make them slower. A node that is not enrolled needs just one
+    /// peer, and a whole fleet of such nodes may start at once.
+    fn scale_interval(&self, purpose: Purpose, interval: Duration, dial_count: usize) -> Duration {
+        let extra_time = interval * dial_count as u32;
+        match purpose {
+            _ if !self.is_enrolled => interval + extra_time * 8,
+            Purpose::Site => interval + extra_time / 4,
+            _ => interval,
+        }
     }
 
     fn find_hub_index(&self, address: &Address, target: &Target) -> usize {
@@ -213,7 +227,8 @@ impl Dialer {
                 .dials
                 .iter()
                 .filter(|(_, dial)| dial.purpose == purpose);
-            if dials.clone().count() >= limits.max_dial_count {
+            let dial_count = dials.clone().count();
+            if dial_count >= limits.max_dial_count {
                 // The longer a search lasts, the slower it rotates: an outage of days costs few
                 // bytes, and a very slow link gets enough time in the end.
                 let (min_slice, max_slice) = DIAL_TIME_SLICE;
@@ -244,7 +259,10 @@ impl Dialer {
                     started_at,
                 },
             );
-            self.delay_purpose(purpose, now + limits.dial_interval);
+            self.delay_purpose(
+                purpose,
+                now + plan.scale_interval(purpose, limits.dial_interval, dial_count),
+            );
             actions.push_back(Action::Dial { address, is_urgent });
         }
     }

@@ -126,6 +126,7 @@ impl Topology {
             own_key: self.node.key,
             own_site: self.node.site,
             is_confirmer: self.members.confirmers.contains(&self.node.key),
+            is_enrolled: self.members.members.contains(&self.node.key),
             is_relay: self.is_relay(),
             linked_peers: &self.links.by_peer,
         };
