@@ -215,7 +215,7 @@ impl Replica {
                 indexes.end - 1
             )
         }));
-        problems.extend(self.snapshots.describe_problem());
+        problems.extend(self.snapshots.describe_problems());
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();
             format!(

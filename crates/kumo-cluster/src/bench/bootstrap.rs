@@ -18,7 +18,7 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
 use crate::tasks::{map_concurrently, run_command};
 use crate::verify::{SavedOperations, compare_digests, verify_cluster};
-use crate::workload::{StandardWorkload, Workload, WorkloadArgs};
+use crate::workload::{StandardWorkload, Workload};
 
 const WRITE_RATE: u32 = 28;
 /// How long confirmation latency is measured before the devices join, for comparison.
@@ -112,16 +112,8 @@ impl BootstrapArgs {
             self.camps,
             self.camps.saturating_mul(camp_size),
         )?;
-        // The workload always has a truck; it gets one device with no operations, outside the cluster.
-        let workload = StandardWorkload::new(&WorkloadArgs {
-            seed: self.seed,
-            devices: Some(self.camps + 1),
-            truck_devices: Some(1),
-            backlog: Some(0),
-            missed_operations: Some(self.operations),
-            items: Some(self.items),
-            ..WorkloadArgs::default()
-        })?;
+        let workload =
+            super::create_fleet_workload(self.seed, self.camps, self.operations, self.items)?;
         let (directory, links) = (self.directory.clone(), self.links.build_profile());
         let report = run_command(async {
             let cluster = Cluster::create_new(ClusterConfig {

@@ -74,6 +74,25 @@ impl BenchCommand {
     }
 }
 
+/// The standard workload with `operation_count` operations from `writer_count` devices, and no backlog.
+fn create_fleet_workload(
+    seed: u64,
+    writer_count: usize,
+    operation_count: usize,
+    item_count: usize,
+) -> anyhow::Result<StandardWorkload> {
+    // The workload always has a truck; it gets one device with no operations, outside the cluster.
+    StandardWorkload::new(&WorkloadArgs {
+        seed,
+        devices: Some(writer_count + 1),
+        truck_devices: Some(1),
+        backlog: Some(0),
+        missed_operations: Some(operation_count),
+        items: Some(item_count),
+        ..WorkloadArgs::default()
+    })
+}
+
 /// Waits until no running node of `cluster` uses the CPU and the setup's writes have reached the disk, so
 /// that background work of the setup is not measured.
 pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {

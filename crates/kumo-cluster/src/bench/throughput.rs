@@ -17,7 +17,7 @@ use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
 use crate::tasks::{map_concurrently, run_command};
 use crate::verify::{SavedOperations, read_batch, verify_cluster};
-use crate::workload::{OperationLines, StandardWorkload, Workload, WorkloadArgs};
+use crate::workload::{OperationLines, StandardWorkload, Workload};
 
 /// The options of `kumo bench throughput`.
 #[derive(Debug, clap::Args)]
@@ -70,16 +70,8 @@ impl ThroughputArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
         ensure!(self.devices > 0, "--devices is 0; expected at least 1");
         let plan = ClusterPlan::new(self.confirmers, self.devices, self.devices)?;
-        // The workload always has a truck; it gets one device with no operations, outside the cluster.
-        let workload = StandardWorkload::new(&WorkloadArgs {
-            seed: self.seed,
-            devices: Some(self.devices + 1),
-            truck_devices: Some(1),
-            backlog: Some(0),
-            missed_operations: Some(self.operations),
-            items: Some(self.items),
-            ..WorkloadArgs::default()
-        })?;
+        let workload =
+            super::create_fleet_workload(self.seed, self.devices, self.operations, self.items)?;
         let (directory, links) = (self.directory.clone(), self.links.build_profile());
         let report = run_command(async {
             let cluster = Cluster::create_new(ClusterConfig {

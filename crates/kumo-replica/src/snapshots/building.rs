@@ -1,6 +1,6 @@
 //! When and how a node turns a candidate into chunks.
 
-use std::{convert::Infallible, ops::ControlFlow};
+use std::{convert::Infallible, ops::ControlFlow, time::Duration};
 
 use kumo_chain::{ChainState, Manifest};
 use kumo_log::{Hash, codec};
@@ -13,8 +13,9 @@ use kumo_view::{ConfirmedCapture, Rows, ViewError};
 use super::get_count;
 use crate::Replica;
 
-/// After a build, a confirmer starts none of a minor candidate for this many times as long.
-const MINOR_BUILD_PAUSE_FACTOR: u32 = 4;
+/// After a build, a confirmer starts none of a minor candidate for this long per row, which is several
+/// times what a row costs. The measured time would grow with the machine's load, and differ between hubs.
+const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_nanos(1500);
 
 /// A snapshot whose chunks this node has computed and stored.
 pub(super) struct BuiltSnapshot {
@@ -122,7 +123,7 @@ impl Replica {
 let now = replica.now();
             tracing::debug!(confirmed_length = built.manifest.confirmed_length, duration = ?(now - started_at), "built a snapshot");
             let snapshots = &mut replica.snapshots;
-            snapshots.certification.next_minor_build_at = now + (now - started_at) * MINOR_BUILD_PAUSE_FACTOR;
+            snapshots.certification.next_minor_build_at = now + MINOR_BUILD_PAUSE_PER_ROW.mul_f64(built.manifest.row_count as f64);
             snapshots.candidates.row_count = built.manifest.row_count;
             let candidates = snapshots.candidates.list.iter_mut();
             for candidate in candidates.filter(|other| other.checkpoint_count() <= checkpoint_count) {

@@ -15,10 +15,12 @@ use crate::Replica;
 /// A failed installation publishes no view, so its result is polled.
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+type SharedResult = Arc<OnceLock<Result<(), ViewError>>>;
+
 #[derive(Default)]
 pub(super) struct Installation {
     /// The snapshot that the view's worker is reading, and the result once there is one.
-    pub running: Option<(SharedSnapshot, Arc<OnceLock<Result<(), ViewError>>>)>,
+    pub running: Option<(SharedSnapshot, SharedResult)>,
     /// Whether the chain has jumped and the view has not.
     pub is_view_behind: bool,
 }

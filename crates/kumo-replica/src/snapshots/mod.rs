@@ -178,15 +178,18 @@ impl Snapshots {
         self.jump_count
     }
 
-    pub fn describe_problem(&self) -> Option<String> {
+    pub fn describe_problems(&self) -> impl Iterator<Item = String> {
         let action = if self.needs_repair {
             "is being replaced"
         } else {
             "was replaced"
         };
-        self.diverged_count.map(|count| {
+        let divergence = self.diverged_count.map(|count| {
             format!("the view differed from the certified snapshot at checkpoint_count {count}, and {action}; check this node's memory and disk")
-        })
+        });
+        divergence
+            .into_iter()
+            .chain(self.outcomes.describe_problem())
     }
 
     /// Reads which chunks are on disk, after a job or a failure has changed that.

@@ -53,6 +53,15 @@ pub(super) struct OutcomeRepair {
 }
 
 impl OutcomeRepair {
+    pub fn describe_problem(&self) -> Option<String> {
+        let entry_count: u64 = self
+            .missing
+            .iter()
+            .map(|range| range.indexes.end - range.indexes.start)
+            .sum();
+        (entry_count > 0).then(|| format!("the outcomes of {entry_count} confirmed entries were skipped by a snapshot, and are fetched from a confirmer"))
+    }
+
     fn add_missing(&mut self, ranges: Vec<LogRange>) {
         self.missing.extend(ranges);
         (self.request_at, self.attempt_count) = (Duration::ZERO, 0);

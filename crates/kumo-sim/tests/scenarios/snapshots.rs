@@ -255,6 +255,26 @@ fn the_only_confirmer_recomputes_the_outcomes_that_it_had_pruned_as_a_device() -
 }
 
 #[test]
+fn a_confirmer_that_loses_its_manifest_after_a_jump_still_refills_its_outcomes() -> TestResult {
+    let mut cluster = start_with_history(0)?;
+    cluster.wipe_disk(2);
+    finish_scenario(&mut cluster)?;
+    run_seconds(&mut cluster, 10)?;
+    // The imported outcomes are not flushed yet, so the kill loses them.
+    cluster.stop_node(2, false);
+    cluster.flip_bit(2, "snapshot/manifest");
+    finish_scenario(&mut cluster)?;
+    run_seconds(&mut cluster, 10)?;
+    let view = read_view(&cluster, 2);
+    assert_eq!(
+        view.read_history(0, 10_000).unwrap().len() as u64,
+        view.length()
+    );
+    assert_eq!(get_status(&cluster, 2).problems, Vec::<String>::new());
+    Ok(())
+}
+
+#[test]
 fn a_power_loss_after_building_a_snapshot_skips_no_checkpoint() -> TestResult {
     let mut cluster = start_with_history(0)?;
     assert!(get_status(&cluster, 1).snapshot_length > 0);
