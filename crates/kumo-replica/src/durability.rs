@@ -114,7 +114,8 @@ impl Replica {
             match waiter {
                 Waiter::Reply(id, reply) => self.reply(id, Ok(reply)),
                 Waiter::OwnEntries(head) => {
-                    self.own_logs.durable_lengths.insert(head.log, head.length);
+                    let length = self.own_logs.durable_lengths.entry(head.log).or_default();
+                    *length = head.length.max(*length);
                     self.exchange
                         .record_stored(self.now(), &self.peers, head.log, None);
                 }

@@ -22,9 +22,13 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 /// The pause between two replies and their fsync calls, which leaves time for confirmation.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a confirmer may block a majority with a damaged checkpoint before it gives that up.
+const BLOCKING_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Default)]
 pub(crate) struct HistoryRepair {
+    /// Since when a majority has lacked a checkpoint that is damaged here.
+    blocking_since: Option<Duration>,
     /// The link that was asked last.
     source: Option<LinkId>,
     is_awaiting_reply: bool,
@@ -58,6 +62,7 @@ impl Replica {
             CHECK_INTERVAL
         };
         self.history_repair = HistoryRepair {
+            blocking_since: self.abandon_blocking_checkpoint(),
             source: request.as_ref().map(|(link, _)| *link),
             is_awaiting_reply: request.is_some(),
             is_source_useful: false,
@@ -67,6 +72,45 @@ impl Replica {
         if let Some((link, indexes)) = request {
             self.peers.send(link, &Message::HistoryRequest(indexes));
         }
+    }
+
+    /// An election waits for the longest certified chain. If this confirmer alone has its end and
+    /// cannot read it, it restarts without it, as `recovering`. The majority that accepted those
+    /// checkpoints then certifies them again. Returns since when that has been the case.
+    fn abandon_blocking_checkpoint(&mut self) -> Option<Duration> {
+        let (missing, confirmers) = (
+            self.find_missing_history()?,
+            self.storage.chain()?.confirmers(),
+        );
+        let peer_count = self
+            .peers
+            .iter()
+            .map(|(_, peer)| peer.checkpoint_count())
+            .max()?;
+        let linked = confirmers
+            .keys
+            .iter()
+            .filter(|key| self.peers.find_link(key).is_some());
+        if !self.confirmation.is_confirmer()
+            || peer_count >= missing.end
+            || linked.count() < confirmers.majority()
+        {
+            return None;
+        }
+        let since = self.history_repair.blocking_since.unwrap_or(self.now());
+        // A range that a snapshot skipped is missing too, but the snapshot replaces it.
+        let index = missing.start.max(peer_count);
+        let is_damaged = || {
+            matches!(
+                self.storage.history().read_record(index),
+                Err(StoreError::Damaged { .. })
+            )
+        };
+        if self.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
+            let error = self.storage.abandon_history(index);
+            tracing::error!("{error}");
+        }
+        Some(since)
     }
 
     /// Replies with the readable end of `indexes`, which is empty if the link is busy.

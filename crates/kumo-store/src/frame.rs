@@ -86,6 +86,14 @@ impl FrameFile {
         Ok(frames.get_end())
     }
 
+    /// Durably makes the frame at `offset` invalid. Its payload stays in the file.
+    pub fn invalidate_frame(&self, offset: u64) -> Result<(), StoreError> {
+        self.file
+            .write_at(offset, &[0; MAGIC.len()])
+            .context("write", &self.path)?;
+        self.sync()
+    }
+
     /// The truncation is synced, or a torn retry could complete the failed write after a power loss.
     fn discard_partial_write(&self, offset: u64) -> Result<(), StoreError> {
         if self.get_length()? == offset {

@@ -252,6 +252,15 @@ impl Storage {
         self.run_write(|storage| storage.history.backfill(records))
     }
 
+    /// Gives up the checkpoints from the damaged `index` on, and stops the storage. The next
+    /// [`open`](Self::open) reports them as lost.
+    pub fn abandon_history(&mut self, index: u64) -> StoreError {
+        let result = self.run_write(|storage| storage.history.invalidate_from(index));
+        let cause = format!("checkpoint {index} is damaged, and no peer has its certificate");
+        self.stop_cause.get_or_insert(cause.clone());
+        result.err().unwrap_or(StoreError::Stopped { cause })
+    }
+
     /// Removes checkpoints before `first_index`, in whole segments.
     pub fn prune_history(&mut self, first_index: u64) -> Result<(), StoreError> {
         self.run_write(|storage| storage.history.prune(first_index))

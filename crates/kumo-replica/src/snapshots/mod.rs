@@ -238,9 +238,13 @@ impl Replica {
             return 0;
         }
         let first_index = self.storage.history().get_first_index();
-        self.snapshots
-            .get_intact()
-            .map_or(first_index, |snapshot| get_count(snapshot).min(first_index))
+        let view = self.view.get_status();
+        match self.snapshots.get_intact() {
+            Some(snapshot) => get_count(snapshot).min(first_index),
+            // History was lost, and no peer may have a snapshot yet.
+            None if view.needs_snapshot => view.applied_checkpoint_count.min(first_index),
+            None => first_index,
+        }
     }
 
     pub(crate) fn advance_snapshots(&mut self) {

@@ -1,5 +1,7 @@
 //! Restarts, power loss and damaged disks (Autobase, etcd).
 
+use std::time::Duration;
+
 use kumo_replica::{ConfirmerState, RequestError};
 use kumo_sim::{ClusterConfig, WriteState};
 
@@ -105,6 +107,33 @@ fn damaged_history_is_refetched_on_a_hub_and_on_a_device() -> TestResult {
             view.read_history(0, 1000).unwrap().len() as u64,
             view.length()
         );
+    }
+    Ok(())
+}
+
+#[test]
+fn a_checkpoint_whose_only_certified_copy_is_damaged_is_certified_again() -> TestResult {
+    for seed in 0..24 {
+        let mut config = ClusterConfig {
+            seed,
+            ..ClusterConfig::new(3, 0)
+        };
+        config.network.min_delay = config.network.max_delay;
+        let mut cluster = start_cluster_with(config)?;
+        let leader = find_leader(&cluster);
+        let write = cluster.write_operations(leader, &[PUT; 100], false)?;
+        while !cluster.is_confirmed(write) {
+            cluster.run_for(Duration::from_micros(100))?;
+        }
+        cluster.reset_links(leader);
+        cluster.isolate_nodes(&[leader]);
+        (0..3)
+            .filter(|hub| *hub != leader)
+            .for_each(|hub| cluster.stop_node(hub, true));
+        run_seconds(&mut cluster, 6)?;
+        cluster.flip_bit(leader, "history/");
+        finish_scenario(&mut cluster)?;
+        assert!(find_receipt(&cluster, leader, write).unwrap().is_confirmed);
     }
     Ok(())
 }

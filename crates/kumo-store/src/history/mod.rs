@@ -163,6 +163,25 @@ impl History {
         paths.iter().try_for_each(remove)
     }
 
+    /// Makes the next open end the chain before checkpoint `index`, as if its header were damaged.
+    pub fn invalidate_from(&mut self, index: u64) -> Result<(), StoreError> {
+        let file_system = &*self.reader.file_system;
+        let segments = self.reader.catalog.lock().segments.clone();
+        for info in segments.iter().rev() {
+            let path = info.format_path();
+            if info.indexes.start > index {
+                let renaming = file_system.rename_file(&path, &format!("{path}.damaged"));
+                renaming.context("rename", &path)?;
+            } else if info.indexes.contains(&index) {
+                let file = FrameFile::open(file_system, &path)?;
+                for row in segment::build_index(&file, &(index..index + 1))? {
+                    file.invalidate_frame(row.offset)?;
+                }
+            }
+        }
+        SyncTarget::Directory(DIRECTORY).sync(file_system)
+    }
+
     /// Adds the unsynced files to `targets`, and their extent to `point`.
     pub fn begin_sync(&mut self, targets: &mut Vec<SyncTarget>, point: &mut SyncPoint) {
         if std::mem::take(&mut self.has_unsynced_records)
