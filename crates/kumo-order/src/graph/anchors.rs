@@ -41,22 +41,30 @@ pub(super) struct NewAnchor {
     whole_cut: Option<Vec<u64>>,
 }
 
+impl NewAnchor {
+    /// The lengths that it covers, for [`Graph::cover_lengths`].
+    pub fn iter_covered(&self) -> impl Iterator<Item = (LogSlot, u64)> {
+        self.cut.iter().copied().filter(|_| self.is_counted)
+    }
+}
+
 impl Graph {
-    /// Describes an anchor from its heads. The entries and anchors in its causal past are held.
+    /// Describes an anchor from its resolved heads. The entries and anchors in its causal past are held.
     pub(super) fn resolve_anchor(
         &self,
         slot: LogSlot,
         index: u64,
         weight: u64,
-        heads: impl Iterator<Item = Head>,
+        heads: impl Iterator<Item = (LogSlot, u64)>,
     ) -> NewAnchor {
-        let cut = heads.filter_map(|head| self.resolve_head(head));
+        let mut cut = Vec::with_capacity(heads.size_hint().1.unwrap_or(0) + 2);
+        cut.extend(heads.chain([(slot, index)]));
         let mut anchor = NewAnchor {
             slot,
             index,
             weight,
             is_counted: self.is_confirmer(&self.state.get_tail(slot).header.writer),
-            cut: cut.chain([(slot, index)]).collect(),
+            cut,
             parents: SmallVec::new(),
             is_extended: false,
             whole_cut: None,
@@ -116,7 +124,17 @@ impl Graph {
         Ok(())
     }
 
-    /// Adds an anchor, whose entry is now held.
+    /// Marks entries as anchored, and as no heads.
+    pub(super) fn cover_lengths(&mut self, lengths: impl Iterator<Item = (LogSlot, u64)>) {
+        for (slot, length) in lengths {
+            self.update_log(slot, |tail| {
+                tail.covered_length = tail.covered_length.max(length);
+                tail.lengths.anchored = tail.lengths.anchored.max(length);
+            });
+        }
+    }
+
+    /// Adds an anchor, whose entry is now held. The caller covers its lengths.
     pub(super) fn register_anchor(&mut self, mut anchor: NewAnchor) {
         let NewAnchor {
             slot,
@@ -125,12 +143,6 @@ impl Graph {
             ..
         } = anchor;
         if anchor.is_counted {
-            for &(slot, length) in &anchor.cut {
-                self.update_log(slot, |tail| {
-                    tail.covered_length = tail.covered_length.max(length);
-                    tail.lengths.anchored = tail.lengths.anchored.max(length);
-                });
-            }
             self.update_log(slot, |tail| {
                 tail.lengths.anchored = tail.lengths.anchored.max(index + 1)
             });
@@ -198,7 +210,7 @@ impl Graph {
 
     /// The slot and length of a met dependency, unless checkpoints meet it.
     #[inline]
-    fn resolve_head(&self, head: Head) -> Option<(LogSlot, u64)> {
+    pub(super) fn resolve_head(&self, head: Head) -> Option<(LogSlot, u64)> {
         let tail = self.state.find_tail(&head.log)?;
         let length = head.length.min(tail.lengths.held);
         (length > tail.lengths.confirmed).then_some((tail.slot, length))
@@ -255,11 +267,11 @@ impl Graph {
     }
 }
 
-fn enumerate_slots(lengths: &[u64]) -> impl Iterator<Item = (LogSlot, u64)> {
+pub(super) fn enumerate_slots(lengths: &[u64]) -> impl Iterator<Item = (LogSlot, u64)> {
     (0..).map(LogSlot).zip(lengths.iter().copied())
 }
 
-fn raise_lengths(lengths: &mut [u64], others: impl Iterator<Item = (LogSlot, u64)>) {
+pub(super) fn raise_lengths(lengths: &mut [u64], others: impl Iterator<Item = (LogSlot, u64)>) {
     for (slot, length) in others {
         lengths[slot.index()] = lengths[slot.index()].max(length);
     }

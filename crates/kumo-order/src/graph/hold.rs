@@ -203,9 +203,11 @@ impl Graph {
         heads: Heads<'_>,
     ) -> Result<(), LoadError> {
         self.update_log(slot, |tail| tail.raise_held_length(index));
+        let heads = heads.filter_map(|head| self.resolve_head(head));
         let mut anchor = self.resolve_anchor(slot, index, weight, heads);
         self.close_cut(&mut anchor)?;
         self.update_log(slot, |tail| tail.raise_held_length(index + 1));
+        self.cover_lengths(anchor.iter_covered());
         self.register_anchor(anchor);
         Ok(())
     }

@@ -6,7 +6,10 @@ use hashbrown::HashMap;
 use kumo_log::{EntryId, Head, LogId, Run, batch::RunInfo};
 use serde::{Deserialize, Serialize};
 
-use super::{Graph, Insertion};
+use super::{
+    Graph, Insertion,
+    anchors::{enumerate_slots, raise_lengths},
+};
 use crate::{
     BatchId, BatchLoader, LoadError, anchor::decode_weight, log_tail::COVERING_WRITER_COUNT,
     stored_batch::BatchContent,
@@ -192,18 +195,7 @@ impl Graph {
                 self.wake_head_waiters(*log, indexes.end);
             }
         }
-        for anchor in &dependencies.anchors {
-            let tail = self.state.find_tail(&anchor.id.log);
-            if let Some(tail) = tail.filter(|tail| anchor.id.index >= tail.lengths.confirmed) {
-                let heads = anchor.heads.iter().filter_map(|&(index, distance)| {
-                    let head = dependencies.references.get(index as usize)?.head;
-                    let length = head.length.checked_sub(distance)?;
-                    Some(Head { length, ..head })
-                });
-                let anchor = self.resolve_anchor(tail.slot, anchor.id.index, anchor.weight, heads);
-                self.register_anchor(anchor);
-            }
-        }
+        self.register_block_anchors(dependencies);
         for reference in &dependencies.references {
             let referrers = reference.referrers.iter();
             for (run, _) in referrers.filter_map(|index| summary.runs.get(*index as usize)) {
@@ -213,5 +205,30 @@ impl Graph {
                 }
             }
         }
+    }
+
+    /// Looks up and updates each log once for the whole block, since anchors list a log many times.
+    fn register_block_anchors(&mut self, dependencies: &Dependencies) {
+        let find_target = |reference: &Reference| {
+            let tail = self.state.find_tail(&reference.head.log)?;
+            Some((tail.slot, reference.head.length, tail.lengths))
+        };
+        let targets: Vec<_> = dependencies.references.iter().map(find_target).collect();
+        let resolve_head = |&(index, distance): &(u32, u64)| {
+            let (slot, max_length, lengths) = (*targets.get(index as usize)?)?;
+            let length = max_length.checked_sub(distance)?.min(lengths.held);
+            (length > lengths.confirmed).then_some((slot, length))
+        };
+        let mut covered = vec![0; self.state.slot_count()];
+        for anchor in &dependencies.anchors {
+            let tail = self.state.find_tail(&anchor.id.log);
+            if let Some(tail) = tail.filter(|tail| anchor.id.index >= tail.lengths.confirmed) {
+                let heads = anchor.heads.iter().filter_map(resolve_head);
+                let anchor = self.resolve_anchor(tail.slot, anchor.id.index, anchor.weight, heads);
+                raise_lengths(&mut covered, anchor.iter_covered());
+                self.register_anchor(anchor);
+            }
+        }
+        self.cover_lengths(enumerate_slots(&covered).filter(|(_, length)| *length > 0));
     }
 }
