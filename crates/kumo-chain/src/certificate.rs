@@ -1,6 +1,8 @@
 //! Ballots, and the majority signatures that confirm a checkpoint.
 
-use kumo_log::{DatabaseId, Domain, Hash, Keypair, PublicKey, Signature, codec};
+use kumo_log::{
+    DatabaseId, Domain, Hash, Keypair, PublicKey, Signature, codec, verify_confirmer_signatures,
+};
 use serde::{Deserialize, Serialize};
 
 /// The confirmers of one epoch.
@@ -93,9 +95,9 @@ pub enum CertificateError {
     /// There are too few signers, or they are repeated or unsorted.
     #[error("{0} signatures are not those of a majority of distinct confirmers")]
     NoMajority(usize),
-    /// One signature is invalid.
-    #[error("signature of confirmer index {0} is invalid")]
-    Signature(u8),
+    /// A signature is invalid, or its signer index is.
+    #[error("a confirmer's signature is invalid")]
+    Signature,
 }
 
 impl ConfirmerSet {
@@ -110,12 +112,16 @@ impl ConfirmerSet {
         if signatures.len() < self.majority() || !signatures.is_sorted_by(|a, b| a.0 < b.0) {
             return Err(CertificateError::NoMajority(signatures.len()));
         }
-        signatures.iter().try_for_each(|(index, signature)| {
-            match self.keys.get(usize::from(*index)) {
-                Some(key) if key.verify(domain, database, message, signature) => Ok(()),
-                _ => Err(CertificateError::Signature(*index)),
-            }
-        })
+        let find_signer = |(index, signature): &(u8, Signature)| {
+            Some((*self.keys.get(usize::from(*index))?, *signature))
+        };
+        let signers: Option<Vec<_>> = signatures.iter().map(find_signer).collect();
+        match signers
+            .is_some_and(|signers| verify_confirmer_signatures(domain, database, message, &signers))
+        {
+            true => Ok(()),
+            false => Err(CertificateError::Signature),
+        }
     }
 }
 
@@ -132,5 +138,87 @@ impl Certificate {
         }
         let message = codec::encode(&self.vote);
         confirmers.verify_majority(Domain::Acknowledgment, database, &message, &self.signatures)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DATABASE: DatabaseId = DatabaseId([1; 32]);
+
+    fn create_certificate() -> (ConfirmerSet, Certificate) {
+        let mut keypairs: Vec<_> = (0..5).map(|seed| Keypair::from_seed([seed; 32])).collect();
+        keypairs.sort_by_key(Keypair::public_key);
+        let keys = keypairs.iter().map(Keypair::public_key).collect();
+        let vote = Vote {
+            epoch: 0,
+            ballot: Ballot::default(),
+            index: 7,
+            hash: Hash([2; 32]),
+        };
+        let signatures =
+            [0, 2, 4].map(|index| (index, vote.sign(&keypairs[usize::from(index)], &DATABASE)));
+        (
+            ConfirmerSet {
+                epoch: 0,
+                first_index: 0,
+                keys,
+            },
+            Certificate {
+                vote,
+                signatures: signatures.into(),
+            },
+        )
+    }
+
+    #[test]
+    fn a_certificate_needs_a_majority_of_distinct_signers_of_its_epoch() {
+        let (mut confirmers, certificate) = create_certificate();
+        assert_eq!(certificate.verify(&DATABASE, &confirmers), Ok(()));
+        for indexes in [&[0, 1][..], &[0, 1, 1]] {
+            let signatures = indexes
+                .iter()
+                .map(|index| certificate.signatures[*index])
+                .collect();
+            let result = Certificate {
+                signatures,
+                ..certificate
+            }
+            .verify(&DATABASE, &confirmers);
+            assert_eq!(result, Err(CertificateError::NoMajority(indexes.len())));
+        }
+        confirmers.epoch = 1;
+        assert_eq!(
+            certificate.verify(&DATABASE, &confirmers),
+            Err(CertificateError::Epoch {
+                actual: 0,
+                expected: 1
+            })
+        );
+    }
+
+    #[test]
+    fn every_changed_signature_byte_signer_and_vote_is_detected() {
+        let (confirmers, certificate) = create_certificate();
+        let assert_refused = |change: &dyn Fn(&mut Certificate)| {
+            let mut changed = certificate.clone();
+            change(&mut changed);
+            assert_eq!(
+                changed.verify(&DATABASE, &confirmers),
+                Err(CertificateError::Signature)
+            );
+        };
+        for offset in 0..3 * 64 {
+            assert_refused(&|changed| {
+                let signature = &mut changed.signatures[offset / 64].1;
+                let mut bytes = signature.to_bytes();
+                bytes[offset % 64] ^= 0x80;
+                *signature = Signature::from_bytes(bytes);
+            });
+        }
+        assert_refused(&|changed| changed.signatures[2].0 = 3);
+        assert_refused(&|changed| changed.signatures[2].0 = 5);
+        assert_refused(&|changed| changed.vote.index = 8);
     }
 }

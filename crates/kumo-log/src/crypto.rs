@@ -58,6 +58,32 @@ impl PublicKey {
     }
 }
 
+/// Whether each signature is its key's signature of `message`, at half the cost of checking them one
+/// by one.
+///
+/// A signer could craft a signature that passes only here, so the keys must be those of confirmers,
+/// which are trusted to follow the protocol. Nobody else can turn a valid signature into such a one.
+#[must_use]
+pub fn verify_confirmer_signatures(
+    domain: Domain,
+    database: &DatabaseId,
+    message: &[u8],
+    signers: &[(PublicKey, Signature)],
+) -> bool {
+    let digest = domain.hash_message(database, message);
+    let parse = |(key, signature): &(PublicKey, Signature)| {
+        let key = VerifyingKey::from_bytes(&key.0).ok()?;
+        Some((
+            key,
+            ed25519_dalek::Signature::from_bytes(&signature.to_bytes()),
+        ))
+    };
+    let parsed: Option<(Vec<_>, Vec<_>)> = signers.iter().map(parse).collect();
+    parsed.is_some_and(|(keys, signatures)| {
+        ed25519_dalek::verify_batch(&vec![&digest.0[..]; keys.len()], &signatures, &keys).is_ok()
+    })
+}
+
 /// An Ed25519 signature.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Signature([[u8; 32]; 2]);

@@ -14,7 +14,7 @@ mod run;
 mod slice;
 
 pub use codec::DecodeError;
-pub use crypto::{Domain, Keypair, PublicKey, Signature};
+pub use crypto::{Domain, Keypair, PublicKey, Signature, verify_confirmer_signatures};
 pub use entry::{
     Anchor, Entry, EntryFields, ForkProof, Heads, MAX_ENTRY_BYTES, MAX_HEADS, Payload, SignedHead,
 };
