@@ -23,6 +23,8 @@ pub(crate) enum Waiter {
     Vote,
     /// The pending snapshot is committed.
     Snapshot,
+    /// Any other action.
+    Action(JobResult),
 }
 
 #[derive(Debug, Default)]
@@ -120,6 +122,7 @@ impl Replica {
                         .record_stored(self.now(), &self.peers, head.log, None);
                 }
                 Waiter::Snapshot => self.commit_pending_snapshot(),
+                Waiter::Action(action) => (action.0)(self),
                 Waiter::Vote => self.with_confirmer(|confirmer, _| confirmer.on_persisted()),
             }
             self.wake_at(self.now());

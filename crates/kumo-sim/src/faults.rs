@@ -253,7 +253,8 @@ impl FaultInjector {
     }
 }
 
-/// Whether `hub` durably has the chain from the time of its loss, and votes again.
+/// Whether `hub` durably has the chain from the time of its loss, and, if it is a confirmer, has
+/// its whole history and votes again.
 fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
     let node = &cluster.nodes[hub];
     let (Some(status), Some(storage)) = (cluster.get_status(hub), cluster.get_storage(hub)) else {
@@ -265,6 +266,7 @@ fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
             .is_none_or(|count| storage.history().durable_checkpoint_count() >= count)
         && status.confirmer_state != Some(ConfirmerState::Recovering)
         && storage.chain().is_some()
+        && (status.confirmer_state.is_none() || storage.history().find_missing_range(0).is_none())
 }
 
 /// A cluster that tolerates the loss of a disk keeps doing so.

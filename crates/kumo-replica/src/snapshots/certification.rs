@@ -7,14 +7,14 @@ use std::{
 };
 
 use kumo_chain::{CertifiedSnapshot, EpochProof, ManifestSignature};
-use kumo_log::PublicKey;
+use kumo_log::{Hash, PublicKey};
 use kumo_sync::{
     snapshot::{SharedSnapshot, SnapshotMessage, send_message},
     topology::LinkId,
 };
 
 use super::{building::BuiltSnapshot, get_count};
-use crate::Replica;
+use crate::{JobResult, Replica, durability::Waiter};
 
 /// The most uncertified manifests that a confirmer keeps, and the most signatures of each other one.
 const MAX_UNCERTIFIED_MANIFESTS: usize = 4;
@@ -50,13 +50,20 @@ fn push_bounded<T>(items: &mut VecDeque<T>, item: T) {
 }
 
 impl Replica {
+    /// Signs `built` once the history behind it is durable. Confirmers that jump to a snapshot drop
+    /// the checkpoints that they only accepted, so its signers may have the only copies.
     pub(super) fn sign_snapshot(&mut self, built: BuiltSnapshot) {
-        let signature =
-            ManifestSignature::sign(&self.config.keypair, &self.config.database, built.hash);
+        let hash = built.hash;
+        push_bounded(&mut self.snapshots.certification.built, built);
+        let sign = move |replica: &mut Self| replica.add_own_signature(hash);
+        self.wait_for_sync(Waiter::Action(JobResult(Box::new(sign))));
+    }
+
+    fn add_own_signature(&mut self, hash: Hash) {
+        let signature = ManifestSignature::sign(&self.config.keypair, &self.config.database, hash);
         let certification = &mut self.snapshots.certification;
         certification.add_signature(self.key, signature);
         certification.informed_links.clear();
-        push_bounded(&mut certification.built, built);
     }
 
     pub(super) fn handle_manifest_signature(

@@ -168,6 +168,16 @@ impl Cluster {
     /// Returns whether every read succeeded.
     fn check_history(&mut self, node: NodeId) -> Result<bool, Violation> {
         self.check_published_view(node)?;
+        let chain = self.checker.chain();
+        let is_confirmer = chain
+            .confirmers()
+            .find_index(&self.nodes[node].key)
+            .is_some();
+        let mut indexes = 0..chain.checkpoint_count();
+        let history = self.get_process(node).replica.storage().history();
+        if is_confirmer && indexes.any(|index| history.read_record(index).is_err()) {
+            return Ok(false);
+        }
         let Some(view) = self.get_process(node).view.read(ViewKind::Confirmed) else {
             return Ok(false);
         };
