@@ -85,6 +85,9 @@ The first version kept half of the window at each spill, so every entry was copi
 writes through linked lists. Now an anchored window keeps a sixteenth, and a counting sort groups the writes. Confirmation
 did not change, so its difference is the machine's noise.
 
+At 9.6 million, on the paged store and the same loaded machine, one run: 27.0 s to apply and spill with at most 48 MiB in the
+window, 0.09 s to restart with 78,002 applies, and 5.9 s to confirm with none.
+
 **A bug that the property test found, at seed 76.** The overlay store got only the rows whose value differed across a
 segment. A conflict that a segment created and then resolved had no row there, and appeared once a checkpoint confirmed its
 creation alone. The store now gets every written row.

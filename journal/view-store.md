@@ -60,7 +60,7 @@ so real views are larger.
 | `lsm-tree`, 2 KiB pages | 47, 53 | 315, 362 | 91, 101 | 32, 34 | 7.1 |
 | **`lsm-tree`, 4 KiB pages** | 25, 35 | 216, 303 | 59, 82 | 20, 23 | 6.0 |
 
-Reads cost about what the custom store's do. A commit costs about 50 ms more, and happens once per 12 MiB of changed rows
+Reads cost about what the custom store's do. A commit costs about 50 ms more, and happens once per 16 MiB of changed rows
 or when the node is idle.
 
 Reading the library's source showed three things that its documentation does not say:

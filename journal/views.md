@@ -14,7 +14,7 @@ commit 19. Reading keys in first-use order instead took 342 ms, so operations de
 A batch of checkpoints is decoded and ordered, its keys are interned as slots and read in sorted order, and its entries run
 over the slots. The changed rows become one immutable sorted **layer**. A published view is a list of layers over a store
 snapshot, so publishing clones a few pointers and a small checkpoint commits nothing. Layers are flushed together: past
-12 MiB, 2 s after a large batch, or after 5 minutes.
+16 MiB, 2 s after a busy period, or after 5 minutes.
 
 A persistent `BTreeMap` would also give immutable views, but the prototype's plain one already cost 436 ns per apply. It was
 not tried.
@@ -41,7 +41,7 @@ has that time's gains in the store and in ordering.
 | 131,072, 64 processes at once | 389, 397 | 289, 294 |
 | 8,000, 64 processes at once | 473, 496 | 357, 374 |
 
-**The guess that the store would dominate was wrong.** With sorted reads it is under a tenth. The cost is cache misses,
+**The guess that the store would dominate was wrong.** With sorted reads, that store was under a tenth. The cost is cache misses,
 spread over every stage, and it grows by 40 to 70% when all cores are busy, as they are with 1,215 processes.
 
 Each change by itself, as medians of alternating or simultaneous runs on a machine with a load average of 55 to 125. Runs
@@ -64,12 +64,35 @@ waiting for prefetches 7%, page faults 7%, ordering 8%, interning 6%, the ledger
 large step is to go from a pack's dictionaries straight to slots, without rebuilding entry bytes; the order's hash would
 then have to be defined over packs.
 
+## On the paged store
+
+The view store then became pages in `lsm-tree`. Side by side on the loaded machine, two runs each, apply and flush:
+
+| Entries per checkpoint | Hand-written store | Pages |
+| --- | --- | --- |
+| 131,072 | 297 + 21, 241 + 13 | 316 + 93, 287 + 92 |
+| 8,000 | 356 + 39, 354 + 44 | 525 + 117, 527 + 116 |
+| 1,000 | 546 + 48, 433 + 39 | 766 + 103, 840 + 111 |
+
+A few thousand keys touch most pages, so the numbers of batches and commits matter more. Two changes followed, timed with
+1,000 entries per checkpoint as medians of three simultaneous runs, without the final flush:
+
+- **The benchmark had hidden a bug by holding its clock still.** With 100 ms between checkpoints, as on a field link, the
+  merge took 2,575 ms. "Busy" meant one batch of 1,024 entries, so the view counted as idle, dropped its cache and committed
+  every 16,384 entries. It now means 512 entries in a second: 793 ms.
+- A busy stream is applied at most every 100 ms, unless 65,536 entries wait or the view has unconfirmed entries of its own.
+  With 2 ms between checkpoints, as on a LAN, that took the same 793 ms down to 297. Another writer's confirmed entry can
+  appear 100 ms later for it.
+
+Replaying 10.5 million entries into an empty view, flushes and compaction included, took 11.5 s of CPU on the loaded
+machine: 910,000 a second.
+
 ## What only real processes showed
 
 **Hubs executed the backlog two or three times, and published late.** They applied it as a loose tail on arrival, and again
 in checkpoint order, and no checkpoint was published until that tail was done. With a quorum, 1,024 or more new unconfirmed
 entries now stay out of the latest view while as many are confirmed each second; checkpoints are published on top of the
-old tail. A hub's view thread went from 612 to 665 ms per merge to 263 to 471 ms, one loaded run each. The cost is that such
+old tail. A hub's view thread went from 612 to 665 ms per merge to 263 to 471 ms, one loaded run each, with prefetching in both and the other two changes above in the second. The cost is that such
 a batch appears up to a second later if confirmation stalls. Without a quorum nothing waits.
 
 **An idle device kept 100 MiB.** Two causes:
@@ -79,3 +102,7 @@ a batch appears up to a second later if confirmation stalls. Without a quorum no
   A threshold of 1 MiB cost 25% more page faults.
 - After 900,000 operations 33 MiB still stayed, because a snapshot candidate keeps its layers until the device builds it,
   minutes later. A flush now commits up to each live capture separately, and points the capture at the store.
+
+With both, `kumo bench merge --confirmers 3 --devices 36 --missed-operations 0 --warmup-seconds 8` measured an idle device at
+18 MiB instead of 99, and the peak of a device that stayed at 47 MiB instead of 137. The first run had the default warm-up.
+A truck device still peaks at 116 to 137 MiB, above the goal of 64; that was not broken down.

@@ -7,7 +7,7 @@
 //! - The [`ViewHandle`] gives the worker its target, and serves reads and local writes from the last
 //!   published view, so neither waits for a merge.
 //!
-//! [`reference`] has a plain replay that gives the same outcomes, rows and hashes.
+//! [`reference`](mod@reference) has a plain replay that gives the same outcomes, rows and hashes.
 
 mod application;
 mod config;
