@@ -1,0 +1,65 @@
+# Fuzzing
+
+## Problem
+
+Decoders read bytes from strangers, stolen keys and damaged disks. Release builds abort on a panic, so one bad entry that
+is relayed could stop every node. The simulator covers bad timing, but its nodes send only well-formed messages.
+
+## Method
+
+Thirteen libFuzzer targets on the stable toolchain, with overflow checks and no sanitizer; `fuzz/README.md` lists them.
+Most decode one format and check a round trip. `replica` and `storage` run three whole replicas in one thread, and then
+require that every honest write is confirmed.
+
+The last run was at commit a692ba0: 630 s per target in parallel, on a machine with a load average of 170 to 390, starting
+from the corpora of earlier, shorter runs. It found nothing.
+
+| Target | Executions | Covered edges |
+| --- | --- | --- |
+| `entry` | 69,037,568 | 509 |
+| `batch` | 19,876,514 | 1,491 |
+| `records` | 14,799,476 | 4,220 |
+| `snapshot_chunk` | 10,538,242 | 448 |
+| `pack` | 6,457,697 | 1,813 |
+| `transport` | 3,302,666 | 1,649 |
+| `ledger_json` | 2,886,001 | 4,209 |
+| `ledger_operations` | 2,062,351 | 8,135 |
+| `bundle` | 403,705 | 9,202 |
+| `view_store` | 203,922 | 2,072 |
+| `storage_frames` | 172,018 | 6,059 |
+| `replica` | 14,237, and 15,509 in five more processes | 19,559 |
+| `storage` | 8,212 | 17,578 |
+
+## Bugs found
+
+Their inputs are in `fuzz/regressions`.
+
+**A stolen key could stop honest writes from being confirmed** (`replica`). The key signs two branches of one log, with equal
+length. One has a head that will never exist, and goes to the leader, where it stays staged. The other goes to a second
+node, whose own entries then depend on it. Peers compare only lengths, so the leader never asked for the second branch,
+never saw the fork, and kept the honest entries staged forever.
+
+Putting chain hashes in every announcement would cost 32 bytes per log on every link, and would still miss a shorter
+branch. Sending the staged branch to the peers is not enough either: the other confirmer would write the fork proof, but
+behind its own anchors, which the leader cannot hold. So the blocked node asks. Once an entry has waited 10 s for another
+that is stored but staged, the node requests that one again, with backoff, and the answer proves the fork.
+
+**Two overflows behind valid checksums** (`storage_frames`). A WAL block's summary was trusted without comparing it with the
+block's directory, and a batch id of 2^64 - 1 overflowed the next id. Random damage cannot cause either. The first is now
+an error, and the second counts as a damaged frame.
+
+## What did not work at first
+
+- The first two minutes of byte-level mutation found nothing. A mutation almost never turns a one-byte varint into a valid
+  ten-byte one, so limits of integers were not reached. `replica` and `storage_frames` now replace whole varints in real
+  messages and frames, and the two overflows appeared within minutes.
+- The first check required only a new write of the device to be confirmed. The fork bug was caught because that write
+  happened to depend on the blocked branch, and a minimal version of the input passed without the fix. The check now covers
+  every saved write, and that version fails without the fix.
+
+## Limits
+
+- `replica` and `storage` run only 13 to 60 inputs per second, and their coverage was still growing. They deserve hours.
+- Confirmer messages are decoded but not acted on, since confirmers are trusted.
+- Not fuzzed: the framing of bundle files (their records are), invitations, HTTP requests, CSV import, the view's spilled
+  overlay, and pages of the view store with valid checksums. TLS and zstd are libraries, and zstd's C code is not instrumented.
