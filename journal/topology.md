@@ -28,6 +28,10 @@ In the simulator, 1,215 nodes settle within 5 s and under three handshakes each,
 
 ## Left open
 
+- `kumo cluster up` with 1,215 processes took 134 s and 370 s while other work kept the load average at 100 to 280. In a
+  third run the emulator reached its connection limit within 10 s, and the hubs' mesh timed out behind the devices'
+  dials. Dials now slow down while earlier ones are unanswered, most of all before a node is enrolled. The effect of
+  that at this scale is not measured.
 - Two pairs of devices from different camps, cut off among 1,215 addresses, took 29 s in one run and over 90 s in
   another. Nothing says where to look, and faster probing costs every camp bytes in a real outage.
 - When an uplink returns, the first hub to answer wins, so camps are uneven (0 to 7 per hub) until they move to their
