@@ -1,0 +1,3 @@
+declare module 'autobase'
+declare module 'corestore'
+declare module 'hyperbee'
