@@ -99,8 +99,9 @@ fn wiped_leader_does_not_reuse_its_ballot() {
 fn part_of_an_adopted_chain_is_not_accepted() {
     let mut script = Script::new(5, 5);
     script.elect(&[A, B, C]);
-    certify_privately(&mut script, &[A, B, C], X);
-    script.write(A, Y);
+    // A new leader would order these two the other way round.
+    certify_privately(&mut script, &[A, B, C], Y);
+    script.write(A, X);
     script.deliver_where(&[A, B, C], is_not_certificate);
     script.drop_messages();
     // D gets only a heartbeat of ballot 2, and none of its chain.
@@ -114,7 +115,34 @@ fn part_of_an_adopted_chain_is_not_accepted() {
     script.elect(&[D, C, E]);
     script.write(D, Z);
     script.deliver(&[D, C, E]);
-    script.assert_certified(&[X, Y, Z]);
+    script.assert_certified(&[Y, X, Z]);
+}
+
+#[test]
+fn certificate_of_a_prefix_truncates_nothing() {
+    let mut script = Script::new(3, 3);
+    script.elect(&[A, B]);
+    script.write(A, Z);
+    script.write(A, Y);
+    script.deliver_where(&[A, B], is_not_certificate);
+    script.restart(B, Restart::Crash);
+    script.deliver_where(
+        &[A, B],
+        |body| matches!(body, Body::Certified(certificate) if certificate.vote.index == 0),
+    );
+    script.drop_messages();
+    assert_eq!(
+        script.nodes[B]
+            .host
+            .marker
+            .map(|marker| marker.accepted.length),
+        Some(2)
+    );
+    script.write(C, X);
+    script.start_election(C);
+    script.copy_history(B, C);
+    script.deliver(&[C, B]);
+    script.assert_certified(&[Z, Y, X]);
 }
 
 #[test]

@@ -81,8 +81,12 @@ pub struct Script {
 
 impl Script {
     pub fn new(node_count: usize, confirmer_count: usize) -> Self {
+        let mut nodes = create_nodes(node_count, confirmer_count);
+        nodes
+            .iter_mut()
+            .for_each(|node| node.host.uses_signatures = true);
         Self {
-            nodes: create_nodes(node_count, confirmer_count),
+            nodes,
             certified: CertifiedChain::default(),
             messages: Vec::new(),
             outputs: Vec::new(),
