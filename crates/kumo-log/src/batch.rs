@@ -1,7 +1,7 @@
 //! Batches: signed runs as they are sent to peers and stored in the write-ahead log.
 //!
 //! A batch is an uncompressed directory of its runs, followed by their entries in the body format of
-//! a [pack](crate::pack). Consecutive runs of one log form a **group**, which stores the log's header
+//! a [pack]. Consecutive runs of one log form a **group**, which stores the log's header
 //! and each chain hash once.
 
 use bytes::Bytes;
