@@ -23,6 +23,7 @@ In the simulator, 1,215 nodes settle within 5 s and under three handshakes each,
 | On random reachability graphs, seed 66 oscillated: two devices of different sites each preferred the other's route, because it passed through their own site's relay. The first guess, too few bridges at a minority hub, was wrong. | A route through another site is ranked by length alone. | 1,000 seeds connect and then stop changing. |
 | On `lan`, every truck group reached a hub as fast as its neighbours, and downloaded the snapshot before the groups merged. | A relay whose site may be merging leaves a new uplink unused for 25 ms, and a replaced uplink closes at once. | Download from 14.9 to 2.9 MB, upload from 3.4 to 1.8 MB (one run each). |
 | Hubs that started before their enrolment backed off for up to 8 s each. | They wait on an open connection. | Adding 14 hubs went from 21.2 to 6.3 s. |
+| With 7 of 15 hubs reachable, every device that searched for its relay redialed those hubs: 1.0 KB/s per uplink after 8 minutes. | Such a device redials a hub of its own group after 30 minutes. | From 337 to 127 simulated handshakes per camp in 10 minutes. That is still above 100 B/s. |
 | Gossip waited 250 ms to batch, so two new confirmers did not know each other when the founder died. | No delay on a new link or in a small cluster. | The test passes. |
 | Starting 1,215 processes on an overloaded machine made 62,000 connections, probably most of them probes after slow handshakes. | The first probe waits 4 ms longer per known address. | 35,000 connections, under a higher load. Still ten times the simulator's count. |
 

@@ -9,7 +9,7 @@ use kumo_log::PublicKey;
 
 use super::{
     Action, Address, LinkId, SiteId,
-    targets::{DialResult, Target, Targets},
+    targets::{DialResult, MAX_REDUNDANT_DELAY, Target, Targets},
 };
 
 /// The probes that may find the node's own group before such probes are rationed.
@@ -284,6 +284,13 @@ impl Dialer {
         let best = candidates
             .map(|(address, target)| {
                 let mut time = target.get_retry_time(max_failure_delay).max(now);
+                // The relay rechecks such hubs, so the devices that search for it need not.
+                if purpose == Purpose::Hub
+                    && !plan.is_relay
+                    && target.last_result == Some(DialResult::Redundant)
+                {
+                    time = time.max(target.last_result_at + MAX_REDUNDANT_DELAY);
+                }
                 // An address that was silent is never rationed: it is in another group if alive.
                 if purpose == Purpose::Probe && target.last_result != Some(DialResult::Failed) {
                     time = time.max(next_probe_at);

@@ -13,6 +13,9 @@ use super::{Address, MemberSet, SiteId};
 /// The most unauthenticated addresses that are kept. The oldest is dropped first.
 const MAX_DISCOVERED_ADDRESSES: usize = 256;
 
+/// The longest delay before a peer that was in this node's group is dialed again.
+pub(super) const MAX_REDUNDANT_DELAY: Duration = Duration::from_secs(1800);
+
 /// Where an address came from.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum AddressSource {
@@ -74,7 +77,7 @@ impl Target {
             Some(DialResult::Ended) => return self.last_result_at,
             Some(DialResult::Failed) => (Duration::from_millis(100), max_failure_delay),
             Some(DialResult::Unrecognized) => (Duration::from_millis(500), Duration::from_secs(8)),
-            Some(DialResult::Redundant) => (Duration::from_secs(4), Duration::from_secs(1800)),
+            Some(DialResult::Redundant) => (Duration::from_secs(4), MAX_REDUNDANT_DELAY),
         };
         let exponent = self.attempt_count.saturating_sub(1).min(12);
         self.last_result_at + (first_delay * (1 << exponent)).min(max_delay)

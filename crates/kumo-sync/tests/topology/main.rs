@@ -299,3 +299,15 @@ fn removed_relay_is_replaced_and_keeps_only_lateral_links() {
     let mut links = network.nodes.iter().flat_map(|node| node.links.values());
     assert!(links.all(|(peer, kind)| *peer != relay || *kind == LinkKind::Lateral));
 }
+
+#[test]
+fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
+    let mut network = start_settled(0, 15, 2, 30);
+    (7..15).for_each(|hub| network.crash(hub));
+    network.run_for(8 * MINUTE);
+    let handshake_count = network.handshake_count;
+    network.run_for(10 * MINUTE);
+    let handshakes_per_camp = (network.handshake_count - handshake_count) / 2;
+    println!("{handshakes_per_camp} handshakes per camp in 10 minutes");
+    assert!(network.is_connected() && handshakes_per_camp <= 150);
+}
