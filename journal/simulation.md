@@ -1,0 +1,73 @@
+# Simulation
+
+## Problem
+
+The promises must hold under combinations of faults that real processes meet too rarely to test. `kumo-sim` runs the
+production `Replica`, `Storage` and `ViewWorker` with the ledger in one thread, over a simulated clock, network and disk.
+
+## Decisions
+
+| Question | Choice, and why |
+| --- | --- |
+| When to check | After every step. Each published view is compared with the reference ordering rule and a plain replay, so a tentative order that later heals still fails. |
+| Cost of the reference | It sees only the entries after the confirmed prefix, with indexes rebased. A seed takes about 0.1 s of CPU, against a goal of tens of milliseconds. About a third is Ed25519, which stays real. |
+| Network | Links have the transport's guarantees: two ordered lanes, stalls, resets. Any message may be duplicated; only confirmers' messages are also lost or reordered within a link. The topology is a random tree plus lateral links, not the dialing protocol, which has its own simulation. |
+| Forks | Two processes start from one disk with the same randomness. Both branches then take the production path, with no hand-made entries. |
+| Which writes may be lost | Only those that were unconfirmed when their own node's disk was wiped, restored or damaged, and those of a forked process. |
+| Fault mix | Each run enables a random subset of the fault kinds and draws tiny or production limits for segments, spilling and snapshots. |
+| Liveness | After the faults, all members must converge and go idle. Then a minority of confirmers is broken for good, and the rest must confirm a write. |
+
+## Can the checkers fail?
+
+`tests/seeds.rs` breaks each promise through the driver or the environment, and expects its checker to fail.
+`experiments/simulator-mutations/run.py` removes safeguards from the production code instead. Failing seeds:
+
+| Removed safeguard | First fault generator | After the change named below |
+| --- | --- | --- |
+| fsync before the reply | 34 of 380 | |
+| fsync before the vote | 7 of 380 | |
+| fsync of the WAL directory | 85 of 380 | |
+| fsync of the history | 153 of 380 | |
+| Majority round trip before a membership change | 98 of 380 | |
+| No reads behind the boot marker | 8 of 380 | |
+| Adopting the highest chain | 17 of 1,500 | 23 of 1,500 (a) |
+| Boot marker | 2 of 1,500 | 19 of 1,500 (a) |
+| Ignoring `recovering` promises | 3 of 1,500 | 17 of 1,500 (a) |
+| fsync before sending an own entry | 1 of 1,500 | 99 of 300 (b) |
+| No spill of unsynced own entries | | 6 of 300 (b) |
+| Second reference to a head | 0 of 1,500 | |
+| Discarding WAL frames ahead of the history | 0 of 1,500 | |
+
+(a) I had assumed that uniform faults exercise recovery. They mostly leave no majority at all, so a wipe rarely met a bare
+one. Two in five runs with three or more confirmers now keep a bare majority working and hit only hubs. (b) Waiting for a
+duplicate needs a power loss and a retry as well; the checker now fails as soon as a peer holds an unsynced write.
+The simulator misses the last two. The tests of `kumo-order` and of `kumo-store` catch them.
+
+## Bugs found
+
+A seed reproduces a run only on the commit that it was found on. The seeds stay in `tests/seeds.rs`, but other tests
+guard the bugs marked with an asterisk.
+
+| Seed | Effect | Cause and fix |
+| --- | --- | --- |
+| 110832 | **Confirmed entries lost** | Confirmers signed a snapshot before their history was synced. After a power loss of all hubs, each jumped to it and dropped its accepted copy. They now sign after a sync. |
+| 17663* | **A retried write saved twice** | A leader served a pack with its own unsynced entry, then lost the idempotency record. It now waits for the sync. |
+| 2375* | **The same** | Spilling merged an unsynced own entry into one run with a durable one, which was then sent whole. Such batches are no longer spilled. |
+| 2890, 3593, 7178* | **An entry ordered before its head** | An anchor's cut was not closed on a node that held the other branch of a fork. It is now closed over the local branch. |
+| 342 | A saved write never confirmed | A wiped hub kept sharing only anchored entries on a link that had become a mesh link. |
+| 6645 | The same | A late `Have` shortened the offer that a later batch had made. |
+| 205, 1097* | Writes refused on an honest device | Its earlier entries waited for a discarded branch. It now opens a new incarnation. |
+| 1666, 101363 | A cloned process refused writes, or stopped relaying | It drew its twin's next nonce; it limited the twin's entries to its own durable length. |
+| scripted* | No confirmation | A leader with a full disk held no entries, so it stayed idle as leader. It now steps down. |
+| 1791* | The same | A cut-off leader kept its majority through a hub with a full disk, which relayed votes but no entries. |
+| 103021, 104324* | The same | Elections waited for a certified checkpoint whose only certified copy was damaged. That confirmer now gives it up and stops; after a restart it is `recovering`. |
+| 26, 53* | A view stuck for good | Nothing refetched damaged history. |
+| 104891 | The same | A device that lost early history waited for a snapshot that did not exist yet. |
+| 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
+
+The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.
+
+Four failures were the simulator's own: a retry after a backup or a clone may repeat an unsynced write, since the idempotency
+key lives on the disk that was copied; a retry may run in a forked process; a rejected membership entry has an outcome; and
+a removed device was given an upstream peer that it did not know. One fix passed only with logging on, because it called a
+function inside a `tracing` macro.
