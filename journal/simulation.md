@@ -52,7 +52,7 @@ guard the bugs marked with an asterisk.
 | --- | --- | --- |
 | 110832 | **Confirmed entries lost** | Confirmers signed a snapshot before their history was synced. After a power loss of all hubs, each jumped to it and dropped its accepted copy. They now sign after a sync. |
 | 17663* | **A retried write saved twice** | A leader served a pack with its own unsynced entry, then lost the idempotency record. It now waits for the sync. |
-| 2375* | **The same** | Spilling merged an unsynced own entry into one run with a durable one, which was then sent whole. Such batches are no longer spilled. |
+| 2375 | **The same** | Spilling merged an unsynced own entry into one run with a durable one, which was then sent whole. Such batches are no longer spilled. |
 | 2890, 3593, 7178* | **An entry ordered before its head** | An anchor's cut was not closed on a node that held the other branch of a fork. It is now closed over the local branch. |
 | 342 | A saved write never confirmed | A wiped hub kept sharing only anchored entries on a link that had become a mesh link. |
 | 6645 | The same | A late `Have` shortened the offer that a later batch had made. |
@@ -60,6 +60,7 @@ guard the bugs marked with an asterisk.
 | 1666, 101363 | A cloned process refused writes, or stopped relaying | It drew its twin's next nonce; it limited the twin's entries to its own durable length. |
 | scripted* | No confirmation | A leader with a full disk held no entries, so it stayed idle as leader. It now steps down. |
 | 1791* | The same | A cut-off leader kept its majority through a hub with a full disk, which relayed votes but no entries. |
+| 129672 | The same | A candidate with a full disk kept asking for promises, and could not save its own. A hub now sends no confirmation message while its vote is refused. |
 | 103021, 104324* | The same | Elections waited for a certified checkpoint whose only certified copy was damaged. That confirmer now gives it up and stops; after a restart it is `recovering`. |
 | 26, 53* | A view stuck for good | Nothing refetched damaged history. |
 | 104891 | The same | A device that lost early history waited for a snapshot that did not exist yet. |

@@ -41,6 +41,8 @@ pub(crate) struct Confirmation {
     pub progress_at: Duration,
     was_idle: bool,
     unsaved_vote: Option<VoteRecord>,
+    /// Whether storage refused the last attempt to save the vote.
+    is_vote_refused: bool,
     needs_fresh_entry: bool,
 }
 
@@ -241,6 +243,8 @@ impl Replica {
 
     fn handle_confirmer_output(&mut self, output: Output) {
         match output {
+            // A candidate that cannot save its own promise would keep the others waiting for it.
+            Output::Send { .. } if self.confirmation.is_vote_refused => {}
             Output::Send {
                 recipients,
                 message,
@@ -277,9 +281,13 @@ impl Replica {
         {
             Ok(()) => {
                 self.confirmation.unsaved_vote = None;
+                self.confirmation.is_vote_refused = false;
                 self.wait_for_sync(Waiter::Vote);
             }
-            Err(error) => tracing::debug!("cannot store the vote record: {error}"),
+            Err(error) => {
+                self.confirmation.is_vote_refused = true;
+                tracing::debug!("cannot store the vote record: {error}");
+            }
         }
     }
 
