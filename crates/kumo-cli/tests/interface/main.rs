@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod commands;
 mod events;
+mod formats;
 mod invitations;
 mod members;
 mod operations;

@@ -1,0 +1,94 @@
+//! Data that format version 1 stored still opens.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, copy_directory, send_request, wait_until};
+
+const TABLET_ENTRY_ID: &str = "416da479616c6be40d55982ba978748c:0";
+const HUB_HASHES: [&str; 2] = [
+    "f4eeafe47ae77338af6328849c52a958",
+    "d9b1df4148a61fe89fc63e90ff8185aa",
+];
+const TABLET_HASHES: [&str; 2] = [
+    "e95bc91cc5f12bd20481c6dd33322e1d",
+    "52d6cf658a6dc023391d01930f8a5624",
+];
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/fixtures/format-1")
+        .join(name)
+}
+
+fn start_fixture(name: &str) -> TestNode {
+    let mut node = TestNode::create();
+    let directory = node.data_directory();
+    copy_directory(&get_fixture_path(name), &directory);
+    for secret in ["identity.json", "api-token"] {
+        fs::set_permissions(directory.join(secret), fs::Permissions::from_mode(0o600)).unwrap();
+    }
+    node.token = fs::read_to_string(directory.join("api-token"))
+        .unwrap()
+        .trim()
+        .to_owned();
+    node.start(&[]);
+    node.wait_until_ready();
+    assert_eq!(node.get("/v1/status").expect_ok()["problems"], json!([]));
+    node
+}
+
+fn get_hashes(node: &TestNode, view: &str) -> [Value; 2] {
+    let digest = node.get(&format!("/v1/digest?view={view}")).expect_ok();
+    ["order_hash", "view_hash"].map(|name| digest[name].clone())
+}
+
+#[test]
+fn a_device_opens_with_its_view_its_unconfirmed_write_and_its_idempotency_key() {
+    let tablet = start_fixture("tablet");
+    assert_eq!(get_hashes(&tablet, "confirmed"), HUB_HASHES);
+    assert_eq!(get_hashes(&tablet, "latest"), TABLET_HASHES);
+    let applied_count = tablet.get("/v1/status").expect_ok()["entries_applied"].as_u64();
+    assert_eq!(applied_count, Some(1), "the stored view was rebuilt");
+
+    let body =
+        r#"{"type":"stock.issue","site":"north","item":"item-0","quantity":2,"reservation":"r1"}"#;
+    let request = tablet.build_request(Method::POST, "/v1/operations");
+    let request = request
+        .header("Content-Type", "application/json")
+        .header("Idempotency-Key", "first");
+    assert_eq!(
+        send_request(request.body(body)).expect_ok()["id"],
+        TABLET_ENTRY_ID
+    );
+}
+
+#[test]
+fn a_hub_opens_with_its_history_and_snapshot_and_confirms_a_bundle() {
+    let hub = start_fixture("hub");
+    assert_eq!(get_hashes(&hub, "confirmed")[1], HUB_HASHES[1]);
+    assert_eq!(
+        hub.get_items("/v1/history?limit=1")[0]["kind"],
+        "membership"
+    );
+    assert_eq!(
+        hub.get_items("/v1/history?from=70002&limit=1")[0]["operation"]["title"],
+        "Zählen"
+    );
+    assert_eq!(hub.get("/v1/status").expect_ok()["snapshot_length"], 70_001);
+
+    hub.run_json(&[
+        "bundle",
+        "import",
+        get_fixture_path("tablet.bundle").to_str().unwrap(),
+    ]);
+    wait_until("the bundle's entry is confirmed", || {
+        get_hashes(&hub, "confirmed")[1] == TABLET_HASHES[1]
+    });
+}
