@@ -51,3 +51,36 @@ are judged once the target is known.
 Keeping 10 million operations as JSON would take over 1 GB. The driver keeps an 8-byte fingerprint per
 receipt, indexed by log and entry index, and clears it when history shows the entry. Pages are fetched
 from all hubs and parsed in parallel; only the replay is sequential.
+
+## Startup at 1,215 processes
+
+Devices that start together all act as their site's relay at first, and link to each other.
+
+| Start order | Result, under a load average of 100 to 350 from other work |
+| --- | --- |
+| All 1,170 at once | Exceeded the launcher's 20,000 file descriptors. |
+| The same, with a connection limit in the emulator | Stayed at the limit (about 16,000 descriptors), and had not converged after 150 s. |
+| 120 at a time, in name order (`bench merge`) | Converged; at most 6,800 descriptors in the whole run. |
+| **One device per site at a time (`cluster up`)** | Up after 24 s, with at most 5,200 descriptors; 6,000 while the hubs were cut off. |
+
+## Separate machines
+
+The benchmark may use only the nodes' HTTP API, so it cannot partition another host. It therefore runs the
+truck itself, behind its own emulator, and real delay and loss apply between that machine and the hubs.
+
+- **Wrong guess:** a device that listens on loopback cannot dial another host. The transport binds its
+  source address only when that can work, so the truck learned the hubs' addresses and was never cut off.
+  A check that no hub has the backlog before the heal caught it, and `configured_peers_only` fixed it.
+- The launcher wrote each node's API token without fsync. Four minutes later, a power loss left the file
+  empty and the hub could not start.
+- The truck's snapshot took 71 s for a floor of 22 s. The emulator then got `loss_percent`, which delays a
+  lost packet and all behind it by a round trip. With 57 processes and a silent leader failure, one run
+  each, the merge took 53.8 s without loss and 47.3 s with 1%: the model's effect is below the variation
+  between runs, so it does not replace real TCP for this question.
+
+## Other observations
+
+- On a truck link of 20 kbit/s and 2 s, 2,000 operations merged in 67.6 s. Most of the 152 KB that the
+  truck downloaded (60.8 s) were the 1,893 checkpoints of the fleet's own 28 writes per second.
+- `bench throughput` gave 85,000 operations per second on 15 hubs, at 5.0 µs of CPU per operation and hub,
+  under a load average above 100. At that cost, 23 nodes on 32 idle cores cannot exceed about 300,000.

@@ -1,5 +1,6 @@
 //! Starts nodes, enrols the devices, and waits until the cluster is connected.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -17,6 +18,7 @@ use crate::tasks::{map_concurrently, run_with_timeout};
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// In a reused directory a node may have been removed, and then it never reconnects.
 const RECONNECT_TIMEOUT: Duration = Duration::from_secs(20);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(5);
 const START_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_DESCRIBED_GROUPS: usize = 12;
@@ -52,7 +54,7 @@ impl Cluster {
     async fn start_and_wait(self: &Arc<Self>) -> anyhow::Result<()> {
         let is_reused = self.enrolled_device_count.load(Ordering::Relaxed) > 0;
         self.start_hubs().await?;
-        self.start_nodes(self.list_devices()).await?;
+        self.start_devices().await?;
         let hub = self.get_client(0);
         let wait_for_all = async {
             // On another host, the enrolment is done once the last device is a member.
@@ -88,6 +90,32 @@ impl Cluster {
             return Ok(());
         };
         result.map(drop)
+    }
+
+    /// Starts the local devices in batches that take one device from each site in turn. Devices that
+    /// start together all act as their site's relay at first, and link to each other; a thousand at
+    /// once exhaust the emulator's file descriptors.
+    async fn start_devices(self: &Arc<Self>) -> anyhow::Result<()> {
+        let mut site_counts: HashMap<&str, usize> = HashMap::new();
+        let mut batches: Vec<Vec<usize>> = Vec::new();
+        for device in self
+            .list_devices()
+            .filter(|&device| self.nodes[device].is_local())
+        {
+            let site_count = site_counts.entry(&self.nodes[device].site).or_default();
+            batches.resize(batches.len().max(*site_count + 1), Vec::new());
+            batches[*site_count].push(device);
+            *site_count += 1;
+        }
+        for batch in batches {
+            self.start_nodes(batch.iter().copied()).await?;
+            let wait_for_quorum = |client: NodeClient| async move {
+                Ok(client.wait_for_status(|status| status.quorum).await?)
+            };
+            // A device that does not connect is reported by the caller's wait.
+            let _ = timeout(BATCH_TIMEOUT, self.map_clients(batch, wait_for_quorum)).await;
+        }
+        Ok(())
     }
 
     /// Starts the local hubs. If `hub-00` is one of them, enrols the devices through it.
