@@ -230,8 +230,8 @@ impl ViewHandle {
         WriteGuard::begin(&self.shared, header, index)
     }
 
-    /// A number that changes whenever the published view's rows were replaced or rebuilt, which may lose
-    /// outcomes. It is `None` until there is a published view.
+    /// A number that changes whenever the published view's rows were replaced, rebuilt or pruned, which may
+    /// lose outcomes. It is `None` until there is a published view.
     pub fn get_store_generation(&self) -> Option<u64> {
         Some(self.shared.get_published()?.base.store_generation)
     }

@@ -208,6 +208,7 @@ impl ViewWorker {
                 let layer =
                     receipt_index::prune_rows(&self.confirmed.build_stack(), position, is_kept)?;
                 self.confirmed.push_local_rows(layer);
+                self.store_generation += 1;
             }
             Command::Rebuild(generation) if generation == self.store_generation => {
                 self.discard_corrupt_data()?

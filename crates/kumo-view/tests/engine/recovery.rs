@@ -242,10 +242,13 @@ fn a_snapshot_replaces_pruned_history() {
     world
         .handle
         .import_outcomes(id, expected.read_outcomes(id.log, 0..1).unwrap());
+    let generation = world.handle.get_store_generation();
     world
         .handle
         .prune_outcomes(u64::MAX, create_keypair(LOCAL_MEMBER).public_key());
     world.run_until_idle();
+    // A node that became a confirmer meanwhile must look for missing outcomes again.
+    assert!(world.handle.get_store_generation() > generation);
     let (actual, log) = (world.read(ViewKind::Latest), world.writers[2].head().log);
     assert_eq!(
         actual.get_receipt(id).unwrap(),
