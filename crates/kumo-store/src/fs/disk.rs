@@ -101,7 +101,14 @@ impl File for DiskFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        // Linux keeps the pages that it failed to write, and marks them clean. The next process would
+        // read them, sync without an error, and take them for durable.
+        self.0.sync_data().inspect_err(|_| {
+            #[cfg(target_os = "linux")]
+            if let Err(error) = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed) {
+                tracing::error!("cannot drop cached pages after a failed sync; reboot before the next start: {error}");
+            }
+        })
     }
 }
 
