@@ -15,6 +15,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::http::build_router;
 use crate::http::status::convert_clock_offset;
@@ -110,13 +111,26 @@ pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
         .with_max_level(arguments.log_level)
         .with_writer(std::io::stderr)
         .log_internal_errors(false);
+    // The library's only warning is about the size of its cache, which holds no filter or index here.
+    let filter = Targets::new()
+        .with_default(arguments.log_level)
+        .with_target("lsm_tree", LevelFilter::ERROR);
     match arguments.log_format.unwrap_or(if is_json {
         LogFormat::Json
     } else {
         LogFormat::Text
     }) {
-        LogFormat::Text => logger.with_ansi(std::io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().flatten_event(true).init(),
+        LogFormat::Text => logger
+            .with_ansi(std::io::stderr().is_terminal())
+            .finish()
+            .with(filter)
+            .init(),
+        LogFormat::Json => logger
+            .json()
+            .flatten_event(true)
+            .finish()
+            .with(filter)
+            .init(),
     }
     raise_file_limit();
     let directory = DataDirectory::new(arguments.data_dir);
