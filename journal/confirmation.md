@@ -83,7 +83,7 @@ stand at any time. No violation was found.
 
 These searches restrict each candidate to one other confirmer, make syncs immediate and deliver no certificate announcements.
 Without the restrictions, one election and one write already had 203,851 states, because real code keeps retransmission state that
-a model would omit. The unrestricted system, with crashes between sync, marker and send, is covered only by random walks. Epoch
+a model would omit. The unrestricted system, with crashes between sync, marker and send, is covered only by random walks (3 million states, once). Epoch
 changes and 5 confirmers are covered only by the seeded fault runs: 1,500 seeds for each of four cluster shapes passed once. The two
 large searches and those seeds ran before the last two fixes above.
 
