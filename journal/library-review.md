@@ -1,0 +1,42 @@
+# Review of the trusted libraries
+
+The simulator replaces the disk, TLS and the view store, so it cannot find a wrong assumption about them. A model that
+wrote none of the code read each use against the library's source, at the versions in `Cargo.lock`. Nothing here was tested
+on a failing device.
+
+## One mismatch: opening after a failed fsync
+
+Opening read the unsynced tail, synced it, and took it for durable. That is right after a crash. After a failed `fsync`,
+Linux can keep the pages cached and mark them clean, so the second sync succeeds and writes nothing. Later writes would
+be acknowledged behind a hole that appears at the next eviction or reboot. `MemoryFileSystem` keeps the changes of a failed
+sync pending, which is why no simulation found it.
+
+| Option | Result |
+| --- | --- |
+| Tell the operator to reboot | The documents did, but the error message said "restart". |
+| Drop the file's cached pages when the sync fails (`POSIX_FADV_DONTNEED`) | **Chosen.** It runs only on the error path. The next process reads the medium and finds a torn tail. The kernel may ignore the advice, so the documents still recommend a reboot. |
+| Rewrite the bytes after the watermark when opening | Needs no help from the kernel. Not built. |
+
+## What matched
+
+| Library | Assumption | In the source |
+| --- | --- | --- |
+| `lsm-tree` 3.1.14 | An ingestion is atomic and durable. | It syncs each table and its directory, then the version file, then replaces `current` by a synced rename. |
+| | Damage is an error. | Every block read checks an XXH3-128. `verify_table_list` checks the version file. |
+| | Sequence numbers grow across restarts. | `get_highest_seqno` includes an ingested table's global number. |
+| | A failed commit leaves a usable store. | Not if it fails after the rename: `UnfinishedTables` then removes tables that `current` names. A restart before the next commit finds the store corrupt and rebuilds it, which costs only time. |
+| `rustls` 0.23.49 | The handshake proves the peer's key. | Both verifiers call `verify_tls13_signature_with_raw_key`, and accept only an Ed25519 key that is not of small order. TLS 1.2 is off. |
+| | No session is resumed. | The client's resumption, the server's session storage and its tickets are off. |
+| | Another database learns nothing. | Its ALPN name is refused before the server sends its key. A client that offers no ALPN name is refused only after the handshake, so it learns the public key. |
+| | An unknown key gets no data. | The tag in the ALPN name is cleartext and no credential. The replica sends such a key an empty status, and no genesis record. |
+| `ed25519-dalek` 3.0.0 | Peers agree on a writer's signature. | Only `verify_strict` checks those. |
+| | Peers agree on a certificate. | `verify_batch` derives its coefficients from the input, so it is deterministic. It accepts more than `verify_strict` only for signatures that the signer crafted, and signers are confirmers. It accepts an empty list; the caller first requires a majority of distinct signers. |
+| `zstd` 0.14.6 | Decompression is bounded. | There are two calls, neither streaming. A pack's chunks fill a buffer of at most 21 MiB, and a snapshot chunk's columns at most 16 MiB. Both limits are checked before allocating. |
+
+| File | Order of syncs |
+| --- | --- |
+| WAL, history | The history's file and directory, then the WAL's. A directory is synced whenever it has a new segment, and when opening. |
+| Blobs, backfilled history, identity, token, settings, bundles | A temporary file, its sync, a rename, the directory's sync. |
+| Snapshot | Each chunk is read back and synced, then the directory, then the manifest as a blob. |
+| Data directory | `init` syncs it and its parent, and each start syncs it again. If `init` also created the parent's ancestors, they are not synced. |
+| Address file, boot marker | No sync. Both are checksummed, and may be lost. |
