@@ -6,7 +6,7 @@ On a field link the merge takes as long as its bytes do, and 1,215 processes eac
 most 12 bytes on the wire per operation, and a small share of 0.25 s of CPU per device (about 80 ns per entry).
 
 Prototypes gave the starting point, for 8,000 operations with random UUID names, in bytes per operation: JSON with zstd
-25.9, postcard with zstd 22.1, columns for the header and an opaque payload 17.2, hand-written columns for one schema 11.8.
+25.9, postcard with zstd 22.1, columns for the header and an opaque payload 17.2, custom columns for one schema 11.8.
 The generator's entropy was 7.4. Only full columns met the goal, but the engine must not know the ledger's schema, and
 users' identifiers and text will not look like the generator's.
 

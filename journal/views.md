@@ -29,7 +29,7 @@ not tried.
 
 `view_benchmark merge` (an example of `kumo-ledger`) runs the engine alone on the standard workload, in a fresh process,
 and checks the digest against a plain replay. Milliseconds of CPU to apply and flush, median and worst of three runs, on an
-otherwise idle 32-core AMD EPYC guest. These used the hand-written view store of `journal/view-store.md`; the last column also
+otherwise idle 32-core AMD EPYC guest. These used the custom view store of `journal/view-store.md`; the last column also
 has that time's gains in the store and in ordering.
 
 | Entries per checkpoint | First version | After the changes below |
@@ -68,7 +68,7 @@ then have to be defined over packs.
 
 The view store then became pages in `lsm-tree`. Side by side on the loaded machine, two runs each, apply and flush:
 
-| Entries per checkpoint | Hand-written store | Pages |
+| Entries per checkpoint | Custom store | Pages |
 | --- | --- | --- |
 | 131,072 | 297 + 21, 241 + 13 | 316 + 93, 287 + 92 |
 | 8,000 | 356 + 39, 354 + 44 | 525 + 117, 527 + 116 |

@@ -25,7 +25,7 @@ pub const DEVICE: usize = 2;
 /// A writer with no node, whose key a target uses.
 pub const STOLEN_WRITER: usize = 3;
 /// A key that is no member's.
-pub const STRANGER: usize = 4;
+pub const UNKNOWN_PEER: usize = 4;
 
 /// Small, so that a few entries rotate segments and spill the tail.
 pub const STORAGE_CONFIG: StorageConfig = StorageConfig {
@@ -147,7 +147,7 @@ impl Network {
                 worker,
             },
         );
-        (0..=STRANGER).for_each(|peer| self.reset_link(node, peer));
+        (0..=UNKNOWN_PEER).for_each(|peer| self.reset_link(node, peer));
         Ok(())
     }
 

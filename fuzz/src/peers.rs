@@ -12,7 +12,7 @@ use kumo_store::MemoryFileSystem;
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 
-use crate::network::{DEVICE, NODE_COUNT, Network, STOLEN_WRITER, STRANGER, get_keypair};
+use crate::network::{DEVICE, NODE_COUNT, Network, STOLEN_WRITER, UNKNOWN_PEER, get_keypair};
 use crate::seeds::OPERATIONS;
 use crate::{replace_varints, split_steps, take_byte, widen_byte};
 
@@ -48,7 +48,7 @@ pub fn check_replica(input: &[u8]) {
                 network.deliver_message(STOLEN_WRITER, node, Bytes::copy_from_slice(payload))
             }
             action::STRANGER_MESSAGE => {
-                network.deliver_message(STRANGER, node, Bytes::copy_from_slice(payload))
+                network.deliver_message(UNKNOWN_PEER, node, Bytes::copy_from_slice(payload))
             }
             action::SIGNED_ENTRY => {
                 let batch = sign_entry(&network, &mut writers, payload);

@@ -42,7 +42,7 @@ pub enum Input {
         link: LinkId,
         /// The key that its peer authenticated with.
         peer: PublicKey,
-        /// Its place in the topology.
+        /// Its role in the topology.
         kind: LinkKind,
     },
     /// A link closed.

@@ -61,7 +61,7 @@ pub struct PeerStatus {
     pub name: Option<String>,
     /// Its key.
     pub key: PublicKey,
-    /// The link's place in the topology.
+    /// The link's role in the topology.
     pub kind: LinkKind,
     /// The number of checkpoints that it is known to hold.
     pub checkpoint_count: u64,

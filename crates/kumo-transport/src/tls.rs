@@ -62,7 +62,8 @@ impl Tls {
     /// connections offer only the first.
     ///
     /// The ALPN names include the tag of `database`, so a peer of another database or version is
-    /// refused before it learns this node's key.
+    /// refused before it learns this node's key. A client that offers no name is refused after the
+    /// handshake.
     pub fn new(keypair: &Keypair, database: &DatabaseId, protocols: &[&str]) -> Self {
         let tag = compute_database_tag(database);
         let protocols: Vec<_> = protocols

@@ -1,4 +1,4 @@
-//! The only place where a node reads clocks.
+//! The monotonic and wall clocks that a node passes to its replica.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};

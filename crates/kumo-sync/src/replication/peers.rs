@@ -48,7 +48,7 @@ impl Access {
 pub struct Peer {
     /// The key that the peer authenticated with.
     pub key: PublicKey,
-    /// The link's place in the topology.
+    /// The link's role in the topology.
     pub kind: LinkKind,
     /// What the peer may do.
     pub access: Access,
