@@ -64,6 +64,7 @@ guard the bugs marked with an asterisk.
 | 103021, 104324* | The same | Elections waited for a certified checkpoint whose only certified copy was damaged. That confirmer now gives it up and stops; after a restart it is `recovering`. |
 | 26, 53* | A view stuck for good | Nothing refetched damaged history. |
 | 104891 | The same | A device that lost early history waited for a snapshot that did not exist yet. |
+| 155747 | A view stuck for minutes | A device that needed a snapshot neither downloaded it, since it could build it, nor built it before its usual delay. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

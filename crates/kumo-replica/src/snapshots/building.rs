@@ -67,6 +67,7 @@ impl Replica {
         self.is_confirmer_key(&self.key)
             || unpruned_length >= max_unpruned_length
             || snapshots.is_committed_damaged
+            || self.view.get_status().needs_snapshot
             || snapshots
                 .uploads
                 .has_unstored_request(&snapshots.stored_chunks)
