@@ -21,7 +21,7 @@ const MAX_STEP_COUNT: usize = 40;
 /// A step's opcode is an action, plus [`ACTION_COUNT`] times the node that it acts on.
 pub mod action {
     pub const WRITER_MESSAGE: u8 = 0;
-    pub const STRANGER_MESSAGE: u8 = 1;
+    pub const UNKNOWN_PEER_MESSAGE: u8 = 1;
     pub const SIGNED_ENTRY: u8 = 2;
     pub const HONEST_WRITE: u8 = 3;
     pub const WAIT: u8 = 4;
@@ -47,7 +47,7 @@ pub fn check_replica(input: &[u8]) {
             action::WRITER_MESSAGE => {
                 network.deliver_message(STOLEN_WRITER, node, Bytes::copy_from_slice(payload))
             }
-            action::STRANGER_MESSAGE => {
+            action::UNKNOWN_PEER_MESSAGE => {
                 network.deliver_message(UNKNOWN_PEER, node, Bytes::copy_from_slice(payload))
             }
             action::SIGNED_ENTRY => {

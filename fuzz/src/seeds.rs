@@ -190,7 +190,7 @@ fn generate_scripts(operations: &[Vec<u8>], messages: &[Vec<u8>]) -> Vec<Vec<u8>
         |action, node: u8, payload: &[u8]| encode_step(action + ACTION_COUNT * node, payload);
     let mut scripts = Vec::new();
     for (index, bytes) in (0..=u8::MAX).cycle().zip(messages) {
-        let actions = [action::WRITER_MESSAGE, action::STRANGER_MESSAGE];
+        let actions = [action::WRITER_MESSAGE, action::UNKNOWN_PEER_MESSAGE];
         scripts.push(
             actions
                 .map(|action| step(action, index % 3, bytes))
