@@ -35,6 +35,15 @@ pub(crate) struct HistoryRepair {
     /// Whether `source` supplied the last range, so that it is asked again.
     is_source_useful: bool,
     request_at: Duration,
+    /// The requests since the last useful reply.
+    attempt_count: usize,
+}
+
+impl HistoryRepair {
+    /// Whether each of `peer_count` peers was asked twice in vain: their copies may be damaged too.
+    pub fn is_exhausted(&self, peer_count: usize) -> bool {
+        self.attempt_count > 2 * peer_count
+    }
 }
 
 impl Replica {
@@ -66,6 +75,12 @@ impl Replica {
             source: request.as_ref().map(|(link, _)| *link),
             is_awaiting_reply: request.is_some(),
             is_source_useful: false,
+            attempt_count: match request {
+                Some(_) if !self.history_repair.is_source_useful => {
+                    self.history_repair.attempt_count + 1
+                }
+                _ => 0,
+            },
             request_at: self.now() + delay,
         };
         self.wake_at(self.history_repair.request_at);
@@ -171,11 +186,16 @@ impl Replica {
     /// Takes turns among the members that have the end of `indexes`.
     fn choose_history_source(&self, indexes: &Range<u64>) -> Option<LinkId> {
         let suppliers = self.peers.iter().filter(|(_, peer)| {
-            let is_kept = |first_index| first_index < indexes.end;
-            peer.access == Access::Member
-                && peer
-                    .status
-                    .is_some_and(|status| is_kept(status.first_checkpoint_index))
+            let is_advertised = peer
+                .status
+                .is_some_and(|status| status.first_checkpoint_index < indexes.end);
+            // A former confirmer keeps what precedes its own snapshot jump, and does not advertise it.
+            let was_confirmer = self.storage.chain().is_some_and(|chain| {
+                chain
+                    .membership()
+                    .has_ever_had_role(&peer.key, Role::Confirmer)
+            });
+            peer.access == Access::Member && (is_advertised || was_confirmer)
         });
         let links: Vec<_> = suppliers.map(|(link, _)| link).collect();
         let HistoryRepair {

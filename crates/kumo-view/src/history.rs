@@ -38,7 +38,10 @@ impl CheckpointSource for HistoryReader {
     }
 
     fn find_checkpoint(&self, position: u64) -> Result<Option<u64>, ViewError> {
-        Ok(self.find_checkpoint_index(position)?)
+        match self.find_checkpoint_index(position) {
+            Err(StoreError::MissingCheckpoint { .. }) => Ok(None),
+            result => Ok(result?),
+        }
     }
 
     fn load_chain(&self, checkpoint_count: u64) -> Result<ChainState, ViewError> {

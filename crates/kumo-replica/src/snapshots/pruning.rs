@@ -36,6 +36,7 @@ impl Replica {
         let is_kept = statuses.any(|status| {
             (status.first_checkpoint_index..status.checkpoint_count).contains(&(missing.end - 1))
         });
+        let is_kept = is_kept && !self.history_repair.is_exhausted(self.peers.iter().count());
         if is_replaceable && !is_kept && !self.is_confirmer_key(&self.key) {
             self.storage.history().hide_checkpoints_before(missing.end);
         }
