@@ -5,8 +5,11 @@ use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use tempfile::NamedTempFile;
+
+use kumo_store::{DiskFileSystem, Storage, StorageConfig};
 
 use crate::marker;
 use crate::{DEFAULT_API_ADDRESS, Identity, Settings, SetupError, generate_random_bytes};
@@ -78,7 +81,30 @@ impl DataDirectory {
         self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
         // The identity comes last, so that an interrupted call can be repeated.
         write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
-        sync_directory(&self.path.join(".."))
+        sync_directory(&self.path.join(".."))?;
+        self.store_founder_genesis(identity)
+    }
+
+    /// Lets a founder that first starts after a reboot tell its new database from a wiped one.
+    fn store_founder_genesis(&self, identity: &Identity) -> Result<(), SetupError> {
+        let Some(genesis) = identity
+            .genesis
+            .clone()
+            .filter(|genesis| genesis.members.len() == 1)
+        else {
+            return Ok(());
+        };
+        let path = self.data_path();
+        let file_system = DiskFileSystem::open(&path).map_err(SetupError::for_file(&path))?;
+        let result = Storage::open(Arc::new(file_system), StorageConfig::default()).and_then(
+            |mut storage| {
+                storage.install_genesis(genesis)?;
+                storage.sync_now()
+            },
+        );
+        result
+            .map_err(std::io::Error::other)
+            .map_err(SetupError::for_file(&path))
     }
 
     /// Reads `identity.json`.

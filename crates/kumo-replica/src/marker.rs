@@ -50,6 +50,10 @@ impl MarkerState {
         if confirmed_length <= self.confirmed_length {
             return Ok(());
         }
+        self.reset_confirmed_length(confirmed_length)
+    }
+
+    pub fn reset_confirmed_length(&mut self, confirmed_length: u64) -> io::Result<()> {
         self.confirmed_length = confirmed_length;
         self.write_votes(self.votes)
     }

@@ -1,4 +1,4 @@
-//! When a node that has just started may serve reads and accept writes.
+//! When a node that has just started may serve reads, accept writes, and vote alone.
 
 use std::time::Duration;
 
@@ -19,6 +19,12 @@ pub(crate) struct Readiness {
     is_readable: bool,
     /// Whether the node was created with the genesis record, and has not run since.
     is_founder: bool,
+    /// Whether the node started with no data, although its key may have been in use.
+    is_wiped: bool,
+    /// Whether the boot marker shows how far the node had come.
+    has_marker: bool,
+    /// Whether the node may vote as the only confirmer.
+    may_vote_alone: bool,
     /// Whether checkpoints came from a bundle, which stands in for a peer.
     has_imported: bool,
     /// The confirmed length that the node had reached since boot, before this process.
@@ -46,6 +52,9 @@ impl Readiness {
             is_readable: false,
             is_founder: config.genesis.is_some() && is_unused_key,
             previous_confirmed_length: marker.confirmed_length().max(stored_length),
+            is_wiped: storage.chain().is_none() && !is_unused_key,
+            has_marker: marker.votes().is_some() || marker.confirmed_length() > 0,
+            may_vote_alone: is_unused_key,
             has_imported: false,
             target_count: None,
         }
@@ -100,7 +109,49 @@ impl Replica {
         if is_regained || (is_alone && !self.is_confirmer_key(&self.key)) {
             self.readiness.is_readable = true;
             self.outputs.push_back(Output::Readable(true));
+            self.wake_at(self.now());
         }
+    }
+
+    /// Whether this node is the only confirmer of its chain, and must catch up before it votes.
+    ///
+    /// Such a node is a majority by itself, so no other confirmer keeps it from certifying over what it
+    /// lost. That includes the founder of a larger database, whose wiped chain is back at the first epoch.
+    pub(crate) fn must_delay_voting(&self) -> bool {
+        !self.readiness.may_vote_alone && self.is_only_confirmer()
+    }
+
+    pub(crate) fn update_voting_permission(&mut self) {
+        if !self.must_delay_voting() {
+            return;
+        }
+        let is_search_over = self.readiness.has_marker
+            || self.is_due(self.readiness.started_at + PEER_SEARCH_TIMEOUT);
+        let checkpoint_count = self.get_checkpoint_count();
+        let is_peer_ahead = self
+            .peers
+            .iter()
+            .any(|(_, peer)| peer.checkpoint_count() > checkpoint_count);
+        self.readiness.may_vote_alone =
+            self.readiness.is_readable && is_search_over && !is_peer_ahead;
+    }
+
+    /// Lets the only confirmer continue from the data that it has, on the operator's word.
+    pub(crate) fn accept_own_data(&mut self) {
+        let Some(chain) = self.storage.chain().filter(|_| self.must_delay_voting()) else {
+            return;
+        };
+        if let Err(error) = self.marker.reset_confirmed_length(chain.confirmed_length()) {
+            tracing::warn!("cannot write the boot marker: {error}");
+        }
+        self.readiness.previous_confirmed_length = chain.confirmed_length();
+        (self.readiness.is_founder, self.readiness.may_vote_alone) = (true, true);
+    }
+
+    fn is_only_confirmer(&self) -> bool {
+        self.storage
+            .chain()
+            .is_some_and(|chain| chain.confirmers().keys == [self.key])
     }
 
     /// Whether a node that began with no data has what its peers had when it met them.
@@ -116,12 +167,15 @@ impl Replica {
             .max();
         let target = &mut self.readiness.target_count;
         *target = peer_count.map(|count| count.min(target.unwrap_or(u64::MAX)));
+        let target = *target;
         let is_only_member = self
             .storage
             .chain()
             .is_some_and(|chain| chain.membership().member_count() == 1);
-        let is_recreated =
-            self.config.genesis.is_some() && is_regained && (is_alone || is_only_member);
+        let is_recreated = self.config.genesis.is_some()
+            && is_regained
+            && (is_alone || is_only_member)
+            && !(self.readiness.is_wiped && self.is_only_confirmer());
         let is_imported = self.readiness.has_imported
             && self
                 .storage

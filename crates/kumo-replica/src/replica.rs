@@ -275,6 +275,7 @@ impl Replica {
             Request::ChangeMembership(changes) => self.start_membership_request(id, changes)?,
             Request::GetStatus => self.reply(id, Ok(Reply::Status(Box::new(self.get_status())))),
             Request::TrustDisk => {
+                self.accept_own_data();
                 self.with_confirmer(|confirmer, _| confirmer.trust_disk());
                 self.reply(id, Ok(Reply::Done));
             }

@@ -197,3 +197,42 @@ fn rebooted_majority_confirms_only_after_trust_disk() {
     hub.write_confirmed(&[build_receive("a", "rice", 1)]);
     assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 2);
 }
+
+#[test]
+fn the_only_hub_fetches_what_it_lost_before_it_confirms_again() {
+    for is_restored in [false, true] {
+        let mut hub = TestNode::start_founder();
+        let device = hub.start_member("tablet", &["writer"]);
+        let (data, backup) = (hub.data_directory().join("data"), hub.get_path("backup"));
+        hub.kill();
+        copy_directory(&data, &backup);
+        hub.start(&["--site", "hub"]);
+        device.write_confirmed(&[build_receive("north", "rice", 1)]);
+        hub.kill();
+        std::fs::remove_dir_all(&data).unwrap();
+        if is_restored {
+            copy_directory(&backup, &data);
+        }
+        hub.start(&["--site", "hub"]);
+
+        device.write_confirmed(&[build_receive("north", "rice", 2)]);
+        hub.wait_for_same_view(&device);
+        assert_eq!(hub.get_items("/v1/stock?view=confirmed")[0]["quantity"], 3);
+        assert_eq!(hub.get("/v1/status").expect_ok()["problems"], json!([]));
+    }
+}
+
+#[test]
+fn a_wiped_hub_with_no_peer_starts_again_on_the_operators_word() {
+    let mut hub = TestNode::start_founder();
+    hub.write_confirmed(&[build_receive("north", "rice", 1)]);
+    hub.kill();
+    std::fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    hub.start(&["--site", "hub"]);
+    assert_eq!(hub.get("/v1/status").expect_ok()["state"], "catching_up");
+
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    hub.write_confirmed(&[build_receive("north", "rice", 2)]);
+    assert_eq!(hub.get_items("/v1/stock")[0]["quantity"], 2);
+}
