@@ -24,17 +24,18 @@ DELAY_SECONDS, MAX_QUEUE_SECONDS = 0.3, 1.0
 DOWN_BYTES_PER_SECOND, UP_BYTES_PER_SECOND = 250_000, 64_000
 
 
-def open_device():
+def open_device() -> int:
     device = os.open("/dev/net/tun", os.O_RDWR)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"uplink", IFF_TUN_NO_PI))
-    subprocess.run("ip address add 192.0.2.1/24 dev uplink".split(), check=True)
+    subprocess.run(["ip", "address", "add", "192.0.2.1/24", "dev", "uplink"], check=True)
     for name in ("uplink", "lo"):
         subprocess.run(["ip", "link", "set", name, "up"], check=True)
     return device
 
 
-def forward_packets(device, loss_percent, process):
-    packets, idle_times = [], collections.defaultdict(float)
+def forward_packets(device: int, loss_percent: float, process: subprocess.Popen[bytes]) -> None:
+    packets: list[tuple[float, bytes]] = []
+    idle_times: dict[tuple[bool, int], float] = collections.defaultdict(float)
     while process.poll() is None:
         timeout = max(0, packets[0][0] - time.monotonic()) if packets else 0.1
         if select.select([device], [], [], timeout)[0]:

@@ -80,20 +80,20 @@ MUTATIONS = {
 }
 
 
-def run_simulator(seed_count):
+def run_simulator(seed_count: str) -> dict[str, str]:
     """Returns the violated property of each failing seed."""
-    command = "cargo build --quiet --profile simulation -p kumo-sim".split()
+    command = ["cargo", "build", "--quiet", "--profile", "simulation", "-p", "kumo-sim"]
     subprocess.run(command, check=True, stderr=subprocess.DEVNULL)
     command = ["target/simulation/kumo-sim", "--threads", "8", "--count", seed_count]
-    output = subprocess.run(command, capture_output=True, text=True).stdout
+    output = subprocess.run(command, check=False, capture_output=True, text=True).stdout
     return dict(re.findall(r"^seed (\d+): (\w+)", output, re.MULTILINE))
 
 
-def main():
+def main() -> None:
     seed_count, *names = sys.argv[1:]
     for name in names or MUTATIONS:
-        path, original, replacement = MUTATIONS[name]
-        path = pathlib.Path("crates") / path
+        relative_path, original, replacement = MUTATIONS[name]
+        path = pathlib.Path("crates") / relative_path
         source = path.read_text()
         if original not in source:
             sys.exit(f"{path} no longer contains {original!r}")

@@ -97,7 +97,7 @@ pub fn check_records(mut input: &[u8]) {
         _ => {
             let genesis = create_genesis();
             let snapshot = check_record::<CertifiedSnapshot>(input);
-            drop(snapshot.map(|snapshot| snapshot.verify(&genesis, &genesis.compute_id())));
+            _ = snapshot.map(|snapshot| snapshot.verify(&genesis, &genesis.compute_id()));
         }
     }
 }
