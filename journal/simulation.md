@@ -62,6 +62,9 @@ guard the bugs marked with an asterisk.
 | 1791* | The same | A cut-off leader kept its majority through a hub with a full disk, which relayed votes but no entries. |
 | 129672 | The same | A candidate with a full disk kept asking for promises, and could not save its own. A hub now sends no confirmation message while its vote is refused. |
 | 103021, 104324* | The same | Elections waited for a certified checkpoint whose only certified copy was damaged. That confirmer now gives it up and stops; after a restart it is `recovering`. |
+| 2000982 | The same, until the next write | A leader that delayed its first proposal and lost its quorum for a moment never tried again. |
+| 1035401 | Old history unreadable on all confirmers | Nobody asked the former confirmer that kept it behind its own snapshot jump. |
+| 1009665, 1040052 | A range of history failing for good on a device | The damage lay before a jump, or its only peer had the same. It now counts as pruned. |
 | 26, 53* | A view stuck for good | Nothing refetched damaged history. |
 | 104891 | The same | A device that lost early history waited for a snapshot that did not exist yet. |
 | 155747 | A view stuck for minutes | A device that needed a snapshot neither downloaded it, since it could build it, nor built it before its usual delay. |
@@ -73,3 +76,17 @@ Four failures were the simulator's own: a retry after a backup or a clone may re
 key lives on the disk that was copied; a retry may run in a forked process; a rejected membership entry has an outcome; and
 a removed device was given an upstream peer that it did not know. One fix passed only with logging on, because it called a
 function inside a `tracing` macro.
+
+## The long run
+
+`cargo run --profile simulation -p kumo-sim -- --seed FIRST --count COUNT --threads 26`, on a shared 32-core virtual machine.
+
+| Commit | First seed | Seeds | Time | Failures |
+| --- | --- | --- | --- | --- |
+| 661dc61 | 1,000,000 | 100,000 | 830 s | 5, all unreadable history after convergence; none of P1 to P5. They pass since 779ec00. |
+| 779ec00 | 2,000,000 | 10,000 | 63 s | 1: the stalled leader of seed 2000982 |
+| 779ec00 with that fix | 3,000,000 | 10,000 | 60 s | 0 |
+
+The 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
+crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks. They were not repeated after the fixes.
+The stalled leader did not appear in them, so bugs of that rarity may remain.

@@ -48,10 +48,12 @@ impl Replica {
     /// Notes the end of this node's leadership, and has a waiting leader try again.
     pub(crate) fn advance_healing(&mut self) {
         let is_leader = self.confirmation.get_leader() == Some(self.key);
+        // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
+        if matches!(self.healing, Healing::Waiting { .. }) {
+            self.confirmation.has_new_entries = true;
+        }
         if !is_leader || !self.confirmation.has_quorum(self.now()) {
             self.healing = Healing::Pending;
-        } else if matches!(self.healing, Healing::Waiting { .. }) {
-            self.confirmation.has_new_entries = true;
         }
     }
 

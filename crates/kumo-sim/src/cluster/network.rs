@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_replica::Input;
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{Envelope, Message};
 use kumo_sync::topology::{Lane, LinkId, LinkKind};
 use rand::RngExt;
 
@@ -120,7 +120,7 @@ impl Cluster {
         tracing::trace!(
             "{link:?} to {}: {:.600}",
             nodes[end],
-            format!("{:?}", Message::decode(&bytes))
+            describe_message(&bytes)
         );
         let last_device = self.config.hub_count + self.config.device_count - 1;
         if self.config.defect == Some(Defect::StalledBulkLane)
@@ -214,5 +214,15 @@ impl Cluster {
             }
         };
         Some((sender, receiver, bytes))
+    }
+}
+
+fn describe_message(bytes: &[u8]) -> String {
+    match Message::decode(bytes) {
+        Ok(Message::Confirmer(Envelope::Direct(body))) => {
+            let message = kumo_log::codec::decode::<kumo_confirm::Message>("message", &body);
+            format!("{message:?}")
+        }
+        message => format!("{message:?}"),
     }
 }
