@@ -10,6 +10,9 @@ mod transport;
 
 pub use disk::{check_storage, check_storage_frames, check_view_store};
 pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
+pub use kumo_node::check_invitation;
+pub use kumo_store::view_store::check_page;
+pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
 pub use peers::{check_bundle, check_replica};
 pub use transport::check_transport;
@@ -20,7 +23,11 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 13] = [
+pub const TARGETS: [(&str, Check); 17] = [
+    ("bundle_framing", check_bundle_framing),
+    ("invitation", check_invitation),
+    ("page", check_page),
+    ("segment", check_segment),
     ("batch", check_batch),
     ("bundle", check_bundle),
     ("entry", check_entry),
@@ -35,6 +42,14 @@ pub const TARGETS: [(&str, Check); 13] = [
     ("transport", check_transport),
     ("view_store", check_view_store),
 ];
+
+/// Reads `input` as the records of a bundle file.
+pub fn check_bundle_framing(input: &[u8]) {
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .build()
+        .unwrap();
+    runtime.block_on(kumo_node::check_bundle_framing(input));
+}
 
 /// Splits `input` into steps: an opcode byte, a varint length and a payload of at most that length.
 fn split_steps(mut input: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {

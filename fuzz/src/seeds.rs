@@ -58,7 +58,17 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         &[3, 1, 3, 2, 3, 4],
     ]
     .concat();
+    let bundle = include_bytes!("../../crates/kumo-cli/tests/fixtures/format-1/tablet.bundle");
+    let segment = [&[1][..], &[7; 16], &[2, 0, 0], &[1, b'k', 0, 1, 1, 2, b'v']].concat();
     BTreeMap::from([
+        // The records follow the magic, the version and the database id.
+        ("bundle_framing", vec![bundle[8 + 1 + 32..].to_vec()]),
+        (
+            "invitation",
+            (3..6).map(|length| vec![0; 32 * length]).collect(),
+        ),
+        ("page", vec![b"\x00\x02\x01abv\x01\x01\x00c".to_vec()]),
+        ("segment", vec![segment]),
         (
             "entry",
             runs[1][0]

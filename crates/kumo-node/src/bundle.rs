@@ -156,3 +156,18 @@ async fn read_record(
     }
     Ok(record)
 }
+
+/// Checks that the records which `input` starts with are written back as the same bytes.
+#[cfg(feature = "fuzzing")]
+pub async fn check_bundle_framing(input: &[u8]) {
+    let (mut rest, mut output) = (input, Vec::new());
+    for index in 0.. {
+        let Ok(record) = read_record(&mut rest, index).await else {
+            break;
+        };
+        write_record(&mut output, index, &record)
+            .await
+            .expect("a vector accepts every write");
+    }
+    assert!(input.starts_with(&output));
+}

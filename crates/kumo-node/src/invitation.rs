@@ -329,6 +329,19 @@ impl Node {
     }
 }
 
+/// Parses `content` as a token with a valid checksum, and as each side of an enrolment.
+#[cfg(feature = "fuzzing")]
+pub fn check_invitation(content: &[u8]) {
+    let bytes = [content, &compute_checksum(content)].concat();
+    let token = format!("{TOKEN_PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(bytes));
+    if let Ok(invitation) = token.parse::<Invitation>() {
+        let reparsed: Invitation = invitation.to_string().parse().expect("a token parses");
+        assert_eq!(codec::encode(&reparsed), codec::encode(&invitation));
+    }
+    _ = codec::decode::<Credential>("credential", content);
+    _ = codec::decode::<Result<(), String>>("enrolment response", content);
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -50,6 +50,9 @@ mod node;
 mod runtime;
 mod settings;
 
+#[cfg(feature = "fuzzing")]
+pub use {bundle::check_bundle_framing, invitation::check_invitation};
+
 pub use bundle::BundleError;
 pub use directory::DataDirectory;
 pub use error::{NodeError, SetupError};

@@ -48,3 +48,6 @@ pub use receipt_index::ConfirmedOutcome;
 pub use snapshot::{CheckpointObserver, ConfirmedCapture, RowSink, RowSource, SnapshotImport};
 pub use worker::{Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
+
+#[cfg(feature = "fuzzing")]
+pub use overlay::check_segment;

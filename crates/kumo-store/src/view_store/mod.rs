@@ -16,6 +16,8 @@ use std::sync::Arc;
 
 pub use disk::DiskViewStore;
 pub use memory::MemoryViewStore;
+#[cfg(feature = "fuzzing")]
+pub use page::check_page;
 
 /// Maximum key length in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;

@@ -227,3 +227,22 @@ fn read_bytes<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8], ViewS
 fn report_malformed_row() -> ViewStoreError {
     ViewStoreError::Corrupt("a row extends past the end of its page".into())
 }
+
+/// Reads `page`, and checks that a page written from its ascending rows finds each of them.
+#[cfg(feature = "fuzzing")]
+pub fn check_page(page: &[u8]) {
+    let (mut reader, mut rows) = (PageReader::default(), std::collections::BTreeMap::new());
+    reader.open(page.into());
+    while reader.advance().unwrap_or(false) {
+        let (key, value) = reader.row();
+        _ = PageSearch::new(page).find_value(key);
+        rows.insert(key.to_vec(), value.to_vec());
+    }
+    let mut writer = PageWriter::default();
+    rows.iter()
+        .for_each(|(key, value)| writer.push_row(key, value));
+    let mut search = PageSearch::new(writer.bytes());
+    for (key, value) in &rows {
+        assert_eq!(search.find_value(key).ok().flatten(), Some(&value[..]));
+    }
+}

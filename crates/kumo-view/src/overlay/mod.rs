@@ -7,6 +7,9 @@ mod segment;
 mod spill;
 mod window;
 
+#[cfg(feature = "fuzzing")]
+pub use segment::check_segment;
+
 use std::{collections::BTreeMap, sync::Arc};
 
 use kumo_chain::ChainState;

@@ -165,3 +165,20 @@ fn read_value<'a>(input: &mut &'a [u8]) -> Result<Option<&'a [u8]>, DecodeError>
     let length = read_varint(input)?.checked_sub(1);
     length.map(|length| read_bytes(input, length)).transpose()
 }
+
+/// Decodes a spilled segment, and checks that undoing it reverses applying it.
+#[cfg(feature = "fuzzing")]
+pub fn check_segment(bytes: &[u8]) {
+    let Ok(segment) = Segment::decode(bytes) else {
+        return;
+    };
+    let count = segment.entry_count();
+    assert_eq!(segment.iter_logs(0).count(), count);
+    if let Ok(mut changes) = segment.compute_changes(0, count) {
+        changes.hash_change += segment
+            .compute_changes(count, 0)
+            .expect("the rows decoded")
+            .hash_change;
+        assert_eq!(changes.hash_change, AdditiveHash::default());
+    }
+}
