@@ -96,9 +96,13 @@ impl Segment {
     pub fn compute_changes(&self, from: usize, to: usize) -> Result<RowChanges, DecodeError> {
         let mut changes = RowChanges::default();
         let input = &mut &self.rows[..];
+        let mut previous_key = None;
         while !input.is_empty() {
             let key_length = read_varint(input)?;
             let key = read_bytes(input, key_length)?;
+            if previous_key.replace(key) >= Some(key) {
+                return Err(DecodeError::Invalid("segment key order"));
+            }
             let before = read_value(input)?;
             let (mut old, mut new) = (before, before);
             for _ in 0..read_varint(input)? {
