@@ -127,7 +127,13 @@ impl Replica {
         }
         let is_search_over = self.readiness.has_marker
             || self.is_due(self.readiness.started_at + PEER_SEARCH_TIMEOUT);
-        let checkpoint_count = self.get_checkpoint_count();
+        // A power loss can take the newest checkpoints from the history, but not their accepted copies.
+        let accepted = self
+            .confirmation
+            .bodies
+            .values()
+            .map(|(checkpoint, _)| checkpoint.index + 1);
+        let checkpoint_count = accepted.fold(self.get_checkpoint_count(), u64::max);
         let is_peer_ahead = self
             .peers
             .iter()
