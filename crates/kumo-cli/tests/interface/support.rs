@@ -3,6 +3,7 @@
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
@@ -82,7 +83,7 @@ impl TestNode {
                 .unwrap(),
             identity: Value::Null,
             api_url: String::new(),
-            listen_address: "127.0.0.1:0".to_owned(),
+            listen_address: allocate_listen_address(),
             token: String::new(),
         }
     }
@@ -351,4 +352,11 @@ pub fn copy_directory(source: &Path, target: &Path) {
             .unwrap()
             .success()
     );
+}
+
+/// Each node has a loopback address of its own, so that no other socket takes its port while it is down.
+fn allocate_listen_address() -> String {
+    static NODE_COUNT: AtomicU16 = AtomicU16::new(0);
+    let index = NODE_COUNT.fetch_add(1, Ordering::Relaxed);
+    format!("127.0.{}.{}:0", 1 + index / 250, 1 + index % 250)
 }
