@@ -14,6 +14,10 @@ require that every honest write is confirmed.
 The last run was at commit a692ba0: 630 s per target in parallel, on a machine with a load average of 170 to 390, starting
 from the corpora of earlier, shorter runs. It found nothing.
 
+Four targets were added later, and ran for 10 minutes each: `bundle_framing` (32 million inputs), `invitation` (55 million),
+`page` (5 million) and `segment` (249 million). `segment` found at once that unsorted keys behind a valid checksum broke an
+assertion. They are now a decoding error, and its run is the one after that fix.
+
 | Target | Executions | Covered edges |
 | --- | --- | --- |
 | `entry` | 69,037,568 | 509 |
@@ -61,5 +65,5 @@ an error, and the second counts as a damaged frame.
 
 - `replica` and `storage` run only 13 to 60 inputs per second, and their coverage was still growing. They deserve hours.
 - Confirmer messages are decoded but not acted on, since confirmers are trusted.
-- Not fuzzed: the framing of bundle files (their records are), invitations, HTTP requests, CSV import, the view's spilled
-  overlay, and pages of the view store with valid checksums. TLS and zstd are libraries, and zstd's C code is not instrumented.
+- Not fuzzed: HTTP requests, CSV import and the metadata of the spilled overlay.
+  TLS and zstd are libraries, and zstd's C code is not instrumented.

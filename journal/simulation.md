@@ -86,13 +86,17 @@ function inside a `tracing` macro.
 | 661dc61 | 1,000,000 | 100,000 | 830 s | 5, all unreadable history after convergence; none of P1 to P5. They pass since 779ec00. |
 | 779ec00 | 2,000,000 | 10,000 | 63 s | 1: the stalled leader of seed 2000982 |
 | 779ec00 with that fix | 3,000,000 | 10,000 | 60 s | 0 |
-| cba3d31 | 4,000,000 | 15,000 | 93 s | 1, **not fixed**: seed 4011259 |
+| cba3d31 | 4,000,000 | 15,000 | 93 s | 1: seed 4011259, which passes since 72fe16f |
+| 72fe16f | 5,000,000 | 100,000 | 654 s | 3, **not fixed**, all of liveness: seeds 5037271, 5071261 and 5084952 |
 
-The 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
-crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks. They were not repeated after the fixes.
+The first 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
+crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks.
 The stalled leader did not appear in them, so bugs of that rarity may remain.
 
-In seed 4011259 the only confirmer reboots without its last checkpoint in its history. It waits for a peer that reports that
-checkpoint, but the only such peer has a damaged copy, so confirmation stops. No saved write is lost, and `kumo status` says to run
-`kumo confirmer trust-disk`; that remedy was not tried on this seed. The hub could proceed by itself when its own accepted chain
-is as long as its peers' chains.
+In seed 4011259 the only confirmer rebooted without its last checkpoint in its history, and waited for a peer whose copy was damaged.
+It now counts its own accepted checkpoints.
+
+Open, with no saved write lost and no cause established:
+
+- In 5071261, one of three hubs has a full disk, and the other two, both `current`, stay in an election.
+- In 5037271 and 5084952, a device's history stays unreadable after its files were truncated.
