@@ -137,6 +137,9 @@ pub struct Status {
     pub confirmer_state: Option<String>,
     /// The number of checkpoints held.
     pub checkpoint_count: u64,
+    /// The entries that wait for their dependencies.
+    #[serde(default)]
+    pub staged_entry_count: u64,
     /// The number of heads of the latest view.
     pub head_count: u64,
     /// Bytes sent to peers.
@@ -274,6 +277,13 @@ impl NodeClient {
     /// Reads the digest of the latest view.
     pub async fn get_digest(&self) -> ClientResult<Digest> {
         self.get_json("/v1/digest").await
+    }
+
+    /// Shifts the wall clock of the node's running process.
+    pub async fn set_clock_offset(&self, offset_seconds: f64) -> ClientResult<()> {
+        let request = self.build_request(Method::PUT, "/v1/clock");
+        let request = request.json(&serde_json::json!({"offset_seconds": offset_seconds}));
+        self.fetch_body(request).await.map(drop)
     }
 
     /// Starts a request that saves the JSON `operation`. `query` is empty or like `precheck=false`.

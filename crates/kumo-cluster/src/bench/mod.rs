@@ -5,6 +5,7 @@ mod merge;
 mod outage;
 pub mod probe;
 pub mod statistics;
+pub mod threads;
 mod throughput;
 
 use std::path::PathBuf;
@@ -17,10 +18,12 @@ use crate::launcher::Cluster;
 use crate::output::{print_result, print_step};
 use crate::workload::{StandardWorkload, WorkloadArgs, write_workload};
 
-const QUIET_INTERVAL: Duration = Duration::from_millis(500);
-const QUIET_TIMEOUT: Duration = Duration::from_secs(60);
+const QUIET_INTERVAL: Duration = Duration::from_secs(1);
+/// A device syncs its history up to 5 s after the last checkpoint, and only then flushes its view.
+const QUIET_DURATION: Duration = Duration::from_secs(7);
+const QUIET_TIMEOUT: Duration = Duration::from_secs(90);
 /// A node is quiet if it uses less than this fraction of a core.
-const QUIET_CPU_FRACTION: f64 = 0.05;
+const QUIET_CPU_FRACTION: f64 = 0.025;
 
 /// Runs a verified benchmark on real processes.
 #[derive(Debug, clap::Subcommand)]
@@ -93,7 +96,7 @@ fn create_fleet_workload(
     })
 }
 
-/// Waits until no running node of `cluster` uses the CPU and the setup's writes have reached the disk, so
+/// Waits until no running node of `cluster` has used the CPU for a while and the setup's writes have reached the disk, so
 /// that background work of the setup is not measured.
 pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
     let deadline = Instant::now() + QUIET_TIMEOUT;
@@ -101,15 +104,16 @@ pub async fn wait_until_quiet(cluster: &Cluster) -> anyhow::Result<()> {
         |node: &usize| !cluster.get_nodes()[*node].is_local() || cluster.get_pid(*node).is_some();
     let nodes: Vec<usize> = cluster.list_nodes().filter(is_running).collect();
     let mut previous = cluster.fetch_statuses(nodes.clone()).await?;
-    loop {
+    let mut busy_at = Instant::now();
+    while busy_at.elapsed() < QUIET_DURATION {
         sleep(QUIET_INTERVAL).await;
         let current = cluster.fetch_statuses(nodes.clone()).await?;
         let cpu_seconds = current
             .iter()
             .zip(&previous)
             .map(|(now, before)| now.cpu_seconds - before.cpu_seconds);
-        if cpu_seconds.fold(0.0, f64::max) < QUIET_CPU_FRACTION * QUIET_INTERVAL.as_secs_f64() {
-            break;
+        if cpu_seconds.fold(0.0, f64::max) >= QUIET_CPU_FRACTION * QUIET_INTERVAL.as_secs_f64() {
+            busy_at = Instant::now();
         }
         if Instant::now() > deadline {
             print_step(format_args!(

@@ -27,9 +27,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use kumo_chain::Genesis;
-use reqwest::Method;
 use rustix::process::Signal;
-use serde_json::json;
 
 use files::ClusterDirectory;
 pub use files::{read_json, write_json};
@@ -42,6 +40,7 @@ pub use process::execute_as_child;
 use crate::client::{NodeClient, create_connection_pool};
 use crate::emulator::{Emulator, Endpoint, LinkProfile};
 use crate::subnet::Subnet;
+use crate::tasks::run_with_timeout;
 
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
 const CLOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -265,12 +264,12 @@ impl Cluster {
     pub async fn set_clock_offset(&self, node: usize, offset_seconds: i64) -> anyhow::Result<()> {
         let client = self.get_client(node);
         if self.get_pid(node).is_some() {
-            let request = client
-                .build_request(Method::PUT, "/v1/clock")
-                .timeout(CLOCK_REQUEST_TIMEOUT);
-            client
-                .fetch_body(request.json(&json!({"offset_seconds": offset_seconds})))
-                .await?;
+            let request = client.set_clock_offset(offset_seconds as f64);
+            let description = format!("the clock of {}", client.get_name());
+            run_with_timeout(CLOCK_REQUEST_TIMEOUT, &description, async {
+                Ok(request.await?)
+            })
+            .await?;
         }
         self.nodes[node]
             .clock_offset_seconds

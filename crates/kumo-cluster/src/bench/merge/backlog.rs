@@ -1,4 +1,7 @@
 //! The truck's offline work, written entry by entry inside its sync groups.
+//!
+//! Four days pass in about a minute: before each write, the device's wall clock is set to the time of its
+//! sync group, which advances by a random interval per operation.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -6,7 +9,10 @@ use std::time::Duration;
 
 use kumo_log::{EntryId, LogId};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
 use crate::client::NodeClient;
@@ -17,18 +23,41 @@ use crate::workload::OperationLines;
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+/// How long ago the truck left.
+const OFFLINE_SECONDS: f64 = 4.0 * 86_400.0;
+/// The mean time between two operations of one device.
+const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_SECONDS / 8_000.0;
+
 struct Device {
     client: NodeClient,
     lines: OperationLines,
+    /// The entries that it has written.
+    ids: Vec<EntryId>,
+}
+
+/// The wall clock of a sync group, in which writes are a Poisson process.
+struct GroupClock {
+    offset_seconds: f64,
+    mean_interval_seconds: f64,
+    generator: ChaCha8Rng,
+}
+
+impl GroupClock {
+    /// Advances by the time of `operation_count` operations, and returns the new offset.
+    fn advance(&mut self, operation_count: usize) -> f64 {
+        let factor: f64 = self.generator.sample(Exp1);
+        self.offset_seconds += factor * self.mean_interval_seconds * operation_count as f64;
+        self.offset_seconds
+    }
 }
 
 /// Devices that share a LAN.
 struct SyncGroup {
     clients: Vec<NodeClient>,
-    /// The devices that have operations left and no request in flight.
-    idle_devices: Mutex<Vec<Device>>,
+    clock: Mutex<GroupClock>,
     saved: SavedOperations,
     batch_size: usize,
+    request_interval: Duration,
 }
 
 impl Benchmark {
@@ -58,7 +87,7 @@ impl Benchmark {
         groups: Vec<Vec<usize>>,
     ) -> anyhow::Result<(u64, HashMap<LogId, u64>)> {
         let mut sync_groups = Vec::new();
-        for nodes in groups {
+        for (group_index, nodes) in groups.into_iter().enumerate() {
             let clients: Vec<NodeClient> = nodes
                 .iter()
                 .map(|&node| self.cluster.get_client(node).clone())
@@ -68,19 +97,25 @@ impl Benchmark {
                 devices.push(Device {
                     client: client.clone(),
                     lines: self.workload.open_device(client.get_name())?,
+                    ids: Vec::new(),
                 });
             }
-            let (saved, batch_size) = (self.saved.clone(), self.args.backlog_batch.into());
-            sync_groups.push(Arc::new(SyncGroup {
+            let clock = GroupClock {
+                offset_seconds: -OFFLINE_SECONDS,
+                mean_interval_seconds: WRITE_INTERVAL_SECONDS / clients.len() as f64,
+                generator: ChaCha8Rng::seed_from_u64(group_index as u64),
+            };
+            let group = SyncGroup {
                 clients,
-                idle_devices: Mutex::new(devices),
-                saved,
-                batch_size,
-            }));
+                clock: Mutex::new(clock),
+                saved: self.saved.clone(),
+                batch_size: self.args.backlog_batch.into(),
+                request_interval: Duration::from_secs(1) / self.args.backlog_rate.min(1_000_000),
+            };
+            sync_groups.push((Arc::new(group), devices));
         }
-        let concurrency = self.args.backlog_concurrency;
-        let ids = map_concurrently(sync_groups, usize::MAX, |group| {
-            group.write_all(concurrency)
+        let ids = map_concurrently(sync_groups, usize::MAX, |(group, devices)| {
+            group.write_all(devices)
         })
         .await?
         .concat();
@@ -95,45 +130,38 @@ impl Benchmark {
 }
 
 impl SyncGroup {
-    async fn write_all(self: Arc<Self>, concurrency: u8) -> anyhow::Result<Vec<EntryId>> {
+    async fn write_all(self: Arc<Self>, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
         // One write per device proves that the group has connected, before the rest needs heads.
-        let mut ids = Vec::new();
-        let devices = std::mem::take(&mut *self.idle_devices.lock());
-        for device in devices {
-            ids.extend(self.write_next(device).await?);
+        for device in &mut devices {
+            self.write_next(device).await?;
         }
         self.wait_until_synced().await?;
-        ids.extend(
-            map_concurrently(0..concurrency, usize::MAX, |_| self.clone().run_worker())
-                .await?
-                .concat(),
-        );
+        let write = |device| self.clone().write_remaining(device);
+        let ids = map_concurrently(devices, usize::MAX, write).await?;
         self.wait_until_synced().await?;
-        Ok(ids)
+        Ok(ids.concat())
     }
 
-    async fn run_worker(self: Arc<Self>) -> anyhow::Result<Vec<EntryId>> {
-        let mut ids = Vec::new();
-        while let Some(device) = self.take_random_device() {
-            ids.extend(self.write_next(device).await?);
+    async fn write_remaining(self: Arc<Self>, mut device: Device) -> anyhow::Result<Vec<EntryId>> {
+        let mut timer = interval(self.request_interval);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.write_next(&mut device).await? {
+            timer.tick().await;
         }
-        Ok(ids)
+        device.client.set_clock_offset(0.0).await?;
+        Ok(device.ids)
     }
 
-    fn take_random_device(&self) -> Option<Device> {
-        let mut devices = self.idle_devices.lock();
-        let device_count = devices.len();
-        (device_count > 0).then(|| devices.swap_remove(rand::random_range(0..device_count)))
-    }
-
-    /// Sends one request, and makes `device` idle again unless it has run out of operations.
-    async fn write_next(&self, mut device: Device) -> anyhow::Result<Vec<EntryId>> {
+    /// Sends one request. Returns `false` if `device` has run out of operations.
+    async fn write_next(&self, device: &mut Device) -> anyhow::Result<bool> {
         let Some(batch) = read_batch(&mut device.lines, self.batch_size)? else {
-            return Ok(Vec::new());
+            return Ok(false);
         };
+        let offset_seconds = self.clock.lock().advance(batch.len());
+        device.client.set_clock_offset(offset_seconds).await?;
         let ids = self.saved.write_batch(&device.client, batch).await?;
-        self.idle_devices.lock().push(device);
-        Ok(ids)
+        device.ids.extend(ids);
+        Ok(true)
     }
 
     async fn wait_until_synced(&self) -> anyhow::Result<()> {

@@ -7,15 +7,18 @@ use tokio::time::{Instant, interval, sleep};
 
 use super::Benchmark;
 use super::fault::FaultReport;
-use super::observer::{Observer, Progress, wait_for_peer};
+use super::observer::{Observer, Progress, wait_for_arrival, wait_for_peer};
 use super::setup::Setup;
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
 use crate::bench::reset_peak_memory;
+use crate::bench::threads::{ThreadUsages, read_thread_usages};
 use crate::client::{NodeClient, Status};
 use crate::emulator::ByteCounts;
 use crate::output::print_step;
 
 const LINK_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
+/// The number of fleet devices at which the arrival of the last checkpoint is observed.
+const ARRIVAL_SAMPLE_SIZE: usize = 8;
 
 /// The counters of one node at one time.
 pub(super) struct NodeCounters {
@@ -23,6 +26,8 @@ pub(super) struct NodeCounters {
     pub(super) confirmed_length: u64,
     /// From the emulator for a local node, with TLS framing; otherwise the node's own count.
     pub(super) bytes_received: u64,
+    /// Empty for a node on another host.
+    pub(super) threads: ThreadUsages,
 }
 
 /// The traffic of each truck's uplink at one time.
@@ -34,6 +39,10 @@ pub(super) struct Measurement {
     pub(super) heal_time: Instant,
     /// When each node served the merged view.
     pub(super) completion_times: Vec<Instant>,
+    /// When some fleet devices held the whole backlog.
+    pub(super) arrival_times: Vec<Instant>,
+    /// The CPU time of this process, which includes the link emulator.
+    pub(super) harness_cpu_seconds: f64,
     pub(super) before: Vec<NodeCounters>,
     pub(super) after: Vec<NodeCounters>,
     /// The first sample is from the heal, and the last from the end.
@@ -53,6 +62,11 @@ impl Benchmark {
         let wait_for_peers = cluster.map_clients(cluster.list_nodes(), |client| {
             wait_for_peer(client, min_length, progress.clone())
         });
+        let stride = self.fleet.len().div_ceil(ARRIVAL_SAMPLE_SIZE).max(1);
+        let sampled_devices = self.fleet.iter().copied().rev().step_by(stride);
+        let wait_for_arrivals = cluster.map_clients(sampled_devices, |client| {
+            wait_for_arrival(client, setup.backlog_count, progress.clone())
+        });
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
         sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
@@ -64,19 +78,22 @@ impl Benchmark {
             setup.backlog_count
         ));
         let mut link_samples = vec![self.sample_links()];
+        let initial_cpu_seconds = read_own_cpu_seconds();
         let heal_time = Instant::now();
         cluster.get_emulator().set_partition(&[]);
         let merge = async {
             tokio::try_join!(
                 wait_for_peers,
+                wait_for_arrivals,
                 self.inject_fault(setup, heal_time, progress.clone())
             )
         };
-        let (completion_times, fault) = tokio::select! {
+        let (completion_times, arrival_times, fault) = tokio::select! {
             result = observer.supervise(merge) => result?,
             never = self.record_link_samples(&mut link_samples) => match never {},
         };
         link_samples.push(self.sample_links());
+        let harness_cpu_seconds = read_own_cpu_seconds() - initial_cpu_seconds;
         print_step(format_args!(
             "every peer has merged after {:.2} s",
             heal_time.elapsed().as_secs_f64()
@@ -89,6 +106,8 @@ impl Benchmark {
             warmup_start,
             heal_time,
             completion_times,
+            arrival_times,
+            harness_cpu_seconds,
             before,
             after,
             link_samples,
@@ -115,6 +134,7 @@ impl Benchmark {
             Ok(NodeCounters {
                 bytes_received: status.bytes_received,
                 confirmed_length,
+                threads: ThreadUsages::new(),
                 status,
             })
         };
@@ -129,6 +149,11 @@ impl Benchmark {
         {
             counters[node].bytes_received =
                 self.cluster.get_emulator().get_node_bytes(node).received;
+            counters[node].threads = self
+                .cluster
+                .get_pid(node)
+                .map(read_thread_usages)
+                .unwrap_or_default();
         }
         Ok(counters)
     }
@@ -155,4 +180,9 @@ impl Benchmark {
             samples.push(self.sample_links());
         }
     }
+}
+
+fn read_own_cpu_seconds() -> f64 {
+    let threads = read_thread_usages(std::process::id());
+    threads.values().map(|usage| usage.cpu_seconds).sum()
 }

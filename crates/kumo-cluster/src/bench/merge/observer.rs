@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::setup::Setup;
-use crate::client::{Checkpoint, NodeClient, Page, repeat_until};
+use crate::client::{Checkpoint, NodeClient, Page, Status, repeat_until};
 use crate::launcher::Cluster;
 
 /// Checkpoints are followed at several hubs, so that the loss of one does not look like a pause.
@@ -19,6 +19,9 @@ const OBSERVED_HUB_COUNT: usize = 3;
 const STATUS_INTERVAL: Duration = Duration::from_millis(20);
 /// The interval for a hub on another host, where the requests share the truck's link.
 const REMOTE_STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The shortest interval between two requests for the status of a sampled device.
+const MIN_ARRIVAL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// The confirmation of the truck's backlog so far.
 #[derive(Clone, Debug)]
@@ -31,6 +34,13 @@ pub(super) struct Progress {
     checkpoint_times: Vec<Instant>,
     /// The truck's entries that are confirmed after each checkpoint that a hub's view has applied.
     backlog_counts: Vec<u64>,
+    /// The entries that an observed hub has verified and stored since the setup, over time. The
+    /// fleet's own writes are included.
+    pub(super) stored_counts: Vec<(Instant, u64)>,
+    /// The same, less those that wait for a dependency.
+    pub(super) ordered_counts: Vec<(Instant, u64)>,
+    /// The checkpoint count at which the whole backlog is confirmed, once that has happened.
+    target_checkpoint_count: Option<u64>,
     confirmed_length: u64,
     /// The confirmed length at which the whole backlog is confirmed, once that has happened.
     pub(super) target_length: Option<u64>,
@@ -50,6 +60,9 @@ impl Progress {
             first_index: checkpoint_count,
             checkpoint_times: Vec::new(),
             backlog_counts: Vec::new(),
+            stored_counts: Vec::new(),
+            ordered_counts: Vec::new(),
+            target_checkpoint_count: backlog_lengths.is_empty().then_some(checkpoint_count),
             confirmed_length,
             target_length: backlog_lengths.is_empty().then_some(confirmed_length),
         }
@@ -91,6 +104,8 @@ impl Progress {
         {
             self.target_length
                 .get_or_insert(checkpoint.confirmed_length);
+            self.target_checkpoint_count
+                .get_or_insert(checkpoint.index + 1);
         }
     }
 
@@ -199,15 +214,61 @@ async fn follow_status(
     interval: Duration,
     progress: Arc<watch::Sender<Progress>>,
 ) -> anyhow::Result<()> {
+    let count_received = |status: &Status| {
+        status
+            .counters
+            .get("entries_received")
+            .copied()
+            .unwrap_or(0)
+    };
+    let initial_count = count_received(&hub.wait_for_status(|_| true).await?);
     loop {
         let status = hub.wait_for_status(|_| true).await?;
+        let stored_count = count_received(&status).saturating_sub(initial_count);
+        let ordered_count = stored_count.saturating_sub(status.staged_entry_count);
         // No receiver waits for a time, so none is woken.
         progress.send_if_modified(|progress| {
-            progress.record_checkpoint_count(status.checkpoint_count, Instant::now());
+            let time = Instant::now();
+            progress.record_checkpoint_count(status.checkpoint_count, time);
+            progress.stored_counts.push((time, stored_count));
+            progress.ordered_counts.push((time, ordered_count));
             false
         });
         sleep(interval).await;
     }
+}
+
+/// Returns when `client` first held the checkpoint with the last of `backlog_count` operations.
+///
+/// To cost the device little, it is polled only once a hub has nearly all of them, and ever less often.
+pub(super) async fn wait_for_arrival(
+    client: NodeClient,
+    backlog_count: u64,
+    progress: watch::Receiver<Progress>,
+) -> anyhow::Result<Instant> {
+    let is_near_end = |progress: &Progress| {
+        let stored_count = progress.stored_counts.last().map_or(0, |(_, count)| *count);
+        stored_count.max(progress.get_backlog_count()) >= backlog_count * 19 / 20
+    };
+    while !is_near_end(&progress.borrow()) {
+        sleep(MIN_ARRIVAL_INTERVAL).await;
+    }
+    let (start, mut observations) = (Instant::now(), Vec::new());
+    loop {
+        let status = client.wait_for_status(|_| true).await?;
+        observations.push((status.checkpoint_count, Instant::now()));
+        let target_count = progress.borrow().target_checkpoint_count;
+        if let Some(time) = target_count.and_then(|count| find_completion(&observations, count)) {
+            return Ok(time);
+        }
+        sleep(MIN_ARRIVAL_INTERVAL.max(start.elapsed() / 20)).await;
+    }
+}
+
+/// Returns the time of the first observation that reaches `target`.
+fn find_completion(observations: &[(u64, Instant)], target: u64) -> Option<Instant> {
+    let observation = observations.iter().find(|(value, _)| *value >= target);
+    observation.map(|(_, time)| *time)
 }
 
 /// Returns when `client` first served a confirmed view with the whole backlog.
@@ -220,12 +281,6 @@ pub(super) async fn wait_for_peer(
     mut progress: watch::Receiver<Progress>,
 ) -> anyhow::Result<Instant> {
     let mut observations: Vec<(u64, Instant)> = Vec::new();
-    let find_completion = |observations: &[(u64, Instant)], target_length: u64| {
-        observations
-            .iter()
-            .find(|(length, _)| *length >= target_length)
-            .map(|(_, time)| *time)
-    };
     loop {
         let is_complete = |progress: &Progress| {
             progress.target_length.is_some_and(|target_length| {

@@ -9,8 +9,10 @@ use super::Benchmark;
 use super::fault::FaultReport;
 use super::measure::{Measurement, NodeCounters};
 use super::setup::Setup;
+use super::timeline::{Stage, build_timeline};
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
+use crate::bench::threads::{ThreadUsages, compute_mean_increases, format_thread_usages};
 use crate::emulator::{ByteCounts, ProfileName};
 use crate::verify::{LogSummary, Verification};
 
@@ -48,6 +50,10 @@ struct Costs {
     cpu_seconds_per_peer: f64,
     cpu_seconds_per_truck_device: f64,
     cpu_seconds_per_hub: f64,
+    threads_per_peer: ThreadUsages,
+    threads_per_truck_device: ThreadUsages,
+    threads_per_hub: ThreadUsages,
+    harness_cpu_seconds: f64,
     wire_bytes_per_operation: f64,
     applies_per_entry: f64,
     peak_rss_bytes: u64,
@@ -86,14 +92,8 @@ struct Content {
     heads_per_entry: f64,
 }
 
-#[derive(Debug, Serialize)]
-struct Stage {
-    stage: &'static str,
-    seconds: f64,
-}
-
 impl Measurement {
-    fn compute_seconds(&self, time: Instant) -> f64 {
+    pub(super) fn compute_seconds(&self, time: Instant) -> f64 {
         (time - self.heal_time).as_secs_f64()
     }
 
@@ -128,8 +128,16 @@ impl Measurement {
         self.collect_samples(nodes, increase).compute_mean()
     }
 
+    fn compute_thread_increases(&self, nodes: &[usize]) -> ThreadUsages {
+        let nodes = nodes
+            .iter()
+            .filter(|&&node| Some(node) != self.get_killed_node());
+        let processes = nodes.map(|&node| (&self.before[node].threads, &self.after[node].threads));
+        compute_mean_increases(&processes.collect::<Vec<_>>())
+    }
+
     /// Returns the bytes of the busiest truck in one direction since the heal, over time.
-    fn list_link_bytes(&self, get_bytes: fn(&ByteCounts) -> u64) -> Vec<(Instant, u64)> {
+    pub(super) fn list_link_bytes(&self, get_bytes: fn(&ByteCounts) -> u64) -> Vec<(Instant, u64)> {
         let compute_max = |trucks: &[ByteCounts]| {
             let increases = trucks
                 .iter()
@@ -216,7 +224,11 @@ impl Benchmark {
                 .ok()
                 .map(|verification| summarize_content(setup, &verification)),
             fault,
-            timeline: build_timeline(measurement, [&hub_seconds, &fleet_seconds, &truck_seconds]),
+            timeline: build_timeline(
+                measurement,
+                setup.backlog_count,
+                [&hub_seconds, &fleet_seconds, &truck_seconds],
+            ),
         }
     }
 
@@ -241,6 +253,10 @@ impl Benchmark {
             cpu_seconds_per_peer: compute_cpu(&self.fleet),
             cpu_seconds_per_truck_device: compute_cpu(&self.truck),
             cpu_seconds_per_hub: compute_cpu(hubs),
+            threads_per_peer: measurement.compute_thread_increases(&self.fleet),
+            threads_per_truck_device: measurement.compute_thread_increases(&self.truck),
+            threads_per_hub: measurement.compute_thread_increases(hubs),
+            harness_cpu_seconds: measurement.harness_cpu_seconds,
             wire_bytes_per_operation: compute_fleet_increase(|counters| counters.bytes_received)
                 / setup.backlog_count.max(1) as f64,
             applies_per_entry: compute_fleet_increase(|counters| counters.status.entries_applied)
@@ -295,49 +311,6 @@ fn summarize_content(setup: &Setup, verification: &Verification) -> Content {
     }
 }
 
-fn build_timeline(measurement: &Measurement, [hubs, fleet, truck]: [&Samples; 3]) -> Vec<Stage> {
-    let find_time = |series: &[(Instant, u64)], percent: u64| {
-        let threshold = (series.last()?.1 * percent / 100).max(1);
-        series
-            .iter()
-            .find(|(_, count)| *count >= threshold)
-            .map(|(time, _)| measurement.compute_seconds(*time))
-    };
-    let upload = measurement.list_link_bytes(|bytes| bytes.sent);
-    let download = measurement.list_link_bytes(|bytes| bytes.received);
-    let confirmed: Vec<_> = measurement.progress.list_checkpoints().collect();
-    let stages = [
-        ("truck link: first byte at a hub", find_time(&upload, 0)),
-        ("truck link: 2% uploaded", find_time(&upload, 2)),
-        ("truck link: 98% uploaded", find_time(&upload, 98)),
-        ("truck link: 2% downloaded", find_time(&download, 2)),
-        ("truck link: 98% downloaded", find_time(&download, 98)),
-        (
-            "backlog: first operation confirmed",
-            find_time(&confirmed, 0),
-        ),
-        ("backlog: half confirmed", find_time(&confirmed, 50)),
-        ("backlog: all confirmed", find_time(&confirmed, 100)),
-        ("hubs: last has merged", Some(hubs.get_max())),
-        ("fleet: first has merged", Some(fleet.get_percentile(0))),
-        ("fleet: half have merged", Some(fleet.get_percentile(50))),
-        ("fleet: last has merged", Some(fleet.get_max())),
-        ("truck: first has merged", Some(truck.get_percentile(0))),
-        ("truck: last has merged", Some(truck.get_max())),
-    ];
-    let mut timeline: Vec<Stage> = stages
-        .into_iter()
-        .filter_map(|(stage, seconds)| {
-            Some(Stage {
-                stage,
-                seconds: seconds?,
-            })
-        })
-        .collect();
-    timeline.sort_by(|left, right| left.seconds.total_cmp(&right.seconds));
-    timeline
-}
-
 impl fmt::Display for MergeReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let MergeReport {
@@ -388,12 +361,19 @@ impl fmt::Display for MergeReport {
             (
                 "CPU",
                 format!(
-                    "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub",
+                    "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub; {:.2} s in the benchmark",
                     costs.cpu_seconds_per_peer,
                     costs.cpu_seconds_per_truck_device,
-                    costs.cpu_seconds_per_hub
+                    costs.cpu_seconds_per_hub,
+                    costs.harness_cpu_seconds
                 ),
             ),
+            ("  device", format_thread_usages(&costs.threads_per_peer)),
+            (
+                "  truck device",
+                format_thread_usages(&costs.threads_per_truck_device),
+            ),
+            ("  hub", format_thread_usages(&costs.threads_per_hub)),
             (
                 "Per device",
                 format!(
@@ -452,6 +432,7 @@ impl fmt::Display for MergeReport {
         }
         let lines: Vec<String> = rows
             .iter()
+            .filter(|(_, text)| !text.is_empty())
             .map(|(label, text)| format!("{label:<20}{text}"))
             .collect();
         formatter.write_str(&lines.join("\n"))

@@ -1,0 +1,100 @@
+//! The CPU time of a local process by thread, from `/proc`.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use serde::Serialize;
+
+/// What the threads with one name have used.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct ThreadUsage {
+    /// User and system time.
+    pub cpu_seconds: f64,
+    /// How often a thread was put on a core.
+    pub run_count: f64,
+}
+
+/// The usage of one process by thread name.
+pub type ThreadUsages = BTreeMap<String, ThreadUsage>;
+
+/// Reads the usage of the running threads of the process `pid`. It is empty without `/proc`.
+pub fn read_thread_usages(pid: u32) -> ThreadUsages {
+    let mut usages = ThreadUsages::new();
+    let tasks = fs::read_dir(format!("/proc/{pid}/task"));
+    let threads = tasks.into_iter().flatten().flatten();
+    for (name, usage) in threads.filter_map(|task| read_thread(&task.path())) {
+        let total = usages.entry(name).or_default();
+        total.cpu_seconds += usage.cpu_seconds;
+        total.run_count += usage.run_count;
+    }
+    usages
+}
+
+fn read_thread(task_directory: &Path) -> Option<(String, ThreadUsage)> {
+    let name = fs::read_to_string(task_directory.join("comm")).ok()?;
+    let statistics = fs::read_to_string(task_directory.join("schedstat")).ok()?;
+    let mut numbers = statistics.split_whitespace().map(str::parse::<f64>);
+    let usage = ThreadUsage {
+        cpu_seconds: numbers.next()?.ok()? / 1e9,
+        run_count: numbers.nth(1)?.ok()?,
+    };
+    // The main thread has the program's name, and runs the sockets of a device.
+    let name = name.trim().strip_prefix("kumo-").unwrap_or("network");
+    Some((name.to_owned(), usage))
+}
+
+/// Returns the mean increase of each thread's usage over `(before, after)` pairs of processes.
+pub fn compute_mean_increases(processes: &[(&ThreadUsages, &ThreadUsages)]) -> ThreadUsages {
+    let mut means = ThreadUsages::new();
+    let process_count = processes.len() as f64;
+    for (before, after) in processes {
+        for (name, end) in *after {
+            let start = before.get(name).copied().unwrap_or_default();
+            let mean = means.entry(name.clone()).or_default();
+            mean.cpu_seconds += (end.cpu_seconds - start.cpu_seconds).max(0.0) / process_count;
+            mean.run_count += (end.run_count - start.run_count).max(0.0) / process_count;
+        }
+    }
+    means
+}
+
+/// Lists the threads that used at least a millisecond, busiest first.
+pub fn format_thread_usages(usages: &ThreadUsages) -> String {
+    let mut usages: Vec<_> = usages.iter().collect();
+    usages.retain(|(_, usage)| usage.cpu_seconds >= 0.001);
+    usages.sort_by(|(_, left), (_, right)| right.cpu_seconds.total_cmp(&left.cpu_seconds));
+    let format_usage = |(name, usage): (&String, &ThreadUsage)| {
+        format!(
+            "{name} {:.3} s in {:.0} runs",
+            usage.cpu_seconds, usage.run_count
+        )
+    };
+    let parts: Vec<_> = usages.into_iter().map(format_usage).collect();
+    parts.join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn mean_counts_a_thread_that_started_later_from_zero() {
+        let create_usages = |cpu_seconds, run_count| {
+            ThreadUsages::from([(
+                "core".to_owned(),
+                ThreadUsage {
+                    cpu_seconds,
+                    run_count,
+                },
+            )])
+        };
+        let (empty, first, second) = (
+            ThreadUsages::new(),
+            create_usages(1.0, 4.0),
+            create_usages(3.0, 6.0),
+        );
+        let means = compute_mean_increases(&[(&empty, &first), (&first, &second)]);
+        assert_eq!(format_thread_usages(&means), "core 1.500 s in 3 runs");
+    }
+}
