@@ -140,8 +140,7 @@ impl WritersArgs {
         let sites: Vec<Vec<_>> = sites
             .map(|site| nodes.by_ref().take(site.len()).collect())
             .collect();
-        cluster.get_emulator().set_partition(&sites);
-        cluster.get_emulator().disconnect_partitioned();
+        outage.start_isolation(&sites);
         cluster.get_emulator().set_partition(&[]);
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
