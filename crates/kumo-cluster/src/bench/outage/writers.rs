@@ -140,7 +140,8 @@ impl WritersArgs {
         let sites: Vec<Vec<_>> = sites
             .map(|site| nodes.by_ref().take(site.len()).collect())
             .collect();
-        outage.start_isolation(&sites);
+        cluster.get_emulator().set_partition(&sites);
+        cluster.get_emulator().disconnect_partitioned();
         cluster.get_emulator().set_partition(&[]);
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
