@@ -177,6 +177,13 @@ impl Confirmer {
         self.acceptor.on_persisted();
     }
 
+    /// Reports that storage refused the outstanding [`Output::Persist`]. A candidate or leader resigns.
+    pub fn on_persist_failed(&mut self) {
+        if self.role.get_ballot().is_some() {
+            self.defer_candidacy();
+        }
+    }
+
     /// Makes a `recovering` node `current` on the operator's word that its disk lost nothing.
     pub fn trust_disk(&mut self) {
         self.acceptor.recover();
@@ -298,6 +305,7 @@ impl Confirmer {
             Body::Probe(probe) => self.send_to([index], Body::ProbeReply(probe)),
             Body::ProbeReply(probe) => self.handle_probe_reply(sender, probe),
             Body::NewerEpoch => {}
+            Body::Resign { ballot } => self.handle_resign(ballot),
         }
     }
 
@@ -342,6 +350,7 @@ impl Confirmer {
             return;
         }
         self.checkpoint_count = chain.checkpoint_count();
+        self.timing.record_progress();
         if chain.confirmers().epoch != self.confirmers.epoch {
             self.start_epoch(chain);
         }
@@ -501,6 +510,12 @@ impl Confirmer {
 
     pub(crate) fn get_all_indexes(&self) -> std::ops::Range<u8> {
         0..self.confirmers.keys.len() as u8
+    }
+
+    pub(crate) fn get_other_indexes(&self) -> impl Iterator<Item = u8> + use<> {
+        let own_index = self.own_index;
+        self.get_all_indexes()
+            .filter(move |index| Some(*index) != own_index)
     }
 
     pub(crate) fn send_to(&mut self, indexes: impl IntoIterator<Item = u8>, body: Body) {

@@ -120,6 +120,10 @@ impl Confirmer {
     /// Ends any candidacy or leadership, and waits one election timeout. The owner of the promised
     /// ballot stands last.
     pub(crate) fn defer_candidacy(&mut self) {
+        let ballot = self.acceptor.promise();
+        if self.role.get_ballot() == Some(ballot) {
+            self.send_to(self.get_other_indexes(), Body::Resign { ballot });
+        }
         let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
         let is_own_ballot = Some(self.acceptor.promise().confirmer) == self.own_index;
         let timeout = self.timing.get_election_timeout() * if is_own_ballot { 2 } else { 1 };
@@ -130,10 +134,17 @@ impl Confirmer {
 
     /// Stands soon, instead of after a timeout: the last leader has given up, and may be unable to return.
     pub(crate) fn hasten_candidacy(&mut self) {
+        self.follower.contact_at = None;
         let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
         if let Role::Waiting { candidacy_at } = &mut self.role {
             *candidacy_at =
                 (self.now + self.timing.config.heartbeat_interval + delay).min(*candidacy_at);
+        }
+    }
+
+    pub(crate) fn handle_resign(&mut self, ballot: Ballot) {
+        if ballot == self.acceptor.promise() {
+            self.hasten_candidacy();
         }
     }
 

@@ -17,7 +17,7 @@ const MAX_BUFFERED_CHECKPOINTS: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Follower {
     /// When a candidate or leader was last heard and not refused.
-    contact_at: Option<Duration>,
+    pub(crate) contact_at: Option<Duration>,
     /// The ballot whose candidate is sent a promise once that is published.
     unanswered_elect: Option<Ballot>,
     pub(crate) session: Option<Session>,
@@ -107,7 +107,6 @@ impl Confirmer {
         let promise = self.acceptor.promise();
         let is_owner = promise.round > 0 && promise.confirmer == sender.index;
         if is_owner {
-            self.follower.contact_at = None;
             self.hasten_candidacy();
         }
         let is_free = self.is_promise_abandoned();

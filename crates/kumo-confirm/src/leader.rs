@@ -198,11 +198,10 @@ impl Confirmer {
                 .collect(),
         };
         // Announced before the commit, which may end the epoch.
-        let own_index = self.own_index;
-        let others = self
-            .get_all_indexes()
-            .filter(|index| Some(*index) != own_index);
-        self.send_to(others, Body::Certified(certificate.clone()));
+        self.send_to(
+            self.get_other_indexes(),
+            Body::Certified(certificate.clone()),
+        );
         let is_committed = self.commit(&checkpoints, &certificate, host);
         if !is_committed {
             self.defer_candidacy();

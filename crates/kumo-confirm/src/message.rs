@@ -180,4 +180,9 @@ pub enum Body {
     ProbeReply(ProbeId),
     /// Tells a sender in an earlier epoch of the longer chain, through the message's header.
     NewerEpoch,
+    /// States that the sender gave its ballot up, so that no confirmer waits for a timeout.
+    Resign {
+        /// The ballot of the former candidate or leader.
+        ballot: Ballot,
+    },
 }

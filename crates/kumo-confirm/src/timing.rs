@@ -6,6 +6,8 @@ use std::{collections::BTreeMap, time::Duration};
 const ROUND_TRIPS_PER_TIMEOUT: u32 = 3;
 /// The most doublings of the election timeout.
 const MAX_BACKOFF_LEVEL: u32 = 5;
+/// The most doublings that remain after a checkpoint is certified. It bounds the next failover.
+const MAX_BACKOFF_LEVEL_AFTER_PROGRESS: u32 = 3;
 /// A round that lasts fewer timeouts than this doubles the timeout. This many more halve it again.
 const STABLE_TIMEOUT_COUNT: u32 = 6;
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
@@ -115,6 +117,11 @@ impl Timing {
         }
         self.round = Some((round, now));
         self.backoff_changed_at = now;
+    }
+
+    /// Reduces a long timeout, because the certified chain has grown.
+    pub(crate) fn record_progress(&mut self) {
+        self.backoff_level = self.backoff_level.min(MAX_BACKOFF_LEVEL_AFTER_PROGRESS);
     }
 
     /// Forgets what refers to the confirmers and rounds of an ended epoch.

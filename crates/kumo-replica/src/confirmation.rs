@@ -249,7 +249,9 @@ impl Replica {
     fn handle_confirmer_output(&mut self, output: Output) {
         match output {
             // A candidate that cannot save its own promise would keep the others waiting for it.
-            Output::Send { .. } if self.confirmation.is_vote_refused => {}
+            Output::Send { message, .. }
+                if self.confirmation.is_vote_refused
+                    && !matches!(message.body, Body::Resign { .. }) => {}
             Output::Send {
                 recipients,
                 message,
@@ -292,6 +294,7 @@ impl Replica {
             Err(error) => {
                 self.confirmation.is_vote_refused = true;
                 tracing::debug!("cannot store the vote record: {error}");
+                self.with_confirmer(|confirmer, _| confirmer.on_persist_failed());
             }
         }
     }

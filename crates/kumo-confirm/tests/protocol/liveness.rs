@@ -163,14 +163,44 @@ fn leader_that_cannot_receive_is_replaced() {
     expect_confirmation(&mut simulation, (leader + 1) % 5, 3 * SECOND);
 }
 
-#[test]
-fn leader_that_gave_up_and_cannot_write_is_replaced_despite_a_long_backoff() {
+/// Returns three confirmers with the longest election timeout, of which node 2 leads.
+fn start_cluster_with_long_backoff() -> Simulation {
     let (mut simulation, _) = start_cluster(3, 10);
     for _ in 0..6 {
         let now = simulation.now;
         simulation.nodes[2].confirmer.start_election(now);
         simulation.run_for(SECOND);
     }
+    simulation
+}
+
+#[test]
+fn leader_that_cannot_store_a_proposal_resigns_despite_a_long_backoff() {
+    let mut simulation = start_cluster_with_long_backoff();
+    simulation.nodes[2].host.is_disk_full = true;
+    expect_confirmation(&mut simulation, 0, SECOND);
+}
+
+#[test]
+fn leader_that_cannot_store_its_vote_resigns_despite_a_long_backoff() {
+    let mut simulation = start_cluster_with_long_backoff();
+    simulation.nodes[2].confirmer.on_persist_failed();
+    simulation.run_for(SECOND);
+    assert!(matches!(simulation.find_leader(), Some(0 | 1)));
+}
+
+#[test]
+fn certified_checkpoint_bounds_the_next_failover_after_a_long_backoff() {
+    let mut simulation = start_cluster_with_long_backoff();
+    expect_confirmation(&mut simulation, 0, SECOND);
+    simulation.run_for(SECOND);
+    simulation.isolate(2);
+    expect_confirmation(&mut simulation, 0, 7 * SECOND);
+}
+
+#[test]
+fn leader_that_gave_up_and_cannot_write_is_replaced_despite_a_long_backoff() {
+    let mut simulation = start_cluster_with_long_backoff();
     simulation.nodes[2].host.is_disk_full = true;
     simulation.restart(2, Restart::PowerLoss);
     // The others would wait 24 s. The new process first tries one election, and waits two timeouts.

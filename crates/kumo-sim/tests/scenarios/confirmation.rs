@@ -125,6 +125,22 @@ fn a_leader_with_a_full_disk_does_not_stop_confirmation() -> TestResult {
 }
 
 #[test]
+fn a_leader_whose_disk_fills_at_any_write_is_replaced_before_the_election_timeout() -> TestResult {
+    for free_bytes in (0..2000).step_by(50) {
+        let mut cluster = start_cluster(3, 0)?;
+        let leader = find_leader(&cluster);
+        cluster.set_free_bytes(leader, Some(free_bytes));
+        for _ in 0..3 {
+            let started_at = cluster.now();
+            confirm_write(&mut cluster, (leader + 1) % 3)?;
+            let elapsed = cluster.now() - started_at;
+            assert!(elapsed.as_millis() < 750, "{free_bytes} bytes: {elapsed:?}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_leader_that_reaches_the_majority_only_through_a_full_disk_is_replaced() -> TestResult {
     let mut cluster = start_cluster(5, 0)?;
     let leader = find_leader(&cluster);
