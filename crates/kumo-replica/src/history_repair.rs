@@ -39,19 +39,18 @@ pub(crate) struct HistoryRepair {
     attempt_count: usize,
 }
 
-impl HistoryRepair {
-    /// Whether each of `peer_count` peers was asked twice in vain: their copies may be damaged too.
-    pub fn is_exhausted(&self, peer_count: usize) -> bool {
-        self.attempt_count > 2 * peer_count
-    }
-}
-
 impl Replica {
     /// The last checkpoints that this node should have and cannot read.
     pub(crate) fn find_missing_history(&self) -> Option<Range<u64>> {
         self.storage
             .history()
             .find_missing_range(self.get_first_required_index())
+    }
+
+    /// Whether no peer offers the end of `indexes`, or each was asked twice without success.
+    pub(crate) fn is_history_unobtainable(&self, indexes: &Range<u64>) -> bool {
+        self.choose_history_source(indexes).is_none()
+            || self.history_repair.attempt_count > 2 * self.peers.iter().count()
     }
 
     pub(crate) fn advance_history_repair(&mut self) {

@@ -232,19 +232,22 @@ impl Replica {
         self.snapshots.config = config;
     }
 
-    /// The index from which this node must keep every checkpoint.
+    /// The index from which this node must keep every checkpoint. A device also refetches lost
+    /// checkpoints that no snapshot replaces, because it may be the only source of another device.
     pub(crate) fn get_first_required_index(&self) -> u64 {
         if self.is_confirmer_key(&self.key) {
             return 0;
         }
         let first_index = self.storage.history().get_first_index();
         let view = self.view.get_status();
-        match self.snapshots.get_intact() {
-            Some(snapshot) => get_count(snapshot).min(first_index),
+        let newest_count = self.snapshots.newest.as_ref().map_or(0, get_count);
+        let required_index = match self.snapshots.get_intact() {
+            Some(snapshot) => get_count(snapshot),
             // History was lost, and no peer may have a snapshot yet.
-            None if view.needs_snapshot => view.applied_checkpoint_count.min(first_index),
-            None => first_index,
-        }
+            None if view.needs_snapshot => view.applied_checkpoint_count.min(newest_count),
+            None => newest_count,
+        };
+        required_index.min(first_index)
     }
 
     pub(crate) fn advance_snapshots(&mut self) {

@@ -32,12 +32,10 @@ impl Replica {
             .newest
             .as_ref()
             .is_some_and(|newest| get_count(newest) >= missing.end);
-        let mut statuses = self.peers.iter().filter_map(|(_, peer)| peer.status);
-        let is_kept = statuses.any(|status| {
-            (status.first_checkpoint_index..status.checkpoint_count).contains(&(missing.end - 1))
-        });
-        let is_kept = is_kept && !self.history_repair.is_exhausted(self.peers.iter().count());
-        if is_replaceable && !is_kept && !self.is_confirmer_key(&self.key) {
+        if is_replaceable
+            && self.is_history_unobtainable(&missing)
+            && !self.is_confirmer_key(&self.key)
+        {
             self.storage.history().hide_checkpoints_before(missing.end);
         }
     }

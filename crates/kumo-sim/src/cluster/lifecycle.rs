@@ -141,6 +141,14 @@ impl Cluster {
         }
     }
 
+    /// Kills the process of `node` and deletes a random file whose path starts with `prefix`.
+    pub fn delete_file(&mut self, node: NodeId, prefix: &str) {
+        self.stop_node(node, false);
+        if let Some((path, _)) = self.choose_damage(node, prefix) {
+            self.nodes[node].disk.truncate_file(&path, None);
+        }
+    }
+
     /// Draws a file and an offset in it, and records that the disk is about to be damaged.
     fn choose_damage(&mut self, node: NodeId, prefix: &str) -> Option<(String, u64)> {
         let mut files = self.nodes[node].disk.list_files();

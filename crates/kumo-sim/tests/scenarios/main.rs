@@ -3,6 +3,7 @@
 //! The cluster checks every promise after each step, so a test asserts only what is specific to it.
 
 mod confirmation;
+mod history_repair;
 mod identity;
 mod ledger;
 mod membership;

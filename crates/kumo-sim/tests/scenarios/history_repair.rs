@@ -1,0 +1,79 @@
+//! Damaged history on a device whose direct peers lack the same checkpoints.
+
+use kumo_replica::ReplayLimits;
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+
+use crate::support::*;
+
+const HUB: NodeId = 0;
+const RELAY: NodeId = 1;
+const DEVICE: NodeId = 2;
+const FIRST_SEGMENT: &str = "history/0000000000000000-";
+
+/// Starts a cluster in which `DEVICE` reaches `HUB` only through `RELAY`.
+fn start_relayed_cluster(mut config: ClusterConfig) -> Result<Cluster, Violation> {
+    config.storage.history_segment_checkpoints = 2;
+    config.view.unflushed_bytes = 0;
+    let mut cluster = start_cluster_with(config)?;
+    cluster.block_direction(HUB, DEVICE);
+    write_checkpoints(&mut cluster)?;
+    Ok(cluster)
+}
+
+fn write_checkpoints(cluster: &mut Cluster) -> TestResult {
+    for _ in 0..20 {
+        confirm_write(cluster, HUB)?;
+    }
+    run_seconds(cluster, 10)
+}
+
+/// Truncates the first history file of `DEVICE`, and reads the damaged checkpoints.
+fn damage_first_segment(cluster: &mut Cluster) {
+    cluster.truncate_file(DEVICE, FIRST_SEGMENT);
+    assert!(!is_history_readable(cluster));
+}
+
+/// Whether `DEVICE` can read every checkpoint that it has not pruned.
+fn is_history_readable(cluster: &Cluster) -> bool {
+    let history = cluster.get_storage(DEVICE).unwrap().history();
+    (history.get_first_index()..history.checkpoint_count())
+        .all(|index| history.read_record(index).is_ok())
+}
+
+#[test]
+fn a_relay_refetches_a_deleted_segment_that_no_snapshot_replaces_and_supplies_it() -> TestResult {
+    let mut cluster = start_relayed_cluster(ClusterConfig::new(1, 2))?;
+    cluster.delete_file(RELAY, FIRST_SEGMENT);
+    cluster.start_node(RELAY)?;
+    damage_first_segment(&mut cluster);
+    cluster.run_until(TIMEOUT, is_history_readable)?;
+    let history = cluster.get_storage(DEVICE).unwrap().history();
+    assert_eq!(history.get_first_index(), 0);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_discards_damaged_history_that_only_a_removed_peer_still_has() -> TestResult {
+    let mut config = ClusterConfig::new(1, 3);
+    config.snapshots.interval = 16;
+    config.snapshots.replay_limits = ReplayLimits {
+        margin_bytes: 0,
+        streaming_margin_bytes: 0,
+    };
+    let mut cluster = start_relayed_cluster(config)?;
+    let removed = 3;
+    [HUB, RELAY]
+        .into_iter()
+        .for_each(|peer| cluster.block_direction(peer, removed));
+    run_seconds(&mut cluster, 5)?;
+    confirm_roles(&mut cluster, HUB, &[(removed, &[])])?;
+    write_checkpoints(&mut cluster)?;
+    cluster.isolate_nodes(&[DEVICE, removed]);
+    cluster.wipe_disk(RELAY);
+    restart_node(&mut cluster, RELAY, false)?;
+    let relay_history = cluster.get_storage(RELAY).unwrap().history();
+    assert!(relay_history.get_first_index() > 0);
+    damage_first_segment(&mut cluster);
+    cluster.run_until(TIMEOUT, is_history_readable)?;
+    finish_scenario(&mut cluster)
+}
