@@ -124,6 +124,7 @@ impl Replica {
             anchor_weight: self.compute_reported_weight(),
             quorum_distance: has_majority.then_some(0),
             leader: self.confirmation.get_leader().filter(|_| has_majority),
+            is_receiver_removed: false,
         };
         let deadline = self.peers.advance(self.now(), local);
         self.wake_at(deadline);

@@ -2,7 +2,7 @@
 
 use kumo_chain::Roles;
 use kumo_log::PublicKey;
-use kumo_sync::topology::LinkKind;
+use kumo_sync::{replication::Access, topology::LinkKind};
 
 use crate::{Replica, records::RecordKind};
 
@@ -163,7 +163,24 @@ impl Replica {
             .sum()
     }
 
+    /// Describes a linked member's report that this node was removed. The report has no certificate,
+    /// so the node only shows it, and keeps accepting writes.
+    fn describe_removal(&self) -> Option<String> {
+        let (_, peer) = self.peers.iter().find(|(_, peer)| {
+            peer.access == Access::Member
+                && peer.status.is_some_and(|status| status.is_receiver_removed)
+        })?;
+        let name = self.find_name(&peer.key)?;
+        Some(format!(
+            "member {name:?} reports that this node was removed; it receives no entries, and its \
+             writes are rejected as `writer_revoked`"
+        ))
+    }
+
     fn explain_wait(&self) -> String {
+        if let Some(removal) = self.describe_removal() {
+            return removal;
+        }
         if self.must_delay_voting() {
             return "this hub may have lost data, and waits for a peer to supply it; if no peer has any, \
                     run `kumo confirmer trust-disk`".to_owned();
@@ -179,7 +196,7 @@ impl Replica {
         } else if self.get_own_roles().is_empty() {
             "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
         } else if self.has_confirmer_link() {
-            "the hub of this node has no confirmer majority, or this node was removed; run `kumo status` and `kumo member list` there"
+            "the hub of this node has no confirmer majority; run `kumo status` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"
         };
@@ -219,6 +236,7 @@ impl Replica {
                 indexes.end - 1
             )
         }));
+        problems.extend(self.describe_removal());
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();

@@ -166,7 +166,11 @@ impl Command {
             Self::Invite(command) => command.call(is_json, invite::print_invitation),
             Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),
             Self::Serve(arguments) => serve::serve_node(arguments, is_json),
-            Self::Status(command) => command.call(is_json, status::print_status),
+            Self::Status(command) => block_on(status::print_status(
+                &command.connection,
+                command.arguments,
+                is_json,
+            )),
             Self::Console(connection) => {
                 print_console_link(&Client::from_arguments(&connection)?, is_json)
             }

@@ -1,17 +1,19 @@
 //! `kumo status`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use serde_json::Value;
 
-use crate::client::Client;
+use crate::client::{Client, ConnectionArguments};
 use crate::http::status::{NodeState, Status};
 use crate::http::{Lengths, WithLengths};
 use crate::output::{create_progress_bar, format_cell, print_result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long `--wait` retries while the node does not answer.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// More peers are only counted.
 const MAX_LISTED_PEERS: usize = 8;
 
@@ -23,14 +25,14 @@ pub struct StatusArguments {
 }
 
 pub async fn print_status(
-    client: &Client,
+    connection: &ConnectionArguments,
     arguments: StatusArguments,
     is_json: bool,
 ) -> Result<()> {
-    if arguments.wait {
-        wait_until_caught_up(client).await?;
-    }
-    let json: Value = client.get_json("/v1/status").await?;
+    let json = match arguments.wait {
+        true => wait_until_caught_up(connection).await?,
+        false => fetch_status(&Client::from_arguments(connection)?).await?,
+    };
     let WithLengths {
         body: status,
         lengths,
@@ -42,14 +44,31 @@ pub async fn print_status(
     )?)
 }
 
-async fn wait_until_caught_up(client: &Client) -> Result<()> {
+async fn fetch_status(client: &Client) -> Result<Value> {
+    client.get_json("/v1/status").await
+}
+
+/// Reads the API's address before each attempt, since a node records it only once it listens.
+async fn wait_for_status(connection: &ConnectionArguments) -> Result<Value> {
+    let deadline = Instant::now() + STARTUP_TIMEOUT;
+    loop {
+        match fetch_status(&Client::from_arguments(connection)?).await {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+/// Returns the first status that shows the node caught up.
+async fn wait_until_caught_up(connection: &ConnectionArguments) -> Result<Value> {
     let progress = create_progress_bar("checkpoints", Some(0));
     loop {
-        let status: Status = client.get_json("/v1/status").await?;
+        let json = wait_for_status(connection).await?;
+        let status: Status = serde_json::from_value(json.clone())?;
         if status.state == NodeState::Ready
             && status.checkpoint_count >= status.known_checkpoint_count
         {
-            return Ok(());
+            return Ok(json);
         }
         let (unit, position, length) = match &status.snapshot_download {
             Some(download) => (

@@ -3,7 +3,7 @@
 use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use reqwest::{Method, header};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -11,15 +11,33 @@ use serde_json::value::RawValue;
 use crate::client::{Client, encode_path_segment};
 use crate::http::NDJSON_MEDIA_TYPE;
 
+/// The only value of `--wait`.
+const CONFIRMED: &str = "confirmed";
+
 /// Query parameters that make a request wait for confirmation.
 #[derive(Debug, clap::Args, Serialize)]
 pub struct WaitArguments {
     /// Also wait for confirmation. After the timeout the receipt is still tentative.
-    #[arg(long, value_parser = ["confirmed"], num_args = 0..=1, default_missing_value = "confirmed")]
+    #[arg(long, value_name = CONFIRMED, num_args = 0..=1, default_missing_value = CONFIRMED)]
     wait: Option<String>,
     /// How long to wait for confirmation [default: 30000].
     #[arg(long)]
     timeout_ms: Option<u64>,
+}
+
+impl WaitArguments {
+    /// Returns the command's positional argument. The value of `--wait` is optional, so the parser
+    /// assigns to it a positional argument that directly follows the flag.
+    fn resolve_positional(&mut self, positional: Option<String>) -> Result<Option<String>> {
+        let Some(value) = self.wait.as_mut().filter(|value| *value != CONFIRMED) else {
+            return Ok(positional);
+        };
+        ensure!(
+            positional.is_none(),
+            "--wait is {value:?}; expected `{CONFIRMED}` or no value"
+        );
+        Ok(Some(std::mem::replace(value, CONFIRMED.to_owned())))
+    }
 }
 
 #[derive(Debug, clap::Args)]
@@ -28,7 +46,6 @@ pub struct WaitArguments {
 )]
 pub struct WriteArguments {
     /// One operation as JSON. Without it, or with `-`, operations are read from standard input.
-    #[arg(conflicts_with = "file")]
     operation: Option<String>,
     /// Read operations from this file, one JSON object per line (up to 10,000).
     #[arg(long)]
@@ -46,7 +63,8 @@ pub struct WriteArguments {
 #[derive(Debug, clap::Args)]
 pub struct ReceiptArguments {
     /// The entry's id, LOG:INDEX.
-    id: String,
+    #[arg(required_unless_present = "wait")]
+    id: Option<String>,
     #[command(flatten)]
     wait: WaitArguments,
 }
@@ -65,10 +83,14 @@ pub fn read_input(path: &Path) -> Result<Vec<u8>> {
 
 pub async fn write_operations(
     client: &Client,
-    arguments: WriteArguments,
+    mut arguments: WriteArguments,
     is_json: bool,
 ) -> Result<()> {
-    let bytes = match arguments.operation.filter(|text| text != "-") {
+    let operation = arguments.wait.resolve_positional(arguments.operation)?;
+    if let (Some(operation), Some(_)) = (&operation, &arguments.file) {
+        bail!("the argument {operation:?} cannot be used with --file");
+    }
+    let bytes = match operation.filter(|text| text != "-") {
         Some(text) => text.into_bytes(),
         None => read_input(arguments.file.as_deref().unwrap_or(Path::new("-")))?,
     };
@@ -96,10 +118,12 @@ pub async fn write_operations(
 
 pub async fn print_receipt(
     client: &Client,
-    arguments: ReceiptArguments,
+    mut arguments: ReceiptArguments,
     is_json: bool,
 ) -> Result<()> {
-    let path = format!("/v1/operations/{}", encode_path_segment(&arguments.id));
+    let id = arguments.wait.resolve_positional(arguments.id)?;
+    let id = id.context("the argument ID is missing; expected LOG:INDEX")?;
+    let path = format!("/v1/operations/{}", encode_path_segment(&id));
     let request = client
         .build_request(Method::GET, &path)
         .query(&arguments.wait);

@@ -49,6 +49,49 @@ impl RequestMetrics {
 
 fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) -> Registry {
     let mut registry = Registry::with_prefix("kumo");
+    register_state_gauges(&mut registry, status, lengths);
+    register_size_gauges(&mut registry, status);
+    for (name, help, value) in [
+        ("sent_bytes", "Bytes sent to peers", status.bytes_sent),
+        (
+            "received_bytes",
+            "Bytes received from peers",
+            status.bytes_received,
+        ),
+        (
+            "entries_applied",
+            "Executions of entries, repeated ones included",
+            status.entries_applied,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+    if let Some(seconds) = status.seconds_since_hub_contact {
+        registry.register(
+            "hub_contact_age_seconds",
+            "Time since a hub was last reached",
+            ConstGauge::new(seconds),
+        );
+    }
+    registry.register(
+        "cpu_seconds",
+        "CPU time of the process",
+        ConstCounter::new(status.usage.cpu_seconds),
+    );
+    registry.register(
+        "http_responses",
+        "Responses of the API",
+        requests.responses.clone(),
+    );
+    registry.register(
+        "http_request_seconds",
+        "Duration of requests, waits included",
+        requests.durations.clone(),
+    );
+    registry
+}
+
+fn register_state_gauges(registry: &mut Registry, status: &Status, lengths: Lengths) {
     let is_recovering = status.confirmer_state.as_deref() == Some("recovering");
     for (name, help, value) in [
         (
@@ -82,6 +125,13 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
             "Problems that the status lists",
             status.problems.len() as u64,
         ),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+}
+
+fn register_size_gauges(registry: &mut Registry, status: &Status) {
+    for (name, help, value) in [
         (
             "checkpoints",
             "Checkpoints that the node holds",
@@ -121,44 +171,6 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
     ] {
         registry.register(name, help, ConstGauge::new(value));
     }
-    for (name, help, value) in [
-        ("sent_bytes", "Bytes sent to peers", status.bytes_sent),
-        (
-            "received_bytes",
-            "Bytes received from peers",
-            status.bytes_received,
-        ),
-        (
-            "entries_applied",
-            "Executions of entries, repeated ones included",
-            status.entries_applied,
-        ),
-    ] {
-        registry.register(name, help, ConstCounter::new(value));
-    }
-    if let Some(seconds) = status.seconds_since_hub_contact {
-        registry.register(
-            "hub_contact_age_seconds",
-            "Time since a hub was last reached",
-            ConstGauge::new(seconds),
-        );
-    }
-    registry.register(
-        "cpu_seconds",
-        "CPU time of the process",
-        ConstCounter::new(status.usage.cpu_seconds),
-    );
-    registry.register(
-        "http_responses",
-        "Responses of the API",
-        requests.responses.clone(),
-    );
-    registry.register(
-        "http_request_seconds",
-        "Duration of requests, waits included",
-        requests.durations.clone(),
-    );
-    registry
 }
 
 /// Returns Prometheus metrics, also while the node is catching up.

@@ -63,6 +63,39 @@ fn clean_shutdown_keeps_writes_and_only_the_specified_files() {
 }
 
 #[test]
+fn wait_flag_may_precede_the_positional_argument() {
+    let node = TestNode::start_founder();
+    let operation = build_receive("a", "rice", 1).to_string();
+    let receipt = node.run_json(&["write", "--wait", &operation]);
+    assert_eq!(receipt["status"], "confirmed");
+    let id = receipt["id"].as_str().unwrap();
+    assert_eq!(node.run_json(&["receipt", "--wait", id])["id"], id);
+    node.assert_command_fails(&["write", &operation, "--wait", "saved"], b"", "\"saved\"");
+    node.assert_command_fails(&["write", "--file", "-", "--wait", "saved"], b"", "--file");
+    node.assert_command_fails(&["receipt", "--wait"], b"", "ID is missing");
+    assert_eq!(node.count_operations(), 1);
+}
+
+#[test]
+fn waiting_for_status_finds_a_node_that_starts_on_another_address() {
+    let mut node = TestNode::initialize(&["--name", "hub"]);
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let settings = format!("api = \"{}\"", listener.local_addr().unwrap());
+    std::fs::write(node.data_directory().join("kumo.toml"), settings).unwrap();
+    let mut command = node.build_command(&["status", "--wait"]);
+    let child = command
+        .stdout(std::process::Stdio::piped())
+        .spawn()
+        .unwrap();
+    let first_connection = listener.accept().unwrap();
+    node.start(&["--site", "hub"]);
+    drop(first_connection);
+    let output = child.wait_with_output().unwrap();
+    assert!(output.status.success());
+    assert!(String::from_utf8_lossy(&output.stdout).contains("hub (admin"));
+}
+
+#[test]
 fn client_commands_match_the_api() {
     let node = TestNode::start_founder();
     let task = json!({"type": "task.create", "task": "t", "site": "a", "title": "Unload"});

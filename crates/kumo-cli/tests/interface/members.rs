@@ -143,4 +143,21 @@ fn device_that_was_removed_while_offline_uploads_and_downloads_nothing() {
     });
     assert_eq!(hub.get(&path).body["reason"], "writer_revoked");
     assert_eq!(device.get("/v1/kv/secret").status, 404);
+    wait_for_removal_report(&device);
+}
+
+#[test]
+fn device_that_is_removed_while_linked_reports_it() {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("tablet", &["writer"]);
+    assert_eq!(device.get("/v1/status").body["problems"], json!([]));
+    remove_member(&hub, "tablet").expect_ok();
+    wait_for_removal_report(&device);
+}
+
+fn wait_for_removal_report(device: &TestNode) {
+    wait_until("the device reports its removal", || {
+        let text = device.run_text(&["status"], b"");
+        text.contains("Problem: member \"hub\" reports that this node was removed")
+    });
 }

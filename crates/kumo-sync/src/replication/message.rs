@@ -115,6 +115,8 @@ pub struct Status {
     pub quorum_distance: Option<u8>,
     /// That confirmer's leader.
     pub leader: Option<PublicKey>,
+    /// Whether the receiver is a removed member, which gets no checkpoint that would show it.
+    pub is_receiver_removed: bool,
 }
 
 /// One checkpoint and its entries.

@@ -290,8 +290,9 @@ impl Peers {
                     ..self.local
                 },
                 Access::Member => self.local,
-                _ => Status {
+                access => Status {
                     needs_genesis: self.local.needs_genesis,
+                    is_receiver_removed: access == Access::Removed,
                     ..Status::default()
                 },
             };
