@@ -90,7 +90,7 @@ pub struct CertifiedSnapshot {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
     /// The proof of this epoch is missing, or its certificate is of another checkpoint.
-    #[error("the snapshot has no valid proof of the end of epoch {0}")]
+    #[error("there is no valid proof of the end of epoch {0}")]
     EpochProof(u64),
     /// Signatures are not those of a majority.
     #[error(transparent)]
@@ -101,6 +101,21 @@ impl CertifiedSnapshot {
     /// Follows the confirmer set from `genesis`, whose id is `database`, to the manifest's epoch, and
     /// checks that a majority of that set signed the manifest.
     pub fn verify(&self, genesis: &Genesis, database: &DatabaseId) -> Result<(), SnapshotError> {
+        let confirmers = verify_epoch_proofs(genesis, database, &self.epoch_proofs)?;
+        if confirmers.epoch != self.manifest.epoch {
+            return Err(SnapshotError::EpochProof(confirmers.epoch));
+        }
+        let hash = self.manifest.compute_hash();
+        Ok(confirmers.verify_majority(Domain::Snapshot, database, &hash.0, &self.signatures)?)
+    }
+}
+
+/// Follows the confirmer set from `genesis`, whose id is `database`, through one epoch per proof.
+pub fn verify_epoch_proofs(
+    genesis: &Genesis,
+    database: &DatabaseId,
+    proofs: &[EpochProof],
+) -> Result<ConfirmerSet, SnapshotError> {
         let mut keys_by_name = BTreeMap::new();
         for member in &genesis.members {
             apply_change(&mut keys_by_name, &Change::Put(member.clone()));
@@ -109,7 +124,7 @@ impl CertifiedSnapshot {
         for EpochProof {
             checkpoint,
             certificate,
-        } in &self.epoch_proofs
+        } in proofs
         {
             certificate.verify(database, &confirmers)?;
             checkpoint
@@ -129,12 +144,7 @@ impl CertifiedSnapshot {
             }
             confirmers = next;
         }
-        if confirmers.epoch != self.manifest.epoch {
-            return Err(SnapshotError::EpochProof(confirmers.epoch));
-        }
-        let hash = self.manifest.compute_hash();
-        Ok(confirmers.verify_majority(Domain::Snapshot, database, &hash.0, &self.signatures)?)
-    }
+Ok(confirmers)
 }
 
 /// Applies `change` to the current confirmers. Changes that are skipped between two proofs do not

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kumo_chain::{ChainState, Change, ChangeError, Genesis};
+use kumo_chain::{Change, ChangeError, Genesis};
 use kumo_log::{DatabaseId, EntryId, Hash, Keypair, PublicKey};
 use kumo_store::{StoreError, SyncJob, SyncResult};
-use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
 use kumo_view::{Reason, ViewError};
 
 use crate::{ExportCursor, Replica, Status};
@@ -107,8 +107,8 @@ pub enum Output {
         /// The answer.
         reply: Result<Reply, RequestError>,
     },
-    /// Gives the membership, first when it is known and then after each change.
-    MembershipChanged(ChainState),
+    /// Gives the members, first when they are known and then after each change.
+    MembershipChanged(MemberSet),
     /// Says whether reads may be served, first at open and then after each change.
     Readable(bool),
 }

@@ -23,6 +23,7 @@ mod interface;
 mod links;
 mod local_logs;
 mod marker;
+mod member_updates;
 mod membership;
 mod quotas;
 mod readiness;
@@ -32,6 +33,7 @@ mod snapshots;
 mod status;
 mod writes;
 
+pub use member_updates::collect_members;
 pub use bundle::ExportCursor;
 pub use interface::{
     Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_chain::{ChainState, Genesis};
+use kumo_chain::Genesis;
 use kumo_log::{PublicKey, codec};
 use kumo_sync::{
     replication::{Access, Message, Status},
@@ -18,7 +18,7 @@ const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
 
 impl Replica {
     pub(crate) fn add_link(&mut self, link: LinkId, key: PublicKey, kind: LinkKind) {
-        let access = Access::of(self.storage.chain().map(ChainState::membership), &key);
+        let access = self.member_updates.get_access(self.storage.chain(), &key);
         self.peers.insert(self.now(), link, key, kind, access);
     }
 
@@ -28,6 +28,7 @@ impl Replica {
         self.exchange.remove_link(link);
         self.checkpoint_intake.remove_link(link);
         self.snapshots.remove_link(link);
+        self.member_updates.remove_link(link);
     }
 
     /// Closes a link whose peer broke the protocol or exhausted its quota.
@@ -133,6 +134,7 @@ impl Replica {
         if let Some(chain) = self.storage.chain() {
             self.peers.supply_genesis(chain.genesis());
         }
+        self.send_member_updates();
         self.record_hub_contact();
         self.close_idle_unknown_links();
     }

@@ -14,7 +14,7 @@ use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
-    healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
+    healing::Healing, history_repair::HistoryRepair, marker::MarkerState, member_updates::MemberUpdates,
     membership::MembershipRequests, readiness::Readiness, snapshots::Snapshots, status::Counters,
     writes::OwnLogs,
 };
@@ -44,6 +44,7 @@ pub struct Replica {
     pub(crate) fork_search: ForkSearch,
     pub(crate) forks: Forks,
     pub(crate) history_repair: HistoryRepair,
+    pub(crate) member_updates: MemberUpdates,
     pub(crate) membership_requests: MembershipRequests,
     pub(crate) own_logs: OwnLogs,
     pub(crate) readiness: Readiness,
@@ -106,6 +107,7 @@ impl Replica {
             entry_intake: EntryIntake::default(),
             fork_search: ForkSearch::default(),
             history_repair: HistoryRepair::default(),
+            member_updates: MemberUpdates::default(),
             membership_requests: MembershipRequests::default(),
             outputs: VecDeque::from([Output::Readable(false)]),
             is_target_stale: false,
@@ -237,10 +239,9 @@ impl Replica {
         }
         if self.reported_effect_count != Some(chain.last_effect_count()) {
             self.reported_effect_count = Some(chain.last_effect_count());
-            self.peers.update_access(chain.membership());
             self.exchange
                 .set_confirmer(chain.confirmers().find_index(&self.key).is_some());
-            self.outputs.push_back(Output::MembershipChanged(chain));
+            self.report_members();
         }
         self.confirmation.progress_at = self.now();
         self.entry_intake.has_stale_sessions = true;

@@ -6,21 +6,25 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use super::probe::{ProbeConfig, ProbeKind, Probes};
 use super::statistics::Samples;
-use super::wait_until_quiet;
+use super::{run_on_new_cluster, wait_until_quiet};
 use crate::client::Status;
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
-use crate::tasks::{map_concurrently, run_command};
+use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, compare_digests, verify_cluster};
-use crate::workload::{StandardWorkload, Workload};
+use crate::workload::{OperationLines, StandardWorkload, Workload};
 
 const WRITE_RATE: u32 = 28;
+/// What is written between two runs: more than the snapshot interval, so that no run finds the
+/// snapshot that an earlier one made the residents build.
+const OPERATIONS_BETWEEN_RUNS: usize = 100_000;
 /// How long confirmation latency is measured before the devices join, for comparison.
 const WARMUP_DURATION: Duration = Duration::from_secs(3);
 
@@ -45,6 +49,12 @@ pub struct BootstrapArgs {
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Number of measurements on the one history.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    runs: u8,
+    /// Precedes each run by one with unshaped links.
+    #[arg(long)]
+    compare_unshaped: bool,
     /// Compares the digests of all nodes, but does not replay the history, which takes minutes.
     #[arg(long)]
     digests_only: bool,
@@ -61,7 +71,14 @@ pub struct BootstrapArgs {
 #[derive(Serialize)]
 struct BootstrapReport {
     verified: bool,
+    runs: Vec<RunReport>,
+}
+
+#[derive(Serialize)]
+struct RunReport {
     history_length: u64,
+    /// Whether the links were those of `--links`.
+    is_shaped: bool,
     /// Empty devices in camps that have a resident device.
     camp_join: JoinReport,
     /// Empty devices in a camp that has no other, so that everything crosses its uplink.
@@ -85,6 +102,7 @@ struct JoinReport {
     bytes_received: u64,
     /// What the joining devices together exchanged with other sites.
     uplink_bytes: u64,
+    cpu_seconds: f64,
     entries_applied: u64,
     peak_rss_bytes: u64,
     disk_bytes: u64,
@@ -112,40 +130,70 @@ impl BootstrapArgs {
             self.camps,
             self.camps.saturating_mul(camp_size),
         )?;
+        let later_count = (self.list_shapings().len() - 1) * OPERATIONS_BETWEEN_RUNS;
+        let operation_count = self.operations.saturating_add(later_count);
         let workload =
-            super::create_fleet_workload(self.seed, self.camps, self.operations, self.items)?;
-        let (directory, links) = (self.directory.clone(), self.links.build_profile());
-        let report = run_command(async {
-            let cluster = Cluster::create_new(ClusterConfig {
-                directory,
-                links,
-                ..ClusterConfig::new(plan)?
-            })?;
+            super::create_fleet_workload(self.seed, self.camps, operation_count, self.items)?;
+        let config = ClusterConfig {
+            directory: self.directory.clone(),
+            links: self.links.build_profile(),
+            ..ClusterConfig::new(plan)?
+        };
+        let report = run_on_new_cluster(config, self.timeout_seconds, async |cluster| {
             let is_resident = |node: &usize| (node - self.confirmers).is_multiple_of(camp_size);
             let (residents, joiners) = cluster.list_devices().partition(is_resident);
-            let saved = SavedOperations::default();
             let benchmark = Benchmark {
                 args: &self,
                 cluster: cluster.clone(),
                 workload,
-                saved,
+                saved: SavedOperations::default(),
                 residents,
                 joiners,
             };
-            let timeout = Duration::from_secs(self.timeout_seconds.into());
-            cluster
-                .supervise(cluster.run_stage(timeout, "the benchmark", benchmark.measure()))
-                .await
+            benchmark.measure().await
         })?;
         print_result(is_json, &report, &report)
+    }
+
+    /// Whether the links are shaped, for each run.
+    fn list_shapings(&self) -> Vec<bool> {
+        let shapings = match self.compare_unshaped {
+            true => &[false, true][..],
+            false => &[true],
+        };
+        shapings.repeat(self.runs.into())
     }
 }
 
 impl Benchmark<'_> {
     async fn measure(&self) -> anyhow::Result<BootstrapReport> {
+        self.write_initial_stock().await?;
+        let open_stream = |index| -> OperationLines {
+            Box::new(self.workload.generate_device(index).map(Ok))
+        };
+        let streams = (0..self.residents.len()).map(open_stream);
+        let streams: Vec<_> = streams.map(|lines| Arc::new(Mutex::new(lines))).collect();
+        let (mut runs, mut operation_count) = (Vec::new(), self.args.operations);
+        for is_shaped in self.args.list_shapings() {
+            self.wipe_nodes(&self.joiners)?;
+            let history_length = self.write_history(&streams, operation_count).await?;
+            runs.push(self.measure_run(history_length, is_shaped).await?);
+            operation_count = OPERATIONS_BETWEEN_RUNS;
+        }
+        print_step("verifying");
+        match self.args.digests_only {
+            true => drop(compare_digests(&self.cluster).await?),
+            false => drop(verify_cluster(&self.cluster, &self.saved).await?),
+        }
+        Ok(BootstrapReport {
+            verified: true,
+            runs,
+        })
+    }
+
+    async fn measure_run(&self, history_length: u64, is_shaped: bool) -> anyhow::Result<RunReport> {
         let (cluster, resident) = (&self.cluster, self.residents[0]);
-        let history_length = self.write_history().await?;
-        cluster.get_emulator().set_shaping(true);
+        cluster.get_emulator().set_shaping(is_shaped);
         let config = ProbeConfig {
             nodes: self.residents.clone(),
             write_rate: WRITE_RATE,
@@ -171,10 +219,8 @@ impl Benchmark<'_> {
         print_step("one camp's devices are wiped, and join through the uplink");
         let camp_joiners = &self.joiners[..self.args.joiners_per_camp];
         let length = compare_digests(cluster).await?.length;
-        cluster.stop_nodes(camp_joiners.iter().copied().chain([resident]));
-        for &node in camp_joiners {
-            std::fs::remove_dir_all(cluster.get_nodes()[node].data_directory.join("data"))?;
-        }
+        cluster.stop_nodes([resident]);
+        self.wipe_nodes(camp_joiners)?;
         let uplink_join = self.measure_join(camp_joiners, length).await?;
 
         print_step("restarting a device and a hub");
@@ -185,14 +231,10 @@ impl Benchmark<'_> {
         let (resident_disk_bytes, hub_disk_bytes) =
             (self.measure_disk(resident), self.measure_disk(0));
         cluster.get_emulator().set_shaping(false);
-        print_step("verifying");
-        match self.args.digests_only {
-            true => drop(compare_digests(cluster).await?),
-            false => drop(verify_cluster(cluster, &self.saved).await?),
-        }
-        Ok(BootstrapReport {
-            verified: true,
+        compare_digests(cluster).await?;
+        Ok(RunReport {
             history_length,
+            is_shaped,
             camp_join,
             uplink_join,
             confirm_latency_ms_p99: get_p99(&join_period),
@@ -204,28 +246,52 @@ impl Benchmark<'_> {
         })
     }
 
-    /// Returns the confirmed length that the hubs and the residents then have.
-    async fn write_history(&self) -> anyhow::Result<u64> {
-        let cluster = &self.cluster;
+    /// Stops `nodes`, and removes everything but their identities and settings.
+    fn wipe_nodes(&self, nodes: &[usize]) -> anyhow::Result<()> {
+        self.cluster.stop_nodes(nodes.iter().copied());
+        for &node in nodes {
+            let path = self.cluster.get_nodes()[node].data_directory.join("data");
+            if path.exists() {
+                std::fs::remove_dir_all(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_initial_stock(&self) -> anyhow::Result<()> {
         print_step("writing the initial stock");
-        cluster.start_hubs().await?;
-        let admin = cluster.get_client(0);
+        self.cluster.start_hubs().await?;
+        let admin = self.cluster.get_client(0);
         self.saved
             .write_confirmed(admin, self.workload.open_setup()?)
             .await?;
-        let length = admin.get_digest().await?.length;
-        cluster.start_nodes(self.residents.iter().copied()).await?;
+        let residents = self.residents.iter().copied();
+        self.cluster.start_nodes(residents).await
+    }
+
+    /// Writes the next `operation_count` operations of `streams`, one of which belongs to each
+    /// resident. Returns the confirmed length that the hubs and the residents then have.
+    async fn write_history(
+        &self,
+        streams: &[Arc<Mutex<OperationLines>>],
+        operation_count: usize,
+    ) -> anyhow::Result<u64> {
+        let cluster = &self.cluster;
         let running_nodes = || cluster.list_hubs().chain(self.residents.iter().copied());
+        let length = cluster.get_client(0).get_digest().await?.length;
         cluster
             .wait_for_confirmed_length(running_nodes(), length)
             .await?;
-        print_step(format_args!("writing {} operations", self.args.operations));
-        let write = |(index, &node): (usize, &usize)| {
+        print_step(format_args!("writing {operation_count} operations"));
+        let write = |(stream, &node): (&Arc<Mutex<OperationLines>>, &usize)| {
             let (client, saved) = (cluster.get_client(node).clone(), self.saved.clone());
-            let lines = Box::new(self.workload.generate_device(index).map(Ok));
+            let stream = stream.clone();
+            let lines = std::iter::from_fn(move || stream.lock().next());
+            let lines = Box::new(lines.take(operation_count.div_ceil(streams.len())));
             async move { saved.write_confirmed(&client, lines).await }
         };
-        let counts = map_concurrently(self.residents.iter().enumerate(), usize::MAX, write).await?;
+        let writers = streams.iter().zip(&self.residents);
+        let counts = map_concurrently(writers, usize::MAX, write).await?;
         let length = length + counts.iter().sum::<u64>();
         cluster
             .wait_for_confirmed_length(running_nodes(), length)
@@ -257,6 +323,7 @@ impl Benchmark<'_> {
             seconds_max: seconds.get_max(),
             bytes_received: get_max(|status| status.bytes_received),
             uplink_bytes: count_uplink_bytes() - earlier_uplink_bytes,
+            cpu_seconds: (statuses.iter().map(|status| status.cpu_seconds)).fold(0.0, f64::max),
             entries_applied: get_max(|status| status.entries_applied),
             peak_rss_bytes: get_max(|status| status.peak_rss_bytes),
             disk_bytes: nodes
@@ -310,13 +377,14 @@ impl fmt::Display for JoinReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             formatter,
-            "{} devices, p50 {:.2} s, max {:.2} s; {:.1} MB received, {:.1} MB over uplinks, {} entries replayed, {:.0} MB RSS, {:.0} MB disk",
+            "{} devices, p50 {:.2} s, max {:.2} s; {:.1} MB received, {:.1} MB over uplinks, {} entries replayed, {:.2} CPU s, {:.0} MB RSS, {:.0} MB disk",
             self.device_count,
             self.seconds_p50,
             self.seconds_max,
             to_megabytes(self.bytes_received),
             to_megabytes(self.uplink_bytes),
             self.entries_applied,
+            self.cpu_seconds,
             to_megabytes(self.peak_rss_bytes),
             to_megabytes(self.disk_bytes),
         )
@@ -325,11 +393,17 @@ impl fmt::Display for JoinReport {
 
 impl fmt::Display for BootstrapReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "{} entries of history, verified.\n",
-            self.history_length
-        )?;
+        for run in &self.runs {
+            writeln!(formatter, "{run}\n")?;
+        }
+        write!(formatter, "Verified.")
+    }
+}
+
+impl fmt::Display for RunReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let links = if self.is_shaped { "" } else { ", unshaped" };
+        writeln!(formatter, "{} entries of history{links}", self.history_length)?;
         writeln!(formatter, "Join from the camp  {}", self.camp_join)?;
         writeln!(formatter, "Join from a hub     {}", self.uplink_join)?;
         let (during, before) = (

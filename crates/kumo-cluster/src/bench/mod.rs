@@ -9,12 +9,14 @@ pub mod threads;
 mod throughput;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::launcher::Cluster;
+use crate::launcher::{Cluster, ClusterConfig};
+use crate::tasks::run_command;
 use crate::output::{print_result, print_step};
 use crate::workload::{StandardWorkload, WorkloadArgs, write_workload};
 
@@ -75,6 +77,20 @@ impl BenchCommand {
             }
         }
     }
+}
+
+/// Creates a cluster from `config`, and runs `measure` on it for at most `timeout_seconds`.
+fn run_on_new_cluster<R>(
+    config: ClusterConfig,
+    timeout_seconds: u32,
+    measure: impl AsyncFnOnce(&Arc<Cluster>) -> anyhow::Result<R>,
+) -> anyhow::Result<R> {
+    run_command(async {
+        let cluster = Cluster::create_new(config)?;
+        let timeout = Duration::from_secs(timeout_seconds.into());
+        let stage = cluster.run_stage(timeout, "the benchmark", measure(&cluster));
+        cluster.supervise(stage).await
+    })
 }
 
 /// The standard workload with `operation_count` operations from `writer_count` devices, and no backlog.

@@ -3,19 +3,18 @@
 use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::ensure;
 use serde::Serialize;
 use tokio::time::Instant;
 
 use super::statistics::Samples;
-use super::wait_until_quiet;
+use super::{run_on_new_cluster, wait_until_quiet};
 use crate::client::{NodeClient, Status};
 use crate::emulator::LinkArgs;
 use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
 use crate::output::{print_result, print_step};
-use crate::tasks::{map_concurrently, run_command};
+use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, read_batch, verify_cluster};
 use crate::workload::{OperationLines, StandardWorkload, Workload};
 
@@ -72,22 +71,13 @@ impl ThroughputArgs {
         let plan = ClusterPlan::new(self.confirmers, self.devices, self.devices)?;
         let workload =
             super::create_fleet_workload(self.seed, self.devices, self.operations, self.items)?;
-        let (directory, links) = (self.directory.clone(), self.links.build_profile());
-        let report = run_command(async {
-            let cluster = Cluster::create_new(ClusterConfig {
-                directory,
-                links,
-                ..ClusterConfig::new(plan)?
-            })?;
-            let timeout = Duration::from_secs(self.timeout_seconds.into());
-            cluster
-                .supervise(cluster.run_stage(
-                    timeout,
-                    "the benchmark",
-                    self.measure(&cluster, &workload),
-                ))
-                .await
-        })?;
+        let config = ClusterConfig {
+            directory: self.directory.clone(),
+            links: self.links.build_profile(),
+            ..ClusterConfig::new(plan)?
+        };
+        let measure = async |cluster: &_| self.measure(cluster, &workload).await;
+        let report = run_on_new_cluster(config, self.timeout_seconds, measure)?;
         let text = format!(
             "{:.0} operations per second confirmed on {} hubs ({} in {:.2} s), verified.\n\
              CPU per operation: {:.2} µs per hub, {:.2} µs per device",

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering;
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
-use kumo_chain::{ChainState, Role};
 use kumo_log::PublicKey;
 use kumo_replica::{Input, Job, Output, Replica, RequestId};
 use kumo_store::SyncJob;
@@ -150,7 +149,7 @@ impl Core {
                         let _ = reply_sender.send(reply);
                     }
                 }
-                Output::MembershipChanged(chain) => self.update_members(&chain),
+                Output::MembershipChanged(members) => self.update_members(members),
                 Output::Readable(is_readable) => {
                     self.shared.is_readable.store(is_readable, Ordering::SeqCst);
                     self.shared.changes.send_replace(());
@@ -159,8 +158,7 @@ impl Core {
         }
     }
 
-    fn update_members(&self, chain: &ChainState) {
-        let members = collect_members(chain);
+    fn update_members(&self, members: MemberSet) {
         if self
             .duplicate_key
             .is_some_and(|key| members.confirmers.contains(&key))
@@ -172,17 +170,5 @@ impl Core {
             ));
         }
         self.transport.set_members(members);
-    }
-}
-
-/// The current members of `chain`, as the transport needs them.
-pub(super) fn collect_members(chain: &ChainState) -> MemberSet {
-    let membership = chain.membership();
-    MemberSet {
-        members: membership.members().map(|member| member.key).collect(),
-        confirmers: membership
-            .get_keys_with_role(Role::Confirmer)
-            .into_iter()
-            .collect(),
     }
 }

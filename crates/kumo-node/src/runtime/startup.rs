@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 
-use kumo_replica::{Input, Job, Replica, ReplicaConfig};
+use kumo_replica::{Input, Job, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
 use kumo_store::{
     BootMarker, DiskFileSystem, FileBootMarker, MemoryBootMarker, Storage, StorageConfig, SyncJob,
@@ -16,7 +16,7 @@ use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::core_thread::{Core, collect_members};
+use super::core_thread::Core;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };

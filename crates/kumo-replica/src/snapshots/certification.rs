@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{CertifiedSnapshot, EpochProof, ManifestSignature};
+use kumo_chain::{CertifiedSnapshot, ChainState, EpochProof, ManifestSignature};
 use kumo_log::{Hash, PublicKey};
 use kumo_sync::{
     snapshot::{SharedSnapshot, SnapshotMessage, send_message},
@@ -169,20 +169,20 @@ impl Replica {
         Some(CertifiedSnapshot {
             manifest: built.manifest.clone(),
             signatures,
-            epoch_proofs: self.collect_epoch_proofs(built)?,
+            epoch_proofs: self.collect_epoch_proofs(&built.chain)?,
             byte_count: built.byte_count,
         })
     }
 
     /// Extends the proofs of the newest snapshot by those of later epochs, from the history.
-    fn collect_epoch_proofs(&self, built: &BuiltSnapshot) -> Option<Vec<EpochProof>> {
+    pub(crate) fn collect_epoch_proofs(&self, chain: &ChainState) -> Option<Vec<EpochProof>> {
         let mut proofs = self
             .snapshots
             .newest
             .as_ref()
             .map(|newest| newest.epoch_proofs.clone())
             .unwrap_or_default();
-        let epoch_starts = built.chain.membership().list_epoch_starts();
+        let epoch_starts = chain.membership().list_epoch_starts();
         proofs.truncate(epoch_starts.len());
         for first_index in &epoch_starts[proofs.len()..] {
             let (checkpoint, certificate) =

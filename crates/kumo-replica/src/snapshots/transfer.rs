@@ -56,6 +56,7 @@ impl Replica {
             SnapshotMessage::ChunkRequest(hashes) if is_member => {
                 self.snapshots.uploads.handle_request(link, hashes)
             }
+            SnapshotMessage::Members(update) => self.handle_member_update(link, key, update),
             SnapshotMessage::Signature(signature) => self.handle_manifest_signature(key, signature),
             SnapshotMessage::OutcomeRequest {
                 return_path,

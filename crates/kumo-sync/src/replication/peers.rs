@@ -191,10 +191,10 @@ impl Peers {
         })
     }
 
-    /// Derives every peer's access from `membership`.
-    pub fn update_access(&mut self, membership: &Membership) {
+    /// Sets every peer's access to what `get_access` returns for its key.
+    pub fn update_access(&mut self, get_access: impl Fn(&PublicKey) -> Access) {
         for peer in self.peers.values_mut() {
-            let access = Access::of(Some(membership), &peer.key);
+            let access = get_access(&peer.key);
             if access != peer.access {
                 (peer.access, peer.sent_status) = (access, None);
             }

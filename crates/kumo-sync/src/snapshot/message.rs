@@ -1,9 +1,9 @@
 //! The messages that move snapshots, and the outcomes that a snapshot skips.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use kumo_chain::{CertifiedSnapshot, ManifestSignature};
+use kumo_chain::{CertifiedSnapshot, EpochProof, ManifestSignature};
 use kumo_log::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,21 @@ pub enum SnapshotMessage {
         /// The signature of `outcomes`.
         signature: Signature,
     },
+    /// From a confirmer to a device that lacks membership changes, once per link.
+    Members(MemberUpdate),
+}
+
+/// How the current members differ from those in the receiver's last checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberUpdate {
+    /// The checkpoint count from which the members are these.
+    pub checkpoint_count: u64,
+    /// One proof for each earlier epoch. They show that the sender is a confirmer.
+    pub epoch_proofs: Vec<EpochProof>,
+    /// The keys that have become members.
+    pub added: BTreeSet<PublicKey>,
+    /// The keys that have been removed.
+    pub removed: BTreeSet<PublicKey>,
 }
 
 impl SnapshotMessage {

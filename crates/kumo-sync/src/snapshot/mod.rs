@@ -15,7 +15,7 @@ use std::sync::Arc;
 use kumo_chain::CertifiedSnapshot;
 
 pub use downloads::Downloads;
-pub use message::{SnapshotMessage, Supply};
+pub use message::{MemberUpdate, SnapshotMessage, Supply};
 pub use uploads::{Inventory, ReplayLimits, Uploads};
 
 use crate::{

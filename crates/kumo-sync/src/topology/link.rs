@@ -40,6 +40,9 @@ pub struct MemberSet {
     pub members: BTreeSet<PublicKey>,
     /// The confirmers of the current epoch.
     pub confirmers: BTreeSet<PublicKey>,
+    /// Whether only a confirmer's update lists this node, and none of its checkpoints. It can then
+    /// relay nothing, and leaves its site's uplink to any node that can.
+    pub is_bootstrapping: bool,
 }
 
 /// Where a node accepts connections, as `HOST:PORT`.

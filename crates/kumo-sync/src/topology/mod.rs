@@ -82,8 +82,7 @@ pub struct Topology {
 impl Topology {
     /// Creates the state of a node with no links and no addresses.
     pub fn new(key: PublicKey, site: SiteId, members: MemberSet) -> Self {
-        let address = None;
-        let node = Hop { key, site, address };
+        let node = Hop { key, site, address: None, is_bootstrapping: members.is_bootstrapping };
         Self {
             route: Route::start_group(node.clone()),
             node,
@@ -121,6 +120,7 @@ impl Topology {
     /// Replaces the members and confirmers.
     pub fn set_members(&mut self, members: MemberSet) {
         if members != self.members {
+            self.node.is_bootstrapping = members.is_bootstrapping;
             self.members = members;
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
@@ -373,6 +373,7 @@ impl Topology {
             key: state.peer,
             site: self.targets.by_address.get(address)?.site?,
             address: None,
+            is_bootstrapping: false,
         };
         Some(Route {
             group: Group::Majority,

@@ -28,6 +28,7 @@ pub(super) struct Hop {
     pub key: PublicKey,
     pub site: SiteId,
     pub address: Option<Address>,
+    pub is_bootstrapping: bool,
 }
 
 /// Identifies a set of nodes that are known to be connected. A smaller value is a better group.
@@ -58,8 +59,9 @@ pub(super) struct Rank {
     relay_index: usize,
     /// Set if the route would make the device a relay, which it becomes only for a real gain.
     is_new_relay: bool,
-    /// Of two relays that meet, the one with the smaller key keeps its uplink.
-    relay_key: Option<PublicKey>,
+    /// Of two relays that meet, one that is not bootstrapping keeps its uplink, or else the one with
+    /// the smaller key.
+    relay_order: Option<(bool, PublicKey)>,
     path_length: usize,
 }
 
@@ -109,11 +111,12 @@ impl Route {
             group: self.group,
             relay_index: relay.unwrap_or(self.path.len()),
             is_new_relay: relay.is_none() && !is_relay,
-            relay_key: match relay {
+            relay_order: match relay {
                 Some(0) => None,
-                Some(index) => Some(self.path[index].key),
-                None => Some(node.key),
-            },
+                Some(index) => Some(&self.path[index]),
+                None => Some(node),
+            }
+            .map(|relay| (relay.is_bootstrapping, relay.key)),
             path_length: self.path.len(),
         })
     }
