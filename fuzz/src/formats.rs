@@ -125,6 +125,12 @@ pub fn check_snapshot_chunk(input: &[u8]) {
         bytes.extend(codec::encode(&(length, length)));
         bytes.extend_from_slice(column);
     }
-    let chunk = Chunk::decompress(&bytes, &hash).unwrap();
+    let result = Chunk::decompress(&bytes, &hash);
+    // With this many columns the last 48 are joined, which gives another hash.
+    assert_eq!(result.is_err(), columns.len() == 57);
+    let Ok(chunk) = result else {
+        return;
+    };
+    assert_eq!(Chunk::decompress(&chunk.compress(), &hash).as_ref(), Ok(&chunk));
     let _ = chunk.visit_rows(|_, _| Ok::<_, DecodeError>(()));
 }

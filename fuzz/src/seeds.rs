@@ -247,7 +247,7 @@ fn export_bundle(network: &mut Network) -> Vec<u8> {
 fn generate_chunks(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
     let mut chunker = RowChunker::default();
     for (index, value) in operations.iter().enumerate() {
-        chunker.push_row(
+        let _ = chunker.push_row(
             format!("s{index:03}").as_bytes(),
             &value[..value.len().min(index)],
         );

@@ -8,7 +8,7 @@ use std::{
 use kumo_log::{DecodeError, Hash, codec};
 use kumo_order::EntryLocation;
 use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
     execution::{ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_COUNT, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
+    snapshot::ChangedRanges,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -71,6 +72,7 @@ pub(crate) struct ConfirmedView {
     /// Whether the cache has every row of the view in `layers`, so that other keys are in the store only.
     is_cache_complete: bool,
     tracker: ChangeTracker,
+    changed_ranges: Arc<Mutex<ChangedRanges>>,
 }
 
 impl ConfirmedView {
@@ -85,12 +87,14 @@ impl ConfirmedView {
             executor: Executor::new(application),
             is_cache_complete: true,
             tracker: ChangeTracker::default(),
+            changed_ranges: Arc::default(),
         }
     }
 
     /// Returns to the state of the store.
     pub fn reload(&mut self) -> Result<(), ViewError> {
         self.captured.clear();
+        self.changed_ranges.lock().record_replacement();
         self.layers = LayerList::default();
         self.drop_cache();
         let metadata = self.store.snapshot().get(METADATA_KEY)?;
@@ -125,7 +129,7 @@ impl ConfirmedView {
             point,
             rows: Arc::downgrade(&rows),
         });
-        ConfirmedCapture { point, rows }
+        ConfirmedCapture { point, rows, changes: self.changed_ranges.clone(), number: self.changed_ranges.lock().record_capture() }
     }
 
     pub fn unflushed_entry_count(&self) -> u64 {
@@ -218,6 +222,7 @@ impl ConfirmedView {
 
     pub fn push_changes(&mut self, changes: RowChanges) {
         self.point.digest.view_hash += changes.hash_change;
+        self.changed_ranges.lock().record_changes(&changes.layer);
         self.layers.push(changes.layer);
     }
 

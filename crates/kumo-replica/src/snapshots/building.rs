@@ -1,21 +1,30 @@
 //! When and how a node turns a candidate into chunks.
 
-use std::{convert::Infallible, ops::ControlFlow, time::Duration};
+use std::{convert::Infallible, time::Duration};
 
 use kumo_chain::{ChainState, Manifest};
 use kumo_log::{Hash, codec};
 use kumo_store::{
     HistoryReader,
-    snapshot::{Chunk, RowChunker, SnapshotStore, split_chain_state},
+    snapshot::{SnapshotStore, split_chain_state},
 };
-use kumo_view::{ConfirmedCapture, Rows, ViewError};
+use kumo_view::{ConfirmedPoint, RowChunkBuilder, ViewError};
 
 use super::get_count;
+use kumo_sync::snapshot::SharedSnapshot;
 use crate::Replica;
 
-/// After a build, a confirmer starts none of a minor candidate for this long per row, which is several
-/// times what a row costs. The measured time would grow with the machine's load, and differ between hubs.
-const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_nanos(1500);
+/// After a build, a confirmer starts none of a minor candidate for this long per scanned row, which is
+/// about 15 times what a row costs. The measured time would grow with the machine's load, and differ
+/// between hubs.
+const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
+
+/// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
+struct Build {
+    point: ConfirmedPoint,
+    rows: RowChunkBuilder,
+    started_at: Duration,
+}
 
 /// A snapshot whose chunks this node has computed and stored.
 pub(super) struct BuiltSnapshot {
@@ -30,21 +39,19 @@ impl Replica {
         if self.snapshots.is_job_running || self.snapshots.needs_repair {
             return;
         }
-        let newest = self.snapshots.newest.clone();
-        let unstored =
-            newest.filter(|newest| get_count(newest) > self.snapshots.get_intact_count());
-        if let Some(newest) = unstored {
-            if self.snapshots.has_chunks(&newest)
-                && get_count(&newest) <= self.get_checkpoint_count()
+        let target = self.snapshots.copy_target.clone();
+        if let Some(target) = target {
+            if self.snapshots.has_chunks(&target)
+                && get_count(&target) <= self.get_checkpoint_count()
             {
-                return self.commit_snapshot(newest);
+                return self.commit_snapshot(target);
             }
-            if self.is_copy_due(&newest.manifest) {
-                return self.start_build(get_count(&newest));
+            if self.is_copy_due(&target.manifest) {
+                return self.start_build(get_count(&target), Some(target));
             }
         }
         if let Some(checkpoint_count) = self.select_uncertified_candidate() {
-            self.start_build(checkpoint_count);
+            self.start_build(checkpoint_count, None);
         }
     }
 
@@ -52,13 +59,13 @@ impl Replica {
     /// often replaces it, but cannot wait forever: a capture keeps memory and files alive.
     fn is_copy_due(&mut self, manifest: &Manifest) -> bool {
         let snapshots = &self.snapshots;
-        let Some(candidate) = snapshots.candidates.find(manifest) else {
+        let Some(candidate) = snapshots.candidates.find(manifest.checkpoint_count) else {
             return false;
         };
         let unpruned_length = manifest
             .confirmed_length
             .saturating_sub(snapshots.get_committed_length());
-        let max_unpruned_length = 2 * snapshots.candidates.get_major_interval();
+        let max_unpruned_length = 2 * snapshots.candidates.get_view_interval();
         let idle_at = candidate.captured_at
             + snapshots
                 .config
@@ -95,95 +102,100 @@ impl Replica {
         major_count.or(self.is_due(build_at).then_some(last_count))
     }
 
-    fn start_build(&mut self, checkpoint_count: u64) {
-        let snapshots = &self.snapshots;
-        let mut candidates = snapshots.candidates.list.iter();
-        let Some(candidate) = candidates.find(|other| other.checkpoint_count() == checkpoint_count)
-        else {
+    /// Builds the candidate at `checkpoint_count`, in order to sign it or as a copy of `certified`.
+    fn start_build(&mut self, checkpoint_count: u64, certified: Option<SharedSnapshot>) {
+        let Some(candidate) = self.snapshots.candidates.find(checkpoint_count) else {
             return;
         };
-        let certified = snapshots
-            .newest
-            .clone()
-            .filter(|newest| get_count(newest) == checkpoint_count);
-        let (capture, history, started_at) = (
-            candidate.capture.clone(),
-            self.storage.history().clone(),
-            self.now(),
-        );
-        let work = move |store| Ok::<_, Infallible>(build_snapshot(&store, &history, &capture));
-        self.start_chunk_job(certified.clone(), work, move |replica, built| {
-            let built = match built {
- Ok(built) => built,
- Err(error) => {
-   // The view or the history may be damaged, so the snapshot is downloaded if it is needed.
-   replica.snapshots.candidates.list.retain(|other| other.checkpoint_count() != checkpoint_count);
-   return replica.postpone_snapshots(&error);
- }
-};
-let now = replica.now();
-            tracing::debug!(confirmed_length = built.manifest.confirmed_length, duration = ?(now - started_at), "built a snapshot");
+        let build = Build {
+            point: candidate.capture.point,
+            rows: RowChunkBuilder::new(candidate.capture.clone()),
+            started_at: self.now(),
+        };
+        self.continue_build(build, certified);
+    }
+
+    fn continue_build(&mut self, mut build: Build, certified: Option<SharedSnapshot>) {
+        let (history, chunk_count) = (self.storage.history().clone(), build.rows.built().hashes.len());
+        let work = move |store| {
+            let result = build.run_step(&store, &history);
+            Ok::<_, Infallible>((build, result))
+        };
+        self.start_chunk_job(certified.clone(), work, move |replica, (build, result)| {
             let snapshots = &mut replica.snapshots;
-            snapshots.certification.next_minor_build_at = now + MINOR_BUILD_PAUSE_PER_ROW.mul_f64(built.manifest.row_count as f64);
-            snapshots.candidates.row_count = built.manifest.row_count;
-            let candidates = snapshots.candidates.list.iter_mut();
-            for candidate in candidates.filter(|other| other.checkpoint_count() <= checkpoint_count) {
-                candidate.is_built = true;
-            }
-            match certified {
-                Some(certified) if certified.manifest == built.manifest => replica.commit_snapshot(certified),
-                Some(_) => replica.record_divergence(checkpoint_count),
-                None => replica.sign_snapshot(built),
+            match result {
+                Ok(None) => {
+                    snapshots.stored_chunks.extend(build.rows.built().hashes.iter().skip(chunk_count));
+                    replica.continue_build(build, certified);
+                }
+                Ok(Some(built)) => replica.finish_build(&build, built, certified),
+                Err(error) => {
+                    // The view or the history may be damaged, so the snapshot is downloaded if it is needed.
+                    let candidates = &mut snapshots.candidates.list;
+                    candidates.retain(|other| other.capture.point != build.point);
+                    replica.postpone_snapshots(&error);
+                }
             }
         });
     }
+
+    fn finish_build(&mut self, build: &Build, built: BuiltSnapshot, certified: Option<SharedSnapshot>) {
+        let (now, checkpoint_count) = (self.now(), built.manifest.checkpoint_count);
+        let scanned_row_count = build.rows.built().scanned_row_count;
+        tracing::info!(
+            confirmed_length = built.manifest.confirmed_length,
+            row_count = built.manifest.row_count,
+            scanned_row_count,
+            duration = ?(now - build.started_at),
+            "built a snapshot"
+        );
+        let snapshots = &mut self.snapshots;
+        snapshots.list_chunks();
+        snapshots.certification.next_minor_build_at =
+            now + MINOR_BUILD_PAUSE_PER_ROW.mul_f64(scanned_row_count as f64);
+        snapshots.candidates.row_count = built.manifest.row_count;
+        for candidate in &mut snapshots.candidates.list {
+            candidate.is_built |= candidate.checkpoint_count() <= checkpoint_count;
+        }
+        match certified {
+            Some(certified) if certified.manifest == built.manifest => self.commit_snapshot(certified),
+            Some(_) => self.record_divergence(checkpoint_count),
+            None => self.sign_snapshot(built),
+        }
+    }
 }
 
-/// Stores the chunks of `capture`. A chunk that is already stored is hashed but not compressed again.
-fn build_snapshot(
-    store: &SnapshotStore,
-    history: &HistoryReader,
-    capture: &ConfirmedCapture,
-) -> Result<BuiltSnapshot, ViewError> {
-    let chain = history.read_chain_state(capture.point.checkpoint_count)?;
-    let mut byte_count = 0;
-    let mut write_chunk = |chunk: Option<Chunk>, hashes: &mut Vec<Hash>| {
-        if let Some(chunk) = chunk {
+impl Build {
+    /// Stores one chunk of rows. After the last one, stores the chain state and returns the snapshot.
+    fn run_step(
+        &mut self,
+        store: &SnapshotStore,
+        history: &HistoryReader,
+    ) -> Result<Option<BuiltSnapshot>, ViewError> {
+        if !self.rows.build_next_chunk(store)? {
+            return Ok(None);
+        }
+        let (rows, chain) = (self.rows.built(), history.read_chain_state(self.point.checkpoint_count)?);
+        let (mut state_chunks, mut byte_count) = (Vec::new(), rows.byte_count);
+        for chunk in split_chain_state(&chain) {
             let (hash, length) = store.write_chunk(&chunk)?;
+            state_chunks.push(hash);
             byte_count += length;
-            hashes.push(hash);
         }
-        Ok::<_, ViewError>(())
-    };
-    let (mut state_chunks, mut row_chunks) = (Vec::new(), Vec::new());
-    for chunk in split_chain_state(&chain) {
-        write_chunk(Some(chunk), &mut state_chunks)?;
+        let manifest = Manifest {
+            checkpoint_count: chain.checkpoint_count(),
+            confirmed_length: chain.confirmed_length(),
+            epoch: chain.confirmers().epoch,
+            view_metadata: codec::encode(&self.point),
+            row_count: rows.row_count,
+            state_chunks,
+            row_chunks: rows.hashes.clone(),
+        };
+        Ok(Some(BuiltSnapshot {
+            hash: manifest.compute_hash(),
+            manifest,
+            chain,
+            byte_count,
+        }))
     }
-    let (mut chunker, mut row_count, mut result) = (RowChunker::default(), 0, Ok(()));
-    capture.scan(&[], None, &mut |key, value| {
-        row_count += 1;
-        result = write_chunk(chunker.push_row(key, value), &mut row_chunks);
-        if result.is_ok() {
-            ControlFlow::Continue(())
-        } else {
-            ControlFlow::Break(())
-        }
-    })?;
-    result?;
-    write_chunk(chunker.finish_chunk(), &mut row_chunks)?;
-    let manifest = Manifest {
-        checkpoint_count: chain.checkpoint_count(),
-        confirmed_length: chain.confirmed_length(),
-        epoch: chain.confirmers().epoch,
-        view_metadata: codec::encode(&capture.point),
-        row_count,
-        state_chunks,
-        row_chunks,
-    };
-    Ok(BuiltSnapshot {
-        hash: manifest.compute_hash(),
-        manifest,
-        chain,
-        byte_count,
-    })
 }

@@ -12,18 +12,19 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{Checkpoint, Manifest};
+use kumo_chain::Checkpoint;
 use kumo_log::codec;
+use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{CheckpointObserver, ConfirmedCapture, ViewHandle};
 use rand::RngExt;
 
-use super::get_count;
+use super::{Snapshots, get_count};
 use crate::Replica;
 
-/// The major interval is at least this many entries per row of the view.
-const MAJOR_ENTRIES_PER_ROW: u64 = 1;
-/// And at least this many intervals.
-const MIN_MAJOR_INTERVAL_COUNT: u64 = 4;
+/// The view interval is at least one entry per row of the view, and at least this many intervals.
+const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
+/// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
+const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
 
 pub(super) struct Candidates {
     observed: Arc<Observed>,
@@ -47,6 +48,8 @@ struct Observed {
     interval: AtomicU64,
     /// The confirmed length before the checkpoint that is captured next.
     previous_length: AtomicU64,
+    /// The checkpoint count of the copy target.
+    target_count: AtomicU64,
     captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
 }
 
@@ -64,11 +67,13 @@ impl CheckpointObserver for Observer {
     fn handle_capture(&self, capture: ConfirmedCapture) {
         let previous_length = self.0.previous_length.load(Ordering::Relaxed);
         let mut captures = self.0.lock_captures();
-        // During a long replay the replica is not woken. Only the most major and the newest matter.
+        // During a long replay the replica is not woken. Only the newest matters, and the copy target or
+        // else the most major.
         let interval = self.0.interval.load(Ordering::Relaxed);
+        let target_count = self.0.target_count.load(Ordering::Relaxed);
         let get_level = |(previous_length, capture): &(u64, ConfirmedCapture)| {
-            ((previous_length / interval) ^ (capture.point.digest.length / interval))
-                .checked_ilog2()
+            let changed_bits = (previous_length / interval) ^ (capture.point.digest.length / interval);
+            (capture.point.checkpoint_count == target_count, changed_bits.checked_ilog2())
         };
         if captures.len() == 2 {
             let index = usize::from(get_level(&captures[1]) < get_level(&captures[0]));
@@ -97,6 +102,7 @@ impl Candidates {
         let observed = Arc::new(Observed {
             interval: interval.into(),
             previous_length: AtomicU64::new(0),
+            target_count: AtomicU64::new(0),
             captures: Mutex::default(),
         });
         view.set_observer(Observer(observed.clone()));
@@ -118,34 +124,62 @@ impl Candidates {
         !self.observed.lock_captures().is_empty()
     }
 
-    pub fn get_major_interval(&self) -> u64 {
+    /// The number of entries whose history is about as large as the view.
+    pub fn get_view_interval(&self) -> u64 {
         let interval = self.observed.interval.load(Ordering::Relaxed);
-        let interval_count = (self.row_count * MAJOR_ENTRIES_PER_ROW).div_ceil(interval);
-        interval
-            * interval_count
-                .max(MIN_MAJOR_INTERVAL_COUNT)
-                .next_power_of_two()
+        let interval_count = self.row_count.div_ceil(interval);
+        interval * interval_count.max(MIN_VIEW_INTERVAL_COUNT).next_power_of_two()
     }
 
-    /// The candidate from which `manifest` can be built.
-    pub fn find(&self, manifest: &Manifest) -> Option<&Candidate> {
+    /// The candidate at `checkpoint_count`.
+    pub fn find(&self, checkpoint_count: u64) -> Option<&Candidate> {
         self.list
             .iter()
-            .find(|candidate| candidate.checkpoint_count() == manifest.checkpoint_count)
+            .find(|candidate| candidate.checkpoint_count() == checkpoint_count)
+    }
+}
+
+impl Snapshots {
+    /// Moves the copy target to the newest snapshot, unless this node can only store the older one. A view
+    /// that stays behind the newest snapshot would otherwise never reach one, and never prune.
+    pub(super) fn select_copy_target(&mut self) {
+        let intact_count = self.get_intact_count();
+        let last_count = self.candidates.list.last().map_or(0, Candidate::checkpoint_count);
+        let is_reachable = |snapshot: &SharedSnapshot| {
+            let count = get_count(snapshot);
+            count > intact_count && (count > last_count || self.candidates.find(count).is_some())
+        };
+        let newest = self.newest.as_ref().filter(|newest| get_count(newest) > intact_count);
+        let is_newest_ready = newest.is_some_and(|newest| {
+            self.candidates.find(get_count(newest)).is_some() || self.has_chunks(newest)
+        });
+        let kept = self.copy_target.as_ref().filter(|target| !is_newest_ready && is_reachable(target));
+        self.copy_target = kept.or(newest).cloned();
+        let target_count = self.copy_target.as_ref().map_or(0, get_count);
+        (self.candidates.observed.target_count).store(target_count, Ordering::Relaxed);
+    }
+
+    fn release_candidates(&mut self) {
+        let newest_count = self.newest.as_ref().map_or(0, get_count);
+        let target_count = self.copy_target.as_ref().map(get_count);
+        let list = &mut self.candidates.list;
+        let last = list.last().map(Candidate::checkpoint_count);
+        let last_major = list.iter().rfind(|candidate| candidate.is_major);
+        let last_major = last_major.map(Candidate::checkpoint_count);
+        list.retain(|candidate| {
+            let count = candidate.checkpoint_count();
+            Some(count) == target_count
+                || (count > newest_count && [last, last_major].contains(&Some(count)))
+        });
     }
 }
 
 impl Replica {
-    /// Takes the new captures, compares one with the newest certified snapshot, and releases those that
-    /// will not be built.
+    /// Takes the new captures, compares one with its certified snapshot, and releases those that will not
+    /// be built.
     pub(super) fn collect_candidates(&mut self) {
-        let snapshots = &mut self.snapshots;
-        let (intact_count, newest_count) = (
-            snapshots.get_intact_count(),
-            snapshots.newest.as_ref().map_or(0, get_count),
-        );
-        let candidates = &mut snapshots.candidates;
-        let major_interval = candidates.get_major_interval();
+        let candidates = &mut self.snapshots.candidates;
+        let major_interval = candidates.get_view_interval() * MAJOR_VIEW_INTERVAL_COUNT;
         let captures = std::mem::take(&mut *candidates.observed.lock_captures());
         for (previous_length, capture) in captures {
             candidates
@@ -160,26 +194,16 @@ impl Replica {
                 delay_factor: self.random.random_range(1.0..2.0),
             });
         }
-        let last = candidates.list.last().map(Candidate::checkpoint_count);
-        let last_major = candidates
-            .list
-            .iter()
-            .rfind(|candidate| candidate.is_major)
-            .map(Candidate::checkpoint_count);
-        candidates.list.retain(|candidate| {
-            let count = candidate.checkpoint_count();
-            let is_useful = count == newest_count
-                || (count > newest_count && [last, last_major].contains(&Some(count)));
-            is_useful && count > intact_count
-        });
-        let Some(newest) = &snapshots.newest else {
+        self.snapshots.select_copy_target();
+        self.snapshots.release_candidates();
+        let Some(target) = &self.snapshots.copy_target else {
             return;
         };
-        let candidate = candidates.find(&newest.manifest);
+        let candidate = self.snapshots.candidates.find(get_count(target));
         if candidate.is_some_and(|candidate| {
-            codec::encode(&candidate.capture.point) != newest.manifest.view_metadata
+            codec::encode(&candidate.capture.point) != target.manifest.view_metadata
         }) {
-            self.record_divergence(newest_count);
+            self.record_divergence(get_count(target));
         }
     }
 

@@ -49,7 +49,7 @@ impl Default for SnapshotConfig {
     fn default() -> Self {
         Self {
             interval: 65_536,
-            settle_delay: Duration::from_millis(500),
+            settle_delay: Duration::from_secs(1),
             device_delay: Duration::from_secs(300),
             retained_entry_count: 100_000,
             replay_limits: ReplayLimits {
@@ -83,6 +83,8 @@ pub(crate) struct Snapshots {
     is_committed_damaged: bool,
     /// The newest certified snapshot that this node knows of.
     newest: Option<SharedSnapshot>,
+    /// The certified snapshot that this node stores next, if it is newer than the committed one.
+    copy_target: Option<SharedSnapshot>,
     /// The snapshot that a job is building or committing, if it is certified.
     pending: Option<SharedSnapshot>,
     /// Whether a job uses the chunk files. At most one does.
@@ -125,6 +127,7 @@ impl Snapshots {
             outcomes: OutcomeRepair::default(),
             committed,
             is_committed_damaged: false,
+            copy_target: None,
             pending: None,
             is_job_running: false,
             retry_at: Duration::ZERO,
@@ -256,6 +259,7 @@ impl Replica {
         }
         self.collect_candidates();
         self.advance_certification();
+        self.snapshots.select_copy_target();
         if self.is_due(self.snapshots.retry_at) {
             self.advance_installation();
             self.advance_download();
@@ -291,7 +295,6 @@ impl Replica {
             move || work(store),
             |replica, result| {
                 (replica.snapshots.is_job_running, replica.snapshots.pending) = (false, None);
-                replica.snapshots.list_chunks();
                 match result {
                     Ok(value) => finish(replica, value),
                     Err(error) => replica.postpone_snapshots(&error),

@@ -26,11 +26,11 @@ impl Snapshots {
         targets.find(|target| get_count(target) > checkpoint_count)
     }
 
-    /// The newest certified snapshot, if this node has its chunks or the view to build them from.
+    /// The copy target, if this node has the view to build it from.
     fn get_buildable(&self) -> Option<&SharedSnapshot> {
-        self.newest
+        self.copy_target
             .as_ref()
-            .filter(|newest| self.candidates.find(&newest.manifest).is_some())
+            .filter(|target| self.candidates.find(get_count(target)).is_some())
     }
 }
 

@@ -6,8 +6,17 @@ use kumo_log::{
     codec::{self, check_limit},
 };
 
+use super::{
+    key_columns::{KEY_COLUMN_COUNT, join_suffixes, split_suffixes},
+    rows::{COLUMN_COUNT, LONG_VALUES, SUFFIXES},
+};
+
 const FORMAT_VERSION: u8 = 1;
-const COMPRESSION_LEVEL: i32 = 9;
+/// Most columns have skewed bytes but no repeated strings, and a longer search finds only chance matches.
+const COMPRESSION_LEVEL: i32 = 1;
+const LONG_VALUE_COMPRESSION_LEVEL: i32 = 4;
+/// Key columns are tried if the compressed suffixes have at least this size.
+const MIN_SPLIT_SUFFIX_BYTES: usize = 4096;
 /// The most uncompressed bytes in a chunk. One row may have a value of 8 MiB.
 const MAX_CONTENT_BYTES: usize = 16 << 20;
 const MAX_COLUMN_COUNT: usize = 64;
@@ -37,18 +46,24 @@ impl Chunk {
 
     /// Compresses each column by itself, so that each gets its own entropy tables.
     pub fn compress(&self) -> Bytes {
-        let mut output = vec![FORMAT_VERSION];
-        for column in &self.columns {
-            let compressed = zstd::bulk::compress(column, COMPRESSION_LEVEL).ok();
-            let stored = compressed
-                .as_ref()
-                .filter(|bytes| bytes.len() < column.len())
-                .unwrap_or(column);
-            codec::write_varint(&mut output, column.len() as u64);
-            codec::write_varint(&mut output, stored.len() as u64);
-            output.extend_from_slice(stored);
+        let compress = |(index, column): (usize, &Vec<u8>)| match index {
+            LONG_VALUES => compress_column(column, LONG_VALUE_COMPRESSION_LEVEL),
+            _ => compress_column(column, COMPRESSION_LEVEL),
+        };
+        let mut stored: Vec<_> = self.columns.iter().enumerate().map(compress).collect();
+        if stored.len() == COLUMN_COUNT
+            && stored[SUFFIXES].len() >= MIN_SPLIT_SUFFIX_BYTES
+            && let Ok(key_columns) = split_suffixes(&self.columns)
+        {
+            let compress = |column: &Vec<u8>| compress_column(column, COMPRESSION_LEVEL);
+            let key_columns: Vec<_> = key_columns.iter().map(compress).collect();
+            if key_columns.iter().map(Vec::len).sum::<usize>() < stored[SUFFIXES].len() {
+                stored[SUFFIXES] = compress(&Vec::new());
+                stored.extend(key_columns);
+            }
         }
-        output.into()
+        stored.insert(0, vec![FORMAT_VERSION]);
+        stored.concat().into()
     }
 
     /// Reverses [`Chunk::compress`], and checks that the content has the hash `expected`.
@@ -80,9 +95,24 @@ impl Chunk {
                 .columns
                 .push(column.ok_or(DecodeError::Invalid("compressed column"))?);
         }
+        if chunk.columns.len() == COLUMN_COUNT + KEY_COLUMN_COUNT {
+            let key_columns = chunk.columns.split_off(COLUMN_COUNT);
+            chunk.columns[SUFFIXES] = join_suffixes(&chunk.columns, &key_columns)?;
+        }
         let is_expected = chunk.compute_hash() == *expected;
         is_expected
             .then_some(chunk)
             .ok_or(DecodeError::Invalid("chunk hash"))
     }
+}
+
+/// Encodes the length of `column`, its stored length and its stored bytes.
+fn compress_column(column: &[u8], level: i32) -> Vec<u8> {
+    let compressed = zstd::bulk::compress(column, level).ok();
+    let stored = compressed.as_deref().filter(|bytes| bytes.len() < column.len());
+    let (stored, mut output) = (stored.unwrap_or(column), Vec::new());
+    codec::write_varint(&mut output, column.len() as u64);
+    codec::write_varint(&mut output, stored.len() as u64);
+    output.extend_from_slice(stored);
+    output
 }

@@ -5,6 +5,7 @@
 //! the old snapshot or the new one.
 
 mod chunk;
+mod key_columns;
 mod rows;
 
 use std::{collections::BTreeSet, sync::Arc};

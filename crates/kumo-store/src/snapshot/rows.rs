@@ -14,15 +14,15 @@ const MAX_CHUNK_BYTES: usize = 2 << 20;
 /// A value up to this length is usually a number, so each of its bytes goes to a column of its own.
 const MAX_SHORT_VALUE_BYTES: usize = 4;
 
-const SHARED_LENGTHS: usize = 0;
-const SUFFIX_LENGTHS: usize = 1;
-const SUFFIXES: usize = 2;
+pub(super) const SHARED_LENGTHS: usize = 0;
+pub(super) const SUFFIX_LENGTHS: usize = 1;
+pub(super) const SUFFIXES: usize = 2;
 const VALUE_LENGTHS: usize = 3;
-const LONG_VALUES: usize = 4;
+pub(super) const LONG_VALUES: usize = 4;
 const FIRST_SHORT_VALUE_COLUMN: usize = 5;
-const COLUMN_COUNT: usize = FIRST_SHORT_VALUE_COLUMN + MAX_SHORT_VALUE_BYTES;
+pub(super) const COLUMN_COUNT: usize = FIRST_SHORT_VALUE_COLUMN + MAX_SHORT_VALUE_BYTES;
 
-/// Takes rows by ascending key, and yields their chunks.
+/// Takes the rows of one chunk, by ascending key.
 #[derive(Debug, Default)]
 pub struct RowChunker {
     columns: [Vec<u8>; COLUMN_COUNT],
@@ -32,12 +32,15 @@ pub struct RowChunker {
 }
 
 impl RowChunker {
-    /// Adds a row. Returns the preceding rows if this one starts a new chunk.
+    /// Adds a row and returns true, unless it is the first of the next chunk.
     ///
     /// Keys with different first bytes are usually of different tables, and never share a chunk.
-    pub fn push_row(&mut self, key: &[u8], value: &[u8]) -> Option<Chunk> {
-        let is_boundary = self.is_complete || key.first() != self.previous_key.first();
-        let finished = is_boundary.then(|| self.finish_chunk()).flatten();
+    #[inline]
+    #[must_use]
+    pub fn push_row(&mut self, key: &[u8], value: &[u8]) -> bool {
+        if self.is_complete || (self.byte_count > 0 && key.first() != self.previous_key.first()) {
+            return false;
+        }
         let pairs = self.previous_key.iter().zip(key);
         let shared_length = pairs.take_while(|(left, right)| left == right).count();
         let suffix = &key[shared_length..];
@@ -57,23 +60,19 @@ impl RowChunker {
         self.previous_key.truncate(shared_length);
         self.previous_key.extend_from_slice(suffix);
         self.byte_count += 3 + suffix.len() + value.len();
-        self.is_complete = xxh3_64(key).is_multiple_of(match self.byte_count {
-            ..TARGET_CHUNK_BYTES => MEAN_CHUNK_ROWS,
-            TARGET_CHUNK_BYTES..MAX_CHUNK_BYTES => MEAN_OVERSIZED_ROWS,
-            _ => 1,
-        });
-        finished
+        let hash = xxh3_64(key);
+        self.is_complete = match self.byte_count {
+            ..TARGET_CHUNK_BYTES => hash.is_multiple_of(MEAN_CHUNK_ROWS),
+            TARGET_CHUNK_BYTES..MAX_CHUNK_BYTES => hash.is_multiple_of(MEAN_OVERSIZED_ROWS),
+            _ => true,
+        };
+        true
     }
 
-    /// Returns the rows since the last chunk, if there are any.
-    pub fn finish_chunk(&mut self) -> Option<Chunk> {
-        let Self {
-            columns,
-            byte_count,
-            ..
-        } = std::mem::take(self);
-        (byte_count > 0).then(|| Chunk {
-            columns: columns.into(),
+    /// Returns the chunk, if it has a row.
+    pub fn finish_chunk(self) -> Option<Chunk> {
+        (self.byte_count > 0).then(|| Chunk {
+            columns: self.columns.into(),
         })
     }
 }

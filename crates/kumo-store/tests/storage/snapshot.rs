@@ -28,11 +28,12 @@ fn generate_rows(row_count: usize, seed: u64) -> Rows {
 }
 
 fn split_rows(rows: &Rows) -> Vec<Chunk> {
-    let mut chunker = RowChunker::default();
-    let mut chunks: Vec<_> = rows
-        .iter()
-        .filter_map(|(key, value)| chunker.push_row(key, value))
-        .collect();
+    let (mut chunks, mut chunker) = (Vec::new(), RowChunker::default());
+    for (key, value) in rows {
+        while !chunker.push_row(key, value) {
+            chunks.extend(std::mem::take(&mut chunker).finish_chunk());
+        }
+    }
     chunks.extend(chunker.finish_chunk());
     chunks
 }
@@ -102,9 +103,46 @@ fn an_inserted_row_changes_one_chunk() {
     assert_eq!(list_hashes(&rows).difference(&before).count(), 1);
 }
 
+fn generate_hexadecimal_rows(row_count: usize, prefix_length: usize) -> Rows {
+    let random = &mut ChaCha8Rng::seed_from_u64(4);
+    let generate_row = |_| {
+        let [first, second] = [(); 2].map(|()| random.random::<u64>());
+        let key = format!("{}{first:016x}-{second:016x}", "t".repeat(prefix_length));
+        (key.into_bytes(), Vec::new())
+    };
+    (0..row_count).map(generate_row).collect()
+}
+
+#[test]
+fn hexadecimal_keys_cost_less_than_their_binary_form() {
+    let chunk = split_rows(&generate_hexadecimal_rows(10_000, 1)).remove(0);
+    let mut row_count = 0;
+    let count_row = |_: &[u8], _: &[u8]| {
+        row_count += 1;
+        Ok::<_, DecodeError>(())
+    };
+    chunk.visit_rows(count_row).unwrap();
+    assert!(chunk.compress().len() < 16 * row_count);
+}
+
+#[test]
+fn keys_survive_compression_on_both_sides_of_the_last_key_column() {
+    for prefix_length in [1, 13, 14, 15, 16, 30, 46, 47, 48, 200] {
+        for chunk in split_rows(&generate_hexadecimal_rows(3_000, prefix_length)) {
+            let decoded = Chunk::decompress(&chunk.compress(), &chunk.compute_hash());
+            assert_eq!(decoded.unwrap(), chunk);
+        }
+    }
+}
+
 #[test]
 fn a_changed_or_truncated_chunk_is_refused_or_has_the_same_content() {
-    let chunk = split_rows(&generate_rows(200, 3)).remove(0);
+    for rows in [generate_rows(200, 3), generate_hexadecimal_rows(300, 1)] {
+        check_damaged_forms(split_rows(&rows).remove(0));
+    }
+}
+
+fn check_damaged_forms(chunk: Chunk) {
     let (bytes, hash) = (chunk.compress(), chunk.compute_hash());
     for index in 0..bytes.len() {
         let mut changed = bytes.to_vec();

@@ -180,26 +180,37 @@ impl Rows for RowStack {
         if end.is_some_and(|end| end <= start) {
             return Ok(());
         }
-        let levels = self.levels.iter().rev();
-        let cursors = levels.map(|level| Cursor::open(level, start, end));
-        let mut cursors = cursors.collect::<Result<Vec<_>, _>>()?;
-        let mut key = Vec::new();
-        loop {
-            cursors.retain(|cursor| cursor.peek_row().is_some());
-            // `min_by_key` returns the first of equal keys, which is the newest level's.
-            let rows = cursors.iter().filter_map(Cursor::peek_row);
-            let Some((next_key, value)) = rows.min_by_key(|(key, _)| *key) else {
-                return Ok(());
-            };
-            if value.is_some_and(|value| visit(next_key, value) == ControlFlow::Break(())) {
-                return Ok(());
+        let mut queue = CursorQueue::default();
+        for (age, level) in self.levels.iter().rev().enumerate() {
+            queue.insert(age, Cursor::open(level, start, end)?);
+        }
+        while let Some((age, mut cursor)) = queue.0.pop() {
+            let key = cursor.peek_key();
+            while let Some((age, mut older)) = queue.0.pop_if(|(_, other)| other.peek_key() == key) {
+                older.advance()?;
+                queue.insert(age, older);
             }
-            next_key.clone_into(&mut key);
-            for cursor in &mut cursors {
-                if cursor.peek_row().is_some_and(|(other, _)| *other == key) {
-                    cursor.advance()?;
-                }
+            let limit = queue.0.last().and_then(|(_, next)| next.peek_key());
+            if cursor.visit_rows_before(limit, visit)?.is_break() {
+                break;
             }
+            queue.insert(age, cursor);
+        }
+        Ok(())
+    }
+}
+
+/// The cursors that have a row, each with the age of its level. The last one has the smallest key, and is
+/// the newest of those with that key.
+#[derive(Default)]
+struct CursorQueue<'a>(Vec<(usize, Cursor<'a>)>);
+
+impl<'a> CursorQueue<'a> {
+    fn insert(&mut self, age: usize, cursor: Cursor<'a>) {
+        if let key @ Some(_) = cursor.peek_key() {
+            let is_later = |(other_age, other): &(usize, Cursor<'_>)| (other.peek_key(), *other_age) > (key, age);
+            let index = self.0.iter().rposition(is_later).map_or(0, |index| index + 1);
+            self.0.insert(index, (age, cursor));
         }
     }
 }
@@ -243,19 +254,50 @@ impl<'a> Cursor<'a> {
         }
     }
 
-    fn peek_row(&self) -> Option<(&[u8], Option<&[u8]>)> {
+    #[inline]
+    fn peek_key(&self) -> Option<&[u8]> {
+        match self {
+            Self::Memory { layer, indexes } => layer.get_key(indexes.clone().next()?),
+            Self::Store { key, .. } => (!key.is_empty()).then_some(key),
+        }
+    }
+
+    /// Visits the current row and those that follow it, and stops at the first key from `limit` on.
+    fn visit_rows_before(
+        &mut self,
+        limit: Option<&[u8]>,
+        visit: &mut RowVisitor<'_>,
+    ) -> Result<ControlFlow<()>, ViewError> {
+        let is_before_limit = |key: &[u8]| limit.is_none_or(|limit| key < limit);
         match self {
             Self::Memory { layer, indexes } => {
-                let index = indexes.clone().next()?;
-                Some((layer.get_key(index)?, layer.get_value(index)))
+                while let Some(index) = indexes.clone().next()
+                    && let Some(key) = layer.get_key(index).filter(|key| is_before_limit(key))
+                {
+                    let value = layer.get_value(index);
+                    if value.is_some_and(|value| visit(key, value).is_break()) {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                    indexes.start += 1;
+                }
             }
-            Self::Store {
-                is_overlay,
-                key,
-                stored,
-                ..
-            } => (!key.is_empty()).then(|| (&key[..], decode_stored_value(stored, *is_overlay))),
+            Self::Store { rows, is_overlay, key, stored } => {
+                let mut row = (&key[..], &stored[..]);
+                let (next_key, next_stored) = loop {
+                    let value = decode_stored_value(row.1, *is_overlay);
+                    if value.is_some_and(|value| visit(row.0, value).is_break()) {
+                        return Ok(ControlFlow::Break(()));
+                    }
+                    match rows.next_row()? {
+                        Some(next) if is_before_limit(next.0) => row = next,
+                        next => break next.unwrap_or_default(),
+                    }
+                };
+                next_key.clone_into(key);
+                next_stored.clone_into(stored);
+            }
         }
+        Ok(ControlFlow::Continue(()))
     }
 
     fn advance(&mut self) -> Result<(), ViewError> {

@@ -1,11 +1,16 @@
 //! Hooks for building snapshots from a confirmed view, and for installing them.
 
+mod builder;
+mod changed_ranges;
+
 use std::sync::Arc;
 
 use kumo_chain::Checkpoint;
 use kumo_store::view_store::{IngestionMode, ViewStoreError};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
+pub use self::builder::{BuiltRows, RowChunkBuilder};
+pub(crate) use self::changed_ranges::ChangedRanges;
 use crate::{
     AdditiveHash, ConfirmedPoint, RowVisitor, Rows, ViewError,
     confirmed::ConfirmedView,
@@ -30,6 +35,9 @@ pub struct ConfirmedCapture {
     /// The checkpoints that the rows result from.
     pub point: ConfirmedPoint,
     pub(crate) rows: Arc<RwLock<RowStack>>,
+    pub(crate) changes: Arc<Mutex<ChangedRanges>>,
+    /// From [`ChangedRanges::record_capture`].
+    pub(crate) number: u64,
 }
 
 impl Rows for ConfirmedCapture {
