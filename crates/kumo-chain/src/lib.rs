@@ -17,5 +17,7 @@ pub use membership::{
     decode_changes,
 };
 pub use role::{Role, Roles};
-pub use snapshot::{CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs};
+pub use snapshot::{
+    CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
+};
 pub use state::{ChainError, ChainState, Genesis, LogState};

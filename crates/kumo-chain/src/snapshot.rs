@@ -116,35 +116,35 @@ pub fn verify_epoch_proofs(
     database: &DatabaseId,
     proofs: &[EpochProof],
 ) -> Result<ConfirmerSet, SnapshotError> {
-        let mut keys_by_name = BTreeMap::new();
-        for member in &genesis.members {
-            apply_change(&mut keys_by_name, &Change::Put(member.clone()));
+    let mut keys_by_name = BTreeMap::new();
+    for member in &genesis.members {
+        apply_change(&mut keys_by_name, &Change::Put(member.clone()));
+    }
+    let mut confirmers = collect_confirmers(&keys_by_name, 0, 0);
+    for EpochProof {
+        checkpoint,
+        certificate,
+    } in proofs
+    {
+        certificate.verify(database, &confirmers)?;
+        checkpoint
+            .effects
+            .iter()
+            .flat_map(|effect| &effect.changes)
+            .for_each(|change| {
+                apply_change(&mut keys_by_name, change);
+            });
+        let next = collect_confirmers(
+            &keys_by_name,
+            confirmers.epoch + 1,
+            checkpoint.index.saturating_add(1),
+        );
+        if certificate.vote.hash != checkpoint.compute_hash() || next.keys == confirmers.keys {
+            return Err(SnapshotError::EpochProof(confirmers.epoch));
         }
-        let mut confirmers = collect_confirmers(&keys_by_name, 0, 0);
-        for EpochProof {
-            checkpoint,
-            certificate,
-        } in proofs
-        {
-            certificate.verify(database, &confirmers)?;
-            checkpoint
-                .effects
-                .iter()
-                .flat_map(|effect| &effect.changes)
-                .for_each(|change| {
-                    apply_change(&mut keys_by_name, change);
-                });
-            let next = collect_confirmers(
-                &keys_by_name,
-                confirmers.epoch + 1,
-                checkpoint.index.saturating_add(1),
-            );
-            if certificate.vote.hash != checkpoint.compute_hash() || next.keys == confirmers.keys {
-                return Err(SnapshotError::EpochProof(confirmers.epoch));
-            }
-            confirmers = next;
-        }
-Ok(confirmers)
+        confirmers = next;
+    }
+    Ok(confirmers)
 }
 
 /// Applies `change` to the current confirmers. Changes that are skipped between two proofs do not

@@ -33,13 +33,13 @@ mod snapshots;
 mod status;
 mod writes;
 
-pub use member_updates::collect_members;
 pub use bundle::ExportCursor;
 pub use interface::{
     Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
     RequestError, RequestId, Time,
 };
 pub use kumo_sync::snapshot::ReplayLimits;
+pub use member_updates::collect_members;
 pub use replica::Replica;
 pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};

@@ -14,9 +14,9 @@ use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
-    healing::Healing, history_repair::HistoryRepair, marker::MarkerState, member_updates::MemberUpdates,
-    membership::MembershipRequests, readiness::Readiness, snapshots::Snapshots, status::Counters,
-    writes::OwnLogs,
+    healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
+    member_updates::MemberUpdates, membership::MembershipRequests, readiness::Readiness,
+    snapshots::Snapshots, status::Counters, writes::OwnLogs,
 };
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.

@@ -129,7 +129,12 @@ impl ConfirmedView {
             point,
             rows: Arc::downgrade(&rows),
         });
-        ConfirmedCapture { point, rows, changes: self.changed_ranges.clone(), number: self.changed_ranges.lock().record_capture() }
+        ConfirmedCapture {
+            point,
+            rows,
+            changes: self.changed_ranges.clone(),
+            number: self.changed_ranges.lock().record_capture(),
+        }
     }
 
     pub fn unflushed_entry_count(&self) -> u64 {

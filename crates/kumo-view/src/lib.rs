@@ -45,7 +45,10 @@ pub use history::CheckpointSource;
 pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
-pub use snapshot::{BuiltRows, RowChunkBuilder, CheckpointObserver, ConfirmedCapture, RowSink, RowSource, SnapshotImport};
+pub use snapshot::{
+    BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
+    SnapshotImport,
+};
 pub use worker::{Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
 

@@ -168,9 +168,8 @@ impl BootstrapArgs {
 impl Benchmark<'_> {
     async fn measure(&self) -> anyhow::Result<BootstrapReport> {
         self.write_initial_stock().await?;
-        let open_stream = |index| -> OperationLines {
-            Box::new(self.workload.generate_device(index).map(Ok))
-        };
+        let open_stream =
+            |index| -> OperationLines { Box::new(self.workload.generate_device(index).map(Ok)) };
         let streams = (0..self.residents.len()).map(open_stream);
         let streams: Vec<_> = streams.map(|lines| Arc::new(Mutex::new(lines))).collect();
         let (mut runs, mut operation_count) = (Vec::new(), self.args.operations);
@@ -403,7 +402,11 @@ impl fmt::Display for BootstrapReport {
 impl fmt::Display for RunReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let links = if self.is_shaped { "" } else { ", unshaped" };
-        writeln!(formatter, "{} entries of history{links}", self.history_length)?;
+        writeln!(
+            formatter,
+            "{} entries of history{links}",
+            self.history_length
+        )?;
         writeln!(formatter, "Join from the camp  {}", self.camp_join)?;
         writeln!(formatter, "Join from a hub     {}", self.uplink_join)?;
         let (during, before) = (

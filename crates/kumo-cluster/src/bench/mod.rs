@@ -16,8 +16,8 @@ use serde_json::json;
 use tokio::time::{Instant, sleep};
 
 use crate::launcher::{Cluster, ClusterConfig};
-use crate::tasks::run_command;
 use crate::output::{print_result, print_step};
+use crate::tasks::run_command;
 use crate::workload::{StandardWorkload, WorkloadArgs, write_workload};
 
 const QUIET_INTERVAL: Duration = Duration::from_secs(1);

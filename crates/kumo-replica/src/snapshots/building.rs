@@ -11,8 +11,8 @@ use kumo_store::{
 use kumo_view::{ConfirmedPoint, RowChunkBuilder, ViewError};
 
 use super::get_count;
-use kumo_sync::snapshot::SharedSnapshot;
 use crate::Replica;
+use kumo_sync::snapshot::SharedSnapshot;
 
 /// After a build, a confirmer starts none of a minor candidate for this long per scanned row, which is
 /// about 15 times what a row costs. The measured time would grow with the machine's load, and differ
@@ -116,7 +116,10 @@ impl Replica {
     }
 
     fn continue_build(&mut self, mut build: Build, certified: Option<SharedSnapshot>) {
-        let (history, chunk_count) = (self.storage.history().clone(), build.rows.built().hashes.len());
+        let (history, chunk_count) = (
+            self.storage.history().clone(),
+            build.rows.built().hashes.len(),
+        );
         let work = move |store| {
             let result = build.run_step(&store, &history);
             Ok::<_, Infallible>((build, result))
@@ -125,7 +128,9 @@ impl Replica {
             let snapshots = &mut replica.snapshots;
             match result {
                 Ok(None) => {
-                    snapshots.stored_chunks.extend(build.rows.built().hashes.iter().skip(chunk_count));
+                    snapshots
+                        .stored_chunks
+                        .extend(build.rows.built().hashes.iter().skip(chunk_count));
                     replica.continue_build(build, certified);
                 }
                 Ok(Some(built)) => replica.finish_build(&build, built, certified),
@@ -139,7 +144,12 @@ impl Replica {
         });
     }
 
-    fn finish_build(&mut self, build: &Build, built: BuiltSnapshot, certified: Option<SharedSnapshot>) {
+    fn finish_build(
+        &mut self,
+        build: &Build,
+        built: BuiltSnapshot,
+        certified: Option<SharedSnapshot>,
+    ) {
         let (now, checkpoint_count) = (self.now(), built.manifest.checkpoint_count);
         let scanned_row_count = build.rows.built().scanned_row_count;
         tracing::info!(
@@ -158,7 +168,9 @@ impl Replica {
             candidate.is_built |= candidate.checkpoint_count() <= checkpoint_count;
         }
         match certified {
-            Some(certified) if certified.manifest == built.manifest => self.commit_snapshot(certified),
+            Some(certified) if certified.manifest == built.manifest => {
+                self.commit_snapshot(certified)
+            }
             Some(_) => self.record_divergence(checkpoint_count),
             None => self.sign_snapshot(built),
         }
@@ -175,7 +187,10 @@ impl Build {
         if !self.rows.build_next_chunk(store)? {
             return Ok(None);
         }
-        let (rows, chain) = (self.rows.built(), history.read_chain_state(self.point.checkpoint_count)?);
+        let (rows, chain) = (
+            self.rows.built(),
+            history.read_chain_state(self.point.checkpoint_count)?,
+        );
         let (mut state_chunks, mut byte_count) = (Vec::new(), rows.byte_count);
         for chunk in split_chain_state(&chain) {
             let (hash, length) = store.write_chunk(&chunk)?;

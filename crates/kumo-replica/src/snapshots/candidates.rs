@@ -72,8 +72,12 @@ impl CheckpointObserver for Observer {
         let interval = self.0.interval.load(Ordering::Relaxed);
         let target_count = self.0.target_count.load(Ordering::Relaxed);
         let get_level = |(previous_length, capture): &(u64, ConfirmedCapture)| {
-            let changed_bits = (previous_length / interval) ^ (capture.point.digest.length / interval);
-            (capture.point.checkpoint_count == target_count, changed_bits.checked_ilog2())
+            let changed_bits =
+                (previous_length / interval) ^ (capture.point.digest.length / interval);
+            (
+                capture.point.checkpoint_count == target_count,
+                changed_bits.checked_ilog2(),
+            )
         };
         if captures.len() == 2 {
             let index = usize::from(get_level(&captures[1]) < get_level(&captures[0]));
@@ -128,7 +132,10 @@ impl Candidates {
     pub fn get_view_interval(&self) -> u64 {
         let interval = self.observed.interval.load(Ordering::Relaxed);
         let interval_count = self.row_count.div_ceil(interval);
-        interval * interval_count.max(MIN_VIEW_INTERVAL_COUNT).next_power_of_two()
+        interval
+            * interval_count
+                .max(MIN_VIEW_INTERVAL_COUNT)
+                .next_power_of_two()
     }
 
     /// The candidate at `checkpoint_count`.
@@ -144,16 +151,26 @@ impl Snapshots {
     /// that stays behind the newest snapshot would otherwise never reach one, and never prune.
     pub(super) fn select_copy_target(&mut self) {
         let intact_count = self.get_intact_count();
-        let last_count = self.candidates.list.last().map_or(0, Candidate::checkpoint_count);
+        let last_count = self
+            .candidates
+            .list
+            .last()
+            .map_or(0, Candidate::checkpoint_count);
         let is_reachable = |snapshot: &SharedSnapshot| {
             let count = get_count(snapshot);
             count > intact_count && (count > last_count || self.candidates.find(count).is_some())
         };
-        let newest = self.newest.as_ref().filter(|newest| get_count(newest) > intact_count);
+        let newest = self
+            .newest
+            .as_ref()
+            .filter(|newest| get_count(newest) > intact_count);
         let is_newest_ready = newest.is_some_and(|newest| {
             self.candidates.find(get_count(newest)).is_some() || self.has_chunks(newest)
         });
-        let kept = self.copy_target.as_ref().filter(|target| !is_newest_ready && is_reachable(target));
+        let kept = self
+            .copy_target
+            .as_ref()
+            .filter(|target| !is_newest_ready && is_reachable(target));
         self.copy_target = kept.or(newest).cloned();
         let target_count = self.copy_target.as_ref().map_or(0, get_count);
         (self.candidates.observed.target_count).store(target_count, Ordering::Relaxed);

@@ -70,7 +70,11 @@ impl Replica {
         if !has_released {
             return Ok(());
         }
-        let upcoming = snapshots.newest.iter().chain(&snapshots.copy_target).chain(snapshots.downloads.target());
+        let upcoming = snapshots
+            .newest
+            .iter()
+            .chain(&snapshots.copy_target)
+            .chain(snapshots.downloads.target());
         let manifests = needed
             .into_iter()
             .chain(upcoming.map(|snapshot| &snapshot.manifest));

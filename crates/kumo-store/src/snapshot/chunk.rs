@@ -109,7 +109,9 @@ impl Chunk {
 /// Encodes the length of `column`, its stored length and its stored bytes.
 fn compress_column(column: &[u8], level: i32) -> Vec<u8> {
     let compressed = zstd::bulk::compress(column, level).ok();
-    let stored = compressed.as_deref().filter(|bytes| bytes.len() < column.len());
+    let stored = compressed
+        .as_deref()
+        .filter(|bytes| bytes.len() < column.len());
     let (stored, mut output) = (stored.unwrap_or(column), Vec::new());
     codec::write_varint(&mut output, column.len() as u64);
     codec::write_varint(&mut output, stored.len() as u64);

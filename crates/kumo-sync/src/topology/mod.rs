@@ -82,7 +82,12 @@ pub struct Topology {
 impl Topology {
     /// Creates the state of a node with no links and no addresses.
     pub fn new(key: PublicKey, site: SiteId, members: MemberSet) -> Self {
-        let node = Hop { key, site, address: None, is_bootstrapping: members.is_bootstrapping };
+        let node = Hop {
+            key,
+            site,
+            address: None,
+            is_bootstrapping: members.is_bootstrapping,
+        };
         Self {
             route: Route::start_group(node.clone()),
             node,

@@ -87,7 +87,7 @@ impl Network {
         let nodes: Vec<_> = (0..hub_count + device_count).map(create_node).collect();
         let mut network = Self {
             members: MemberSet {
-is_bootstrapping: false,
+                is_bootstrapping: false,
                 members: nodes.iter().map(|node| node.key).collect(),
                 confirmers: nodes[..hub_count].iter().map(|node| node.key).collect(),
             },

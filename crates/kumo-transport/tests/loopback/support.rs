@@ -34,7 +34,7 @@ pub fn get_key(index: u8) -> PublicKey {
 /// The keys with indexes below `member_count`, of which the first `confirmer_count` confirm.
 pub fn create_members(confirmer_count: u8, member_count: u8) -> MemberSet {
     MemberSet {
-is_bootstrapping: false,
+        is_bootstrapping: false,
         members: (0..member_count).map(get_key).collect(),
         confirmers: (0..confirmer_count).map(get_key).collect(),
     }

@@ -186,7 +186,8 @@ impl Rows for RowStack {
         }
         while let Some((age, mut cursor)) = queue.0.pop() {
             let key = cursor.peek_key();
-            while let Some((age, mut older)) = queue.0.pop_if(|(_, other)| other.peek_key() == key) {
+            while let Some((age, mut older)) = queue.0.pop_if(|(_, other)| other.peek_key() == key)
+            {
                 older.advance()?;
                 queue.insert(age, older);
             }
@@ -208,8 +209,14 @@ struct CursorQueue<'a>(Vec<(usize, Cursor<'a>)>);
 impl<'a> CursorQueue<'a> {
     fn insert(&mut self, age: usize, cursor: Cursor<'a>) {
         if let key @ Some(_) = cursor.peek_key() {
-            let is_later = |(other_age, other): &(usize, Cursor<'_>)| (other.peek_key(), *other_age) > (key, age);
-            let index = self.0.iter().rposition(is_later).map_or(0, |index| index + 1);
+            let is_later = |(other_age, other): &(usize, Cursor<'_>)| {
+                (other.peek_key(), *other_age) > (key, age)
+            };
+            let index = self
+                .0
+                .iter()
+                .rposition(is_later)
+                .map_or(0, |index| index + 1);
             self.0.insert(index, (age, cursor));
         }
     }
@@ -281,7 +288,12 @@ impl<'a> Cursor<'a> {
                     indexes.start += 1;
                 }
             }
-            Self::Store { rows, is_overlay, key, stored } => {
+            Self::Store {
+                rows,
+                is_overlay,
+                key,
+                stored,
+            } => {
                 let mut row = (&key[..], &stored[..]);
                 let (next_key, next_stored) = loop {
                     let value = decode_stored_value(row.1, *is_overlay);

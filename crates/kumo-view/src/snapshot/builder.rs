@@ -95,7 +95,16 @@ impl RowChunkBuilder {
         if let Some(content) = chunker.finish_chunk() {
             let (hash, byte_count) = store.write_chunk(&content)?;
             self.built.scanned_row_count += row_count;
-            self.push_chunk(RowChunk { start, end, hash, row_count, row_hash }, byte_count);
+            self.push_chunk(
+                RowChunk {
+                    start,
+                    end,
+                    hash,
+                    row_count,
+                    row_hash,
+                },
+                byte_count,
+            );
         }
         Ok(())
     }

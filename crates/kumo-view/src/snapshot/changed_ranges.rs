@@ -49,7 +49,9 @@ impl ChangedRanges {
             let Some(end) = &chunk.end else {
                 return;
             };
-            (Ok(row_index) | Err(row_index)) = layer.search_from(row_index, end);
+            row_index = layer
+                .search_from(row_index, end)
+                .unwrap_or_else(|index| index);
         }
     }
 

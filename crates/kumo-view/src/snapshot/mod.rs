@@ -2,6 +2,8 @@
 
 mod builder;
 mod changed_ranges;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
