@@ -9,13 +9,11 @@ use kumo_log::PublicKey;
 
 use super::{
     Action, Address, LinkId, SiteId,
+    probe_budget::ProbeTimes,
+    route::Route,
     targets::{DialResult, MAX_REDUNDANT_DELAY, Target, Targets},
 };
 
-/// The probes that may find the node's own group before such probes are rationed.
-const REDUNDANT_PROBE_BURST: u32 = 24;
-/// The sustained interval between such probes. Each costs a handshake of about 1.5 KB.
-const REDUNDANT_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 /// How long a dial runs, at least and at most, before it gives way to another address.
 const DIAL_TIME_SLICE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(40));
 /// The number of hubs whose dials are urgent.
@@ -69,6 +67,8 @@ pub(super) struct DialPlan<'a> {
     pub hubs: &'a [Address],
     pub own_key: PublicKey,
     pub own_site: SiteId,
+    pub route: &'a Route,
+    pub probe_times: ProbeTimes,
     pub is_confirmer: bool,
     /// Whether the node knows itself as a member.
     pub is_enrolled: bool,
@@ -80,8 +80,10 @@ pub(super) struct DialPlan<'a> {
 impl DialPlan<'_> {
     fn includes(&self, purpose: Purpose, address: &Address, target: &Target) -> bool {
         let is_local = target.site == Some(self.own_site);
+        let is_redundant_hub = |key| self.route.is_redundant_hub(&key, self.own_site);
         let has_purpose = match purpose {
-            Purpose::Mesh | Purpose::Hub => target.is_hub,
+            Purpose::Mesh => target.is_hub,
+            Purpose::Hub => target.is_hub && !target.key.is_some_and(is_redundant_hub),
             Purpose::Shortcut => self.shortcut.as_ref() == Some(address),
             Purpose::Site => is_local,
             Purpose::Probe => !target.is_hub && (self.is_confirmer || !is_local),
@@ -140,8 +142,6 @@ struct Schedule {
 pub(super) struct Dialer {
     dials: BTreeMap<Address, Dial>,
     schedules: BTreeMap<Purpose, Schedule>,
-    /// When the redundant probes so far will be paid for at the sustained rate.
-    probe_debt_until: Duration,
 }
 
 impl Dialer {
@@ -159,14 +159,6 @@ impl Dialer {
         if let Some(schedule) = self.schedules.get_mut(&purpose) {
             schedule.next_dial_at = schedule.next_dial_at.max(time);
         }
-    }
-
-    pub fn charge_redundant_probe(&mut self, now: Duration) {
-        self.probe_debt_until = self.probe_debt_until.max(now) + REDUNDANT_PROBE_INTERVAL;
-    }
-
-    pub fn reset_probe_debt(&mut self) {
-        self.probe_debt_until = Duration::ZERO;
     }
 
     /// Cancels the dials that `plan` excludes and starts those that are due. Returns the time at
@@ -276,8 +268,6 @@ impl Dialer {
         targets: &Targets,
     ) -> Result<Address, Option<Duration>> {
         let max_failure_delay = purpose.get_limits(plan.is_relay).max_failure_delay;
-        let allowance = REDUNDANT_PROBE_INTERVAL * REDUNDANT_PROBE_BURST * u32::from(plan.is_relay);
-        let next_probe_at = self.probe_debt_until.saturating_sub(allowance);
         let candidates = targets.by_address.iter().filter(|(address, target)| {
             plan.includes(purpose, address, target) && !self.dials.contains_key(address)
         });
@@ -291,9 +281,8 @@ impl Dialer {
                 {
                     time = time.max(target.last_result_at + MAX_REDUNDANT_DELAY);
                 }
-                // An address that was silent is never rationed: it is in another group if alive.
-                if purpose == Purpose::Probe && target.last_result != Some(DialResult::Failed) {
-                    time = time.max(next_probe_at);
+                if purpose == Purpose::Probe {
+                    time = time.max(plan.probe_times.get_time(target));
                 }
                 (time, plan.rank_target(purpose, address, target), address)
             })

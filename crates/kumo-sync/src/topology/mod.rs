@@ -11,6 +11,7 @@
 mod dialer;
 mod link;
 mod link_table;
+mod probe_budget;
 mod route;
 mod search;
 mod targets;
@@ -26,7 +27,8 @@ pub use targets::AddressSource;
 
 use dialer::{Dialer, Purpose};
 use link_table::LinkTable;
-use route::{Hop, Route};
+use probe_budget::ProbeBudget;
+use route::{Hop, Route, abbreviate_key};
 use search::Search;
 use targets::{DialResult, Targets};
 
@@ -74,6 +76,7 @@ pub struct Topology {
     /// The hubs' addresses, most preferred first. `None` after a change to `targets`.
     hubs: Option<Vec<Address>>,
     dialer: Dialer,
+    probe_budget: ProbeBudget,
     search: Search,
     actions: VecDeque<Action>,
     deadline: Option<Duration>,
@@ -97,6 +100,7 @@ impl Topology {
             targets: Targets::new(key),
             hubs: None,
             dialer: Dialer::default(),
+            probe_budget: ProbeBudget::default(),
             search: Search::default(),
             actions: VecDeque::new(),
             deadline: Some(Duration::ZERO),
@@ -193,7 +197,9 @@ impl Topology {
         };
         let is_valid = status.route.as_ref().is_none_or(|route| {
             let last_key = route.path.last().map(|hop| hop.key);
-            route.path.len() <= MAX_PATH_LENGTH && last_key == Some(state.peer)
+            route.path.len() <= MAX_PATH_LENGTH
+                && route.mesh.len() <= usize::from(u8::MAX)
+                && last_key == Some(state.peer)
         });
         if !is_valid {
             return self.close_link(now, link);
@@ -229,7 +235,8 @@ impl Topology {
             };
             self.targets.record_result(now, address, result);
             if result == DialResult::Redundant && state.purpose == Some(Purpose::Probe) {
-                self.dialer.charge_redundant_probe(now);
+                self.probe_budget
+                    .charge_probe(now, self.compute_probe_interval());
             }
         }
         self.schedule_update();
@@ -305,7 +312,7 @@ impl Topology {
 
     fn restart_probing(&mut self) {
         self.targets.forget_results(DialResult::Redundant);
-        self.dialer.reset_probe_debt();
+        self.probe_budget = ProbeBudget::default();
     }
 
     fn select_route(&mut self, now: Duration) {
@@ -337,8 +344,15 @@ impl Topology {
             Some(smallest) if mesh.count() <= confirmers.len() / 2 => Group::Minority(*smallest),
             _ => Group::Majority,
         };
-        let path = vec![self.node.clone()];
-        Route { group, path }
+        let is_in_group = |key: &&PublicKey| {
+            let link = self.links.by_peer.get(key);
+            let route = link.and_then(|link| self.links.get(*link)?.get_route(&self.members));
+            group != Group::Majority
+                && (**key == self.node.key || route.is_some_and(|route| route.group == group))
+        };
+        let mesh = confirmers.iter().filter(is_in_group).map(abbreviate_key);
+        let (path, mesh) = (vec![self.node.clone()], mesh.collect());
+        Route { group, path, mesh }
     }
 
     fn select_device_route(&self, now: Duration) -> (Option<LinkId>, Route) {
@@ -383,6 +397,7 @@ impl Topology {
         Some(Route {
             group: Group::Majority,
             path: vec![hub],
+            mesh: Vec::new(),
         })
     }
 }

@@ -49,6 +49,14 @@ pub(super) struct Route {
     pub group: Group,
     /// Starts at the root and ends at the node itself.
     pub path: Vec<Hop>,
+    /// In a minority, the [`abbreviate_key`] of each confirmer that is linked to the root and in its
+    /// group. A dial to one of them finds no better route.
+    pub mesh: Vec<[u8; 4]>,
+}
+
+/// Identifies a confirmer in a [`Route`]. A collision only postpones a dial.
+pub(super) fn abbreviate_key(key: &PublicKey) -> [u8; 4] {
+    std::array::from_fn(|index| key.0[index])
 }
 
 /// Orders the routes that a device can choose from. A smaller value is a better route.
@@ -71,6 +79,7 @@ impl Route {
         Self {
             group: Group::Hubless(node.key),
             path: vec![node],
+            mesh: Vec::new(),
         }
     }
 
@@ -95,6 +104,12 @@ impl Route {
     /// Whether the last node is linked directly to a confirmer.
     pub fn has_hub_uplink(&self) -> bool {
         self.path.len() == 2 && !matches!(self.group, Group::Hubless(_))
+    }
+
+    /// Whether `key` is a confirmer of this group, and the relay of `site` is linked directly to one.
+    pub fn is_redundant_hub(&self, key: &PublicKey, site: SiteId) -> bool {
+        self.find_relay(site).is_some_and(|index| index <= 1)
+            && self.mesh.contains(&abbreviate_key(key))
     }
 
     /// Ranks this route as the upstream of `node`, or returns `None` if it would form a loop or be

@@ -119,7 +119,11 @@ impl Topology {
         if shortcut.is_some() {
             purposes.insert(Purpose::Shortcut, Duration::ZERO);
         }
+        let is_probing = purposes.contains_key(&Purpose::Probe);
+        let probe_times = is_probing.then(|| self.compute_probe_times(now));
         let plan = DialPlan {
+            probe_times: probe_times.unwrap_or_default(),
+            route: &self.route,
             purposes,
             shortcut,
             hubs: self.hubs.as_deref().unwrap_or_default(),

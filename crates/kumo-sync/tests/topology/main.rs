@@ -309,5 +309,5 @@ fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
     network.run_for(10 * MINUTE);
     let handshakes_per_camp = (network.handshake_count - handshake_count) / 2;
     println!("{handshakes_per_camp} handshakes per camp in 10 minutes");
-    assert!(network.is_connected() && handshakes_per_camp <= 150);
+    assert!(network.is_connected() && handshakes_per_camp <= 12);
 }
