@@ -1,10 +1,14 @@
-//! Delays the first proposal after an outage, so that the heaviest side keeps its order.
+//! Has the heaviest side of an outage keep its order.
 //!
 //! A leader proposes its current order. If it began with its own side's tail, a heavier side would
-//! execute its whole tail again. So it first fetches the heaviest anchors that a confirmer reports.
-//! Confirmers need those entries anyway before they can acknowledge them.
+//! execute its whole tail again. So it withholds its first proposal until it has the heaviest anchors
+//! that a confirmer reports. If fetching those takes longer than an election, that confirmer takes
+//! over, and proposes at once.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
+
+use kumo_log::PublicKey;
+use kumo_sync::replication::Peer;
 
 use crate::Replica;
 
@@ -18,9 +22,19 @@ const FETCH_PROGRESS_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FETCH_WAIT: Duration = Duration::from_secs(120);
 /// A reported weight is rounded down to this many bits, so that few anchors change the status.
 const REPORTED_WEIGHT_BITS: u32 = 8;
+/// The weight that a leader must lack for the heaviest confirmer to displace it.
+const MIN_TAKEOVER_WEIGHT: u64 = 8192;
+/// The least time between two takeovers by one confirmer. It may reach too few others to win.
+const TAKEOVER_INTERVAL: Duration = Duration::from_secs(120);
 
 #[derive(Debug, Default)]
-pub(crate) enum Healing {
+pub(crate) struct Healing {
+    first_proposal: FirstProposal,
+    next_takeover_at: Duration,
+}
+
+#[derive(Debug, Default)]
+enum FirstProposal {
     /// This node has proposed nothing since it last led no majority.
     #[default]
     Pending,
@@ -45,16 +59,64 @@ impl Replica {
         weight >> shift << shift
     }
 
-    /// Notes the end of this node's leadership, and has a waiting leader try again.
+    /// Notes the end of this node's leadership, has a waiting leader try again, and displaces a light one.
     pub(crate) fn advance_healing(&mut self) {
         let is_leader = self.confirmation.get_leader() == Some(self.key);
         // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
-        if matches!(self.healing, Healing::Waiting { .. }) {
+        if matches!(self.healing.first_proposal, FirstProposal::Waiting { .. }) {
             self.confirmation.has_new_entries = true;
         }
         if !is_leader || !self.confirmation.has_quorum(self.now()) {
-            self.healing = Healing::Pending;
+            self.healing.first_proposal = FirstProposal::Pending;
         }
+        if self.is_takeover_due() {
+            let now = self.now();
+            tracing::info!("standing for election, since the leader lacks the heaviest anchors");
+            self.healing.next_takeover_at = now + TAKEOVER_INTERVAL;
+            self.with_confirmer(|confirmer, _| confirmer.start_election(now));
+        }
+    }
+
+    /// Whether this node is the heaviest of a linked majority, and follows a much lighter leader.
+    fn is_takeover_due(&self) -> bool {
+        let own_weight = self.compute_reported_weight();
+        let (Some(machine), Some(chain)) = (self.confirmation.machine(), self.storage.chain())
+        else {
+            return false;
+        };
+        if own_weight < MIN_TAKEOVER_WEIGHT
+            || self.now() < self.healing.next_takeover_at
+            || !machine.is_current()
+        {
+            return false;
+        }
+        // A leader with other checkpoints may have confirmed these anchors, or will report again.
+        let leader_link = machine.leader().and_then(|key| self.peers.find_link(&key));
+        let leader_status = leader_link.and_then(|link| self.peers.get(link)?.status);
+        let is_leader_light = leader_status.is_some_and(|status| {
+            status.checkpoint_count == chain.checkpoint_count()
+                && status.anchor_weight <= own_weight - MIN_TAKEOVER_WEIGHT
+                // The weights of one side differ by their rounding, and by anchors in transit.
+                && status.anchor_weight <= own_weight - own_weight / 32
+        });
+        is_leader_light && {
+            let weights = self.list_confirmer_weights();
+            let own_rank = (own_weight, Reverse(self.key));
+            weights.len() + 1 >= chain.confirmers().majority()
+                && (weights.iter()).all(|(key, weight)| (*weight, Reverse(*key)) < own_rank)
+        }
+    }
+
+    /// The weight that each linked confirmer reports. It counts as 0 if that confirmer lacks
+    /// checkpoints, since its anchors may be confirmed already.
+    fn list_confirmer_weights(&self) -> Vec<(PublicKey, u64)> {
+        let confirmers = (self.peers.iter()).filter(|(_, peer)| self.is_confirmer_key(&peer.key));
+        let read_weight = |(_, peer): (_, &Peer)| {
+            let status = peer.status?;
+            let is_behind = status.checkpoint_count < self.get_checkpoint_count();
+            Some((peer.key, if is_behind { 0 } else { status.anchor_weight }))
+        };
+        confirmers.filter_map(read_weight).collect()
     }
 
     /// Whether the leader must withhold its proposal for now.
@@ -63,10 +125,10 @@ impl Replica {
             return false;
         };
         let anchored_count = graph.counts().held - graph.counts().unanchored;
-        let (started_at, progress_at) = match self.healing {
-            Healing::Finished => return false,
-            Healing::Pending => (now, now),
-            Healing::Waiting {
+        let (started_at, progress_at) = match self.healing.first_proposal {
+            FirstProposal::Finished => return false,
+            FirstProposal::Pending => (now, now),
+            FirstProposal::Waiting {
                 started_at,
                 progress_at,
                 anchored_count: previous_count,
@@ -80,19 +142,9 @@ impl Replica {
             ),
         };
         let confirmers = graph.chain().confirmers();
-        let weights: Vec<u64> = (self.peers.iter())
-            .filter(|(_, peer)| confirmers.find_index(&peer.key).is_some())
-            .filter_map(|(_, peer)| peer.status)
-            // The anchors of a confirmer that lacks checkpoints may be confirmed already.
-            .map(
-                |status| match status.checkpoint_count >= self.get_checkpoint_count() {
-                    true => status.anchor_weight,
-                    false => 0,
-                },
-            )
-            .collect();
+        let weights = self.list_confirmer_weights();
         let own_weight = graph.get_max_anchor_weight();
-        let max_weight = weights.iter().copied().fold(own_weight, u64::max);
+        let max_weight = (weights.iter().map(|(_, weight)| *weight)).fold(own_weight, u64::max);
 
         let mut deadline = Duration::ZERO;
         if weights.len() + 1 < confirmers.keys.len() {
@@ -105,10 +157,10 @@ impl Replica {
             deadline = deadline.max(fetch_deadline);
         }
         if self.is_due(deadline) {
-            self.healing = Healing::Finished;
+            self.healing.first_proposal = FirstProposal::Finished;
             return false;
         }
-        self.healing = Healing::Waiting {
+        self.healing.first_proposal = FirstProposal::Waiting {
             started_at,
             progress_at,
             anchored_count,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_sim::{Cluster, NodeId};
+use kumo_sim::{Cluster, ClusterConfig, NodeId};
 use kumo_view::{Outcome, ViewStatus};
 
 use crate::support::*;
@@ -198,6 +198,27 @@ fn the_heaviest_side_keeps_its_order_whichever_hub_leads_after_a_heal() -> TestR
             finish_scenario(&mut cluster)?;
             assert_eq!(find_receipt(&cluster, 0, heavy).unwrap().position, position);
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hub_of_a_much_heavier_side_leads_after_a_heal() -> TestResult {
+    for heavy_hub in 0..2 {
+        let mut config = ClusterConfig::new(2, 0);
+        // The election ends before the heavy tail has arrived.
+        config.network.min_delay = Duration::from_millis(20);
+        config.network.max_delay = Duration::from_millis(25);
+        let mut cluster = start_cluster_with(config)?;
+        cluster.isolate_nodes(&[0]);
+        run_seconds(&mut cluster, 5)?;
+        save_operations(&mut cluster, 1 - heavy_hub, &[PUT; 20])?;
+        let heavy = save_operations(&mut cluster, heavy_hub, &[PUT; 9000])?;
+        run_seconds(&mut cluster, 10)?;
+        let position = find_receipt(&cluster, heavy_hub, heavy).unwrap().position;
+        finish_scenario(&mut cluster)?;
+        assert_eq!(find_receipt(&cluster, 0, heavy).unwrap().position, position);
+        assert_eq!(find_leader(&cluster), heavy_hub);
     }
     Ok(())
 }
