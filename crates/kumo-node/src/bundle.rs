@@ -4,8 +4,8 @@
 
 use std::io;
 
-use kumo_log::DatabaseId;
-use kumo_replica::{Reply, Request};
+use kumo_log::{DatabaseId, batch::Batch};
+use kumo_replica::{Reply, Request, encode_batch_record};
 use kumo_transport::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -65,7 +65,7 @@ impl Node {
         first_checkpoint: Option<u64>,
         mut output: impl AsyncWrite + Unpin,
     ) -> Result<u64, BundleError> {
-        let mut header = Some([&MAGIC[..], &[FORMAT_VERSION], &self.database().0].concat());
+        let mut header = Some(encode_header(self.database()));
         let mut record_count = 0;
         let mut cursor = None;
         loop {
@@ -126,6 +126,20 @@ impl Node {
             record_count += 1;
         }
     }
+}
+
+/// A bundle of one batch, with which a program that signs entries itself can submit them to a node.
+pub async fn encode_bundle(database: DatabaseId, batch: &Batch) -> Vec<u8> {
+    let mut output = encode_header(database);
+    for (index, record) in (0..).zip([&encode_batch_record(batch)[..], &[]]) {
+        let result = write_record(&mut output, index, record).await;
+        result.expect("a vector accepts every write");
+    }
+    output
+}
+
+fn encode_header(database: DatabaseId) -> Vec<u8> {
+    [&MAGIC[..], &[FORMAT_VERSION], &database.0].concat()
 }
 
 async fn write_record(

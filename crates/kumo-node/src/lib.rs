@@ -53,7 +53,7 @@ mod settings;
 #[cfg(feature = "fuzzing")]
 pub use {bundle::check_bundle_framing, invitation::check_invitation};
 
-pub use bundle::BundleError;
+pub use bundle::{BundleError, encode_bundle};
 pub use directory::DataDirectory;
 pub use error::{NodeError, SetupError};
 pub use identity::{Identity, create_genesis, generate_keypair, generate_random_bytes};

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use kumo_log::{LogId, batch::read_directory};
+use kumo_log::{
+    LogId,
+    batch::{Batch, read_directory},
+};
 use kumo_sync::replication::{LocalLogs, Message};
 
 use crate::{Replica, Reply, RequestError, local_logs::StoredLogs};
@@ -109,6 +112,11 @@ impl Replica {
             )),
         }
     }
+}
+
+/// The record with which a bundle carries `batch`.
+pub fn encode_batch_record(batch: &Batch) -> bytes::Bytes {
+    Message::Batch(batch.bytes().clone()).encode()
 }
 
 fn to_invalid_record(cause: impl ToString) -> RequestError {

@@ -33,7 +33,7 @@ mod snapshots;
 mod status;
 mod writes;
 
-pub use bundle::ExportCursor;
+pub use bundle::{ExportCursor, encode_batch_record};
 pub use interface::{
     Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
     RequestError, RequestId, Time,

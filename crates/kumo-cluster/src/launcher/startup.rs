@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
+use kumo_log::{DatabaseId, PublicKey};
 use reqwest::Method;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -175,17 +176,31 @@ impl Cluster {
     }
 
     async fn enrol_devices(&self) -> anyhow::Result<()> {
-        let admin = self.get_client(0);
         let devices = &self.nodes[self.list_devices()];
         let enrolled_count = self
             .enrolled_device_count
             .load(Ordering::Relaxed)
             .min(devices.len());
         for chunk in devices[enrolled_count..].chunks(MAX_MEMBERS_PER_REQUEST) {
+            let members = chunk
+                .iter()
+                .map(|device| (device.name.clone(), device.keypair.public_key()));
+            self.enrol_writers(&members.collect::<Vec<_>>()).await?;
+            self.enrolled_device_count
+                .fetch_add(chunk.len(), Ordering::Relaxed);
+            self.write_plan()?;
+        }
+        Ok(())
+    }
+
+    /// Gives each name and key the writer role, and waits until that is confirmed.
+    pub async fn enrol_writers(&self, writers: &[(String, PublicKey)]) -> anyhow::Result<()> {
+        let admin = self.get_client(0);
+        for chunk in writers.chunks(MAX_MEMBERS_PER_REQUEST) {
             admin.wait_for_status(|status| status.quorum).await?;
-            let members = chunk.iter().map(|device| {
-                json!({"name": device.name, "public_key": device.keypair.public_key(), "roles": ["writer"]})
-            });
+            let members = chunk
+                .iter()
+                .map(|(name, key)| json!({"name": name, "public_key": key, "roles": ["writer"]}));
             let members: Vec<Value> = members.collect();
             let send_request = || async {
                 let request = admin
@@ -199,11 +214,13 @@ impl Cluster {
             repeat_until(send_request, |&is_confirmed| is_confirmed)
                 .await
                 .context("cannot enrol the devices")?;
-            self.enrolled_device_count
-                .fetch_add(chunk.len(), Ordering::Relaxed);
-            self.write_plan()?;
         }
         Ok(())
+    }
+
+    /// The hash of the genesis record.
+    pub fn compute_database_id(&self) -> DatabaseId {
+        self.genesis.compute_id()
     }
 
     /// Runs `task` with the client of each of `nodes`, all at once. Returns the results in order.

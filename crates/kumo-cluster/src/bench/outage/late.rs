@@ -79,8 +79,7 @@ impl LateArgs {
     async fn measure(&self, outage: &Outage) -> anyhow::Result<LateReport> {
         let cluster = &outage.cluster;
         let mut sides: Vec<_> = cluster.list_nodes().map(|node| vec![node]).collect();
-        cluster.get_emulator().set_partition(&sides);
-        cluster.get_emulator().disconnect_partitioned();
+        outage.start_isolation(&sides);
         let late_counts = self.late_counts.iter();
         let late_counts =
             late_counts.flat_map(|count| std::iter::repeat_n(*count, self.trials.into()));

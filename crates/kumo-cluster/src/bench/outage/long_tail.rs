@@ -6,9 +6,9 @@ use tokio::time::Instant;
 
 use super::{
     CommonArgs, Latencies, Outage, compute_max_seconds, find_max, list_increases, read_digest,
-    read_id,
+    read_last_id, wait_for_entry,
 };
-use crate::bench::reset_peak_memory;
+use crate::bench::{reset_peak_memory, wait_until_quiet};
 use crate::client::NodeClient;
 use crate::launcher::ClusterPlan;
 use crate::output::print_step;
@@ -118,6 +118,7 @@ impl LongTailArgs {
         outage.wait_for_equal_views(&groups.truck).await?;
         let tail = self.measure_tail(outage, groups).await?;
 
+        wait_until_quiet(cluster).await?;
         let probes = outage.start_probes(&groups.fleet, WRITE_RATE).await?;
         let merge_start = Instant::now();
         let merge = measure_truck(outage, groups, backlog_count as u64).await?;
@@ -207,8 +208,7 @@ async fn measure_truck(
     print_step("the truck returns");
     let (cluster, fleet) = (&outage.cluster, &groups.fleet);
     let truck_client = cluster.get_client(groups.truck[0]);
-    let last_position = read_digest(truck_client).await?.length - 1;
-    let last_id = read_id(truck_client, last_position).await?;
+    let last_id = read_last_id(truck_client).await?;
     cluster.get_emulator().disconnect_partitioned();
     reset_peak_memory(cluster);
     let before = outage.fetch_statuses(fleet).await?;
@@ -217,18 +217,11 @@ async fn measure_truck(
     cluster.get_emulator().set_partition(&[vec![1], vec![2]]);
     // The fleet's own writes add to the length, so the truck's last entry must be there too.
     outage.wait_for_length(fleet, min_length).await?;
-    let wait_for_entry = |client: NodeClient| {
-        let path = format!("/v1/operations/{last_id}");
-        async move {
-            while client.get_json::<serde_json::Value>(&path).await.is_err() {
-                tokio::time::sleep(super::DIGEST_POLL_INTERVAL).await;
-            }
-            Ok(Instant::now())
-        }
+    let wait = |client: NodeClient| {
+        let id = last_id.clone();
+        async move { Ok(wait_for_entry(&client, &id).await) }
     };
-    let fleet_times = cluster
-        .map_clients(fleet.iter().copied(), wait_for_entry)
-        .await?;
+    let fleet_times = cluster.map_clients(fleet.iter().copied(), wait).await?;
     let after = outage.fetch_statuses(fleet).await?;
     let fleet_merge_seconds = compute_max_seconds(start, &fleet_times);
     print_step(format_args!(

@@ -3,6 +3,8 @@
 mod heal;
 mod late;
 mod long_tail;
+mod simulated_writers;
+mod stream;
 mod writers;
 
 use std::ops::Range;
@@ -34,6 +36,8 @@ const FIRST_BULK_STREAM: usize = 1 << 20;
 pub enum TailCommand {
     /// Late writes that sort first in a tail that no hub has anchored.
     Late(Box<late::LateArgs>),
+    /// Devices with old writes that join such a tail one after another.
+    Stream(Box<stream::StreamArgs>),
     /// A long anchored tail: memory, restart, a truck merge, and its confirmation.
     Long(Box<long_tail::LongTailArgs>),
     /// Many writers at a steady rate: heads per entry, and traffic at the hubs.
@@ -44,6 +48,7 @@ impl TailCommand {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
         match self {
             Self::Late(args) => args.run(is_json),
+            Self::Stream(args) => args.run(is_json),
             Self::Long(args) => args.run(is_json),
             Self::Writers(args) => args.run(is_json),
         }
@@ -150,11 +155,16 @@ impl Outage {
         wait_until_quiet(cluster).await
     }
 
-    /// Partitions the cluster, closes the connections between sides, and waits until no node has a
-    /// majority. The nodes on no side form one more.
-    async fn start_outage(&self, sides: &[Vec<usize>]) -> anyhow::Result<()> {
+    /// Partitions the cluster, and closes the connections between sides. The nodes on no side form one
+    /// more.
+    fn start_isolation(&self, sides: &[Vec<usize>]) {
         self.cluster.get_emulator().set_partition(sides);
         self.cluster.get_emulator().disconnect_partitioned();
+    }
+
+    /// Isolates `sides`, and waits until no node has a majority.
+    async fn start_outage(&self, sides: &[Vec<usize>]) -> anyhow::Result<()> {
+        self.start_isolation(sides);
         let wait = |client: NodeClient| async move {
             Ok(client.wait_for_status(|status| !status.quorum).await?)
         };
@@ -267,6 +277,20 @@ async fn read_id(client: &NodeClient, position: u64) -> anyhow::Result<String> {
     let page: serde_json::Value = client.get_json(&path).await?;
     let id = page["items"][0]["id"].as_str().map(str::to_owned);
     id.with_context(|| format!("{path} of {} has no entry", client.get_name()))
+}
+
+/// The id of the last entry of the latest view.
+async fn read_last_id(client: &NodeClient) -> anyhow::Result<String> {
+    read_id(client, read_digest(client).await?.length - 1).await
+}
+
+/// Returns when the latest view of `client` first had the entry `id`.
+async fn wait_for_entry(client: &NodeClient, id: &str) -> Instant {
+    let path = format!("/v1/operations/{id}");
+    while client.get_json::<serde_json::Value>(&path).await.is_err() {
+        sleep(DIGEST_POLL_INTERVAL).await;
+    }
+    Instant::now()
 }
 
 /// The greatest value of one field over `statuses`.

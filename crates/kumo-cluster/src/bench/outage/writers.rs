@@ -6,7 +6,8 @@ use anyhow::ensure;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
-use super::{CommonArgs, Latencies, Outage, list_increases};
+use super::simulated_writers::SimulatedWriters;
+use super::{CommonArgs, Latencies, Outage, find_max, list_increases};
 use crate::bench::statistics::Samples;
 use crate::client::{NodeClient, Status};
 use crate::launcher::ClusterPlan;
@@ -14,21 +15,25 @@ use crate::names::format_camp_name;
 use crate::output::print_step;
 use crate::verify::verify_cluster;
 
-const DEVICES_PER_CAMP: usize = 30;
-
 /// The options of `kumo bench tail writers`.
 #[derive(Debug, clap::Args)]
 pub struct WritersArgs {
-    /// Number of devices, in camps of 30.
+    /// Number of device processes.
     #[arg(long, default_value_t = 1_200, value_parser = clap::value_parser!(u16).range(1..))]
     devices: u16,
+    /// Number of them in each camp.
+    #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u16).range(1..))]
+    camp_size: u16,
+    /// Number of further writers, which have a key and a log but no process. The devices relay them.
+    #[arg(long, default_value_t = 0)]
+    simulated_writers: u16,
     /// Number of hubs, each a confirmer.
     #[arg(long, default_value_t = 15)]
     confirmers: usize,
     /// Number of hubs that the devices reach during the outage. With 0, nothing is anchored.
     #[arg(long, default_value_t = 7)]
     reachable_hubs: usize,
-    /// Writes per second of all devices together.
+    /// Writes per second of all writers together.
     #[arg(long, default_value_t = 28, value_parser = clap::value_parser!(u32).range(1..))]
     write_rate: u32,
     /// Seconds of writing without a majority.
@@ -48,6 +53,7 @@ pub struct WritersArgs {
 struct WritersReport {
     verified: bool,
     device_count: usize,
+    simulated_writer_count: u16,
     /// The mean over camps of the bytes in both directions, TLS framing included.
     idle_uplink_bytes_per_second: f64,
     search_uplink_bytes_per_second: f64,
@@ -60,6 +66,9 @@ struct WritersReport {
     /// While the devices write: the mean camp uplink in both directions, and the busiest hub's output.
     uplink_bytes_per_second: f64,
     hub_sent_bytes_per_second: f64,
+    /// The CPU time per second of the busiest hub meanwhile, and the largest hub's memory.
+    hub_cpu_fraction: f64,
+    hub_peak_rss_bytes: u64,
     /// The mean over devices of executions per entry, and of CPU time per second.
     applies_per_entry: f64,
     device_cpu_fraction: f64,
@@ -93,7 +102,13 @@ impl WritersArgs {
     }
 
     fn count_camps(&self) -> usize {
-        usize::from(self.devices).div_ceil(DEVICES_PER_CAMP)
+        self.devices.div_ceil(self.camp_size).into()
+    }
+
+    /// The simulated writers' share of the write rate.
+    fn compute_simulated_rate(&self) -> u32 {
+        let [real_count, simulated_count] = [self.devices, self.simulated_writers].map(u64::from);
+        (u64::from(self.write_rate) * simulated_count / (real_count + simulated_count)) as u32
     }
 
     async fn measure(&self, outage: &Outage) -> anyhow::Result<WritersReport> {
@@ -102,6 +117,7 @@ impl WritersArgs {
             Vec::from_iter(cluster.list_hubs()),
             Vec::from_iter(cluster.list_devices()),
         );
+        let mut simulated = SimulatedWriters::enrol(outage, self.simulated_writers.into()).await?;
         let idle_uplink_bytes_per_second = self.measure_uplinks(outage, self.idle_seconds).await;
         let isolated_hubs: Vec<_> = hubs[self.reachable_hubs..]
             .iter()
@@ -121,11 +137,22 @@ impl WritersArgs {
             outage.fetch_statuses(&hubs).await?,
             outage.fetch_statuses(&devices).await?,
         );
+        let simulated_rate = self.compute_simulated_rate();
         let (probes, start) = (
-            outage.start_probes(&devices, self.write_rate).await?,
+            outage
+                .start_probes(&devices, self.write_rate - simulated_rate)
+                .await?,
             Instant::now(),
         );
-        let uplink_bytes_per_second = self.measure_uplinks(outage, self.seconds).await;
+        let (uplink_bytes_per_second, result) = tokio::join!(
+            self.measure_uplinks(outage, self.seconds),
+            simulated.write_operations(
+                outage,
+                simulated_rate.saturating_mul(self.seconds),
+                Duration::from_secs(self.seconds.into())
+            )
+        );
+        result?;
         let (period, seconds) = (start..Instant::now(), start.elapsed().as_secs_f64());
         let (hubs_after, after) = (
             outage.fetch_statuses(&hubs).await?,
@@ -140,8 +167,7 @@ impl WritersArgs {
         let sites: Vec<Vec<_>> = sites
             .map(|site| nodes.by_ref().take(site.len()).collect())
             .collect();
-        cluster.get_emulator().set_partition(&sites);
-        cluster.get_emulator().disconnect_partitioned();
+        outage.start_isolation(&sites);
         cluster.get_emulator().set_partition(&[]);
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
@@ -154,15 +180,12 @@ impl WritersArgs {
         verify_cluster(cluster, &outage.saved).await?;
         let head_counts: Samples = tail.iter().map(|item| item.heads.len() as f64).collect();
         let apply_counts = list_increases(&before, &after, |status| status.entries_applied);
-        let cpu_seconds = before
-            .iter()
-            .zip(&after)
-            .map(|(a, b)| b.cpu_seconds - a.cpu_seconds);
         let sent_bytes = list_increases(&hubs_before, &hubs_after, |status| status.bytes_sent);
         let count_bytes = |status: &Status| status.bytes_sent + status.bytes_received;
         Ok(WritersReport {
             verified: true,
             device_count: devices.len(),
+            simulated_writer_count: self.simulated_writers,
             idle_uplink_bytes_per_second,
             search_uplink_bytes_per_second,
             outage_idle_uplink_bytes_per_second,
@@ -173,9 +196,11 @@ impl WritersArgs {
                 / seconds,
             uplink_bytes_per_second,
             hub_sent_bytes_per_second: sent_bytes.max().unwrap_or(0) as f64 / seconds,
+            hub_cpu_fraction: list_cpu_seconds(&hubs_before, &hubs_after).get_max() / seconds,
+            hub_peak_rss_bytes: find_max(&hubs_reconnected, |status| status.peak_rss_bytes),
             applies_per_entry: apply_counts.sum::<u64>() as f64
                 / (devices.len() * tail.len().max(1)) as f64,
-            device_cpu_fraction: cpu_seconds.collect::<Samples>().compute_mean() / seconds,
+            device_cpu_fraction: list_cpu_seconds(&before, &after).compute_mean() / seconds,
             reconnect_seconds,
             reconnect_hub_bytes: list_increases(&hubs_after, &hubs_reconnected, count_bytes)
                 .max()
@@ -209,6 +234,12 @@ async fn read_tail(client: &NodeClient) -> anyhow::Result<(Vec<HistoryItem>, u64
         .await?;
     let end = start + items.len() as u64;
     Ok((items, end))
+}
+
+/// The CPU time of each node between two of its statuses.
+fn list_cpu_seconds(before: &[Status], after: &[Status]) -> Samples {
+    let pairs = before.iter().zip(after);
+    pairs.map(|(a, b)| b.cpu_seconds - a.cpu_seconds).collect()
 }
 
 /// The acknowledgments per checkpoint between two statuses of every hub.
