@@ -12,6 +12,7 @@ mod graph;
 mod log_tail;
 mod merge;
 pub mod reference;
+mod run_index;
 mod segment;
 mod snapshot;
 mod stored_batch;

@@ -1,16 +1,15 @@
 //! The unconfirmed part of one log.
 
-use std::{
-    ops::{Bound, Range},
-    sync::Arc,
-};
+use std::ops::Range;
 
-use imbl::OrdMap;
 use kumo_chain::ChainState;
 use kumo_log::{Entries, Hash, LogHeader, LogId, Run, Slice};
 use smallvec::SmallVec;
 
-use crate::{LoadError, stored_batch::StoredBatch};
+use crate::{
+    LoadError,
+    run_index::{RunIndex, RunRef},
+};
 
 /// The number of other writers whose references end an entry's being a head. With one, a writer
 /// that forks could take the only path from an honest entry to what its writer had seen.
@@ -41,14 +40,6 @@ pub struct LogLengths {
     pub stored: u64,
 }
 
-/// Locates a stored run.
-#[derive(Clone)]
-pub(crate) struct RunRef {
-    pub batch: Arc<StoredBatch>,
-    pub run_index: u32,
-    pub byte_count: u32,
-}
-
 #[derive(Clone)]
 pub(crate) struct LogTail {
     pub id: LogId,
@@ -67,7 +58,7 @@ pub(crate) struct LogTail {
     /// The size of the runs that are not wholly held.
     pub staged_bytes: u64,
     /// Each run by its end index. A run may overlap the previous one, and the confirmed entries.
-    pub runs: OrdMap<u64, RunRef>,
+    pub runs: RunIndex,
 }
 
 impl LogTail {
@@ -89,7 +80,7 @@ impl LogTail {
             referrers: SmallVec::new(),
             other_writer_count: 0,
             staged_bytes: 0,
-            runs: OrdMap::new(),
+            runs: RunIndex::default(),
         }
     }
 
@@ -98,7 +89,8 @@ impl LogTail {
         if length <= self.lengths.held {
             return;
         }
-        let newly_held = self.runs.range(self.lengths.held + 1..=length);
+        let staged = self.iter_runs_from(self.lengths.held);
+        let newly_held = staged.take_while(|(end, _)| *end <= length);
         let held_bytes: u64 = newly_held.map(|(_, run)| u64::from(run.byte_count)).sum();
         self.staged_bytes = self.staged_bytes.saturating_sub(held_bytes);
         self.lengths.held = length;
@@ -128,15 +120,13 @@ impl LogTail {
 
     /// The runs that have an entry at `index` or later, each with its end index.
     pub fn iter_runs_from(&self, index: u64) -> impl Iterator<Item = (u64, &RunRef)> {
-        let runs = self.runs.range((Bound::Excluded(index), Bound::Unbounded));
-        runs.map(|(end, run)| (*end, run))
+        self.runs.iter_from(index.saturating_add(1))
     }
 
     /// The run that has the unconfirmed entry `index`, with its end index.
     pub fn get_run(&self, index: u64) -> (u64, &RunRef) {
-        let found = self.runs.get_next(&(index + 1));
-        let (end, run) = found.expect("every unconfirmed index below the stored length has a run");
-        (*end, run)
+        let found = self.iter_runs_from(index).next();
+        found.expect("every unconfirmed index below the stored length has a run")
     }
 
     /// Loads the run that has the unconfirmed entry `index`.

@@ -11,7 +11,8 @@ use parking_lot::RwLock;
 use crate::{
     BatchId, LoadError, LogLengths, LogSlot,
     anchor::AnchorTable,
-    log_tail::{COVERING_WRITER_COUNT, LogTail, RunRef},
+    log_tail::{COVERING_WRITER_COUNT, LogTail},
+    run_index::{RunIndex, RunRef},
     segment::is_confirmed,
     stored_batch::{BatchContent, StoredBatch},
 };
@@ -183,7 +184,7 @@ impl TailSnapshot {
                 let tail = next.get_tail_mut(tail.slot);
                 tail.raise_confirmed_length(state.length, state.hash);
                 if tail.lengths.held == state.length && tail.lengths.stored == state.length {
-                    tail.runs.clear();
+                    tail.runs = RunIndex::default();
                 }
             }
         }
@@ -306,11 +307,11 @@ fn build_unsigned_run(header: LogHeader, slice: Slice) -> RunRef {
         slice,
     };
     RunRef {
-        batch: Arc::new(StoredBatch {
-            id: BatchId::default(),
+        batch: StoredBatch::new(
+            BatchId::default(),
             entry_count,
-            content: BatchContent::Unsigned(Box::new(run)),
-        }),
+            BatchContent::Unsigned(Arc::new(run)),
+        ),
         run_index: 0,
         byte_count: 0,
     }

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use bytes::Bytes;
 use kumo_log::{Run, batch::Batch};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 /// The memory budget for decoded spilled batches.
 const CACHE_BYTES: usize = 24 << 20;
@@ -97,34 +97,48 @@ impl BatchCache {
 pub(crate) struct StoredBatch {
     pub id: BatchId,
     pub entry_count: u64,
-    pub content: BatchContent,
+    content: RwLock<BatchContent>,
 }
 
+#[derive(Clone)]
 pub(crate) enum BatchContent {
-    Memory(Batch),
+    Memory(Arc<Batch>),
     Spilled {
         loader: Arc<dyn BatchLoader>,
         cache: Arc<BatchCache>,
     },
     /// A local write that a snapshot was given without its signature.
-    Unsigned(Box<Run>),
+    Unsigned(Arc<Run>),
 }
 
 impl StoredBatch {
-    pub fn as_memory_batch(&self) -> Option<&Batch> {
-        match &self.content {
-            BatchContent::Memory(batch) => Some(batch),
+    pub fn new(id: BatchId, entry_count: u64, content: BatchContent) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            entry_count,
+            content: RwLock::new(content),
+        })
+    }
+
+    /// Replaces the content with one that has the same runs, also for the snapshots that have it.
+    pub fn replace_content(&self, content: BatchContent) {
+        let _previous = std::mem::replace(&mut *self.content.write(), content);
+    }
+
+    pub fn get_memory_batch(&self) -> Option<Arc<Batch>> {
+        match &*self.content.read() {
+            BatchContent::Memory(batch) => Some(batch.clone()),
             _ => None,
         }
     }
 
     pub fn is_spilled(&self) -> bool {
-        matches!(self.content, BatchContent::Spilled { .. })
+        matches!(*self.content.read(), BatchContent::Spilled { .. })
     }
 
     /// The encoded batch. It does not decode a spilled one.
     pub fn load_bytes(&self) -> Result<Bytes, LoadError> {
-        match &self.content {
+        match &self.get_content() {
             BatchContent::Memory(batch) => Ok(batch.bytes().clone()),
             BatchContent::Spilled { loader, .. } => {
                 loader.load().map_err(|error| self.build_error(error))
@@ -138,7 +152,7 @@ impl StoredBatch {
             let run = batch.runs().get(run_index as usize).cloned();
             run.ok_or_else(|| self.build_error(format_args!("it has no run {run_index}")))
         };
-        match &self.content {
+        match &self.get_content() {
             BatchContent::Memory(batch) => get_run(batch),
             BatchContent::Unsigned(run) => Ok(Run::clone(run)),
             BatchContent::Spilled { cache, .. } => {
@@ -153,6 +167,11 @@ impl StoredBatch {
         }
     }
 
+    /// A copy, so that no lock is held while a block is read.
+    fn get_content(&self) -> BatchContent {
+        self.content.read().clone()
+    }
+
     pub fn build_error(&self, reason: impl std::fmt::Display) -> LoadError {
         LoadError {
             batch: self.id,
@@ -163,7 +182,7 @@ impl StoredBatch {
 
 impl Drop for StoredBatch {
     fn drop(&mut self) {
-        if let BatchContent::Spilled { cache, .. } = &self.content {
+        if let BatchContent::Spilled { cache, .. } = self.content.get_mut() {
             cache.0.lock().retain(|cached| cached.id != self.id);
         }
     }

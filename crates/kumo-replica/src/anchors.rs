@@ -20,8 +20,6 @@ const RANK_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(crate) struct Anchoring {
-    /// Whether the anchored lengths changed since the entry exchange last looked.
-    pub has_new_anchor: bool,
     quorum_seen_at: Duration,
     /// Since when unanchored work has been held with no new anchor.
     waiting_since: Option<Duration>,
@@ -31,7 +29,6 @@ pub(crate) struct Anchoring {
 impl Anchoring {
     pub fn new(now: Duration) -> Self {
         Self {
-            has_new_anchor: false,
             quorum_seen_at: now,
             waiting_since: None,
             anchored_count: 0,
@@ -48,7 +45,7 @@ impl Replica {
         let member_count = graph.chain().membership().member_count() as u32;
         let anchored_count = counts.held - counts.unanchored;
         if std::mem::replace(&mut self.anchoring.anchored_count, anchored_count) != anchored_count {
-            (self.anchoring.has_new_anchor, self.anchoring.waiting_since) = (true, None);
+            self.anchoring.waiting_since = None;
         }
         if self.is_confirming() || !self.confirmation.is_confirmer() {
             self.anchoring.quorum_seen_at = now;

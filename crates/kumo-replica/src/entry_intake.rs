@@ -149,8 +149,9 @@ impl Replica {
                 self.exchange.forget_confirmed(link, &logs);
             }
         }
-        if std::mem::take(&mut self.anchoring.has_new_anchor) {
-            self.exchange.record_anchored(&self.peers, &logs);
+        let anchored_logs = logs.graph.take_anchored_logs();
+        if !anchored_logs.is_empty() {
+            self.exchange.record_anchored(&self.peers, &anchored_logs);
         }
         let deadline = self
             .exchange

@@ -3,7 +3,7 @@
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_log::{Hash, LogHeader, LogId, Run, Slice, extend_chain, pack};
 
-use super::{Graph, remove_runs};
+use super::Graph;
 use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail};
 
 /// Unconfirmed runs that contradict the confirmed branch of their log.
@@ -120,7 +120,7 @@ impl Graph {
         for tail in self.iter_active_tails() {
             let mut runs = tail.iter_runs_from(0);
             if let Some((end, _)) = runs.find(|(_, run)| run.batch.id == id) {
-                let previous_end = tail.runs.get_prev(&(end - 1)).map(|(end, _)| *end);
+                let previous_end = tail.runs.find_previous_end(end);
                 let length = previous_end.unwrap_or(tail.lengths.confirmed);
                 truncations.push((tail.id, length, tail.compute_hash_at(length)));
             }
@@ -147,7 +147,7 @@ impl Graph {
         }
         let runs = self.update_log(slot, |tail| {
             tail.raise_confirmed_length(length, hash);
-            remove_runs(tail, 0..=length)
+            tail.runs.remove_range(0..=length)
         });
         self.release_runs(runs);
         self.schedule_log(slot);
@@ -179,7 +179,7 @@ impl Graph {
         self.withdraw_log(slot);
         let runs = self.update_log(slot, |tail| {
             (tail.lengths.stored, tail.stored_hash) = (length, hash);
-            let runs = remove_runs(tail, length + 1..=u64::MAX);
+            let runs = tail.runs.remove_range(length + 1..=u64::MAX);
             tail.recount_staged_bytes();
             runs
         });

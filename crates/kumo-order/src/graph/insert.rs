@@ -10,7 +10,7 @@ use kumo_log::{
 use super::Graph;
 use crate::{
     BatchId, LoadError,
-    log_tail::RunRef,
+    run_index::RunRef,
     stored_batch::{BatchContent, StoredBatch},
 };
 
@@ -57,7 +57,7 @@ impl Graph {
             .iter()
             .map(|run| (RunInfo::from(run), run.slice.entries.byte_count() as u32))
             .collect();
-        let insertion = self.store_runs(id, BatchContent::Memory(batch), &runs)?;
+        let insertion = self.store_runs(id, BatchContent::Memory(Arc::new(batch)), &runs)?;
         self.hold_ready_entries()?;
         Ok(insertion)
     }
@@ -70,11 +70,8 @@ impl Graph {
         runs: &[(RunInfo, u32)],
     ) -> Result<Insertion, LoadError> {
         assert!(!self.batches.contains_key(&id), "{id:?} is in use");
-        let batch = Arc::new(StoredBatch {
-            id,
-            entry_count: runs.iter().map(|(run, _)| run.end - run.start).sum(),
-            content,
-        });
+        let entry_count = runs.iter().map(|(run, _)| run.end - run.start).sum();
+        let batch = StoredBatch::new(id, entry_count, content);
         let mut insertion = Insertion::default();
         let result = (0..)
             .zip(runs)

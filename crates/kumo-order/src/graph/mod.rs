@@ -17,7 +17,7 @@ use std::{
 
 use hashbrown::HashMap;
 use kumo_chain::ChainState;
-use kumo_log::{LogHeader, LogId, PublicKey, SignedHead, Slice, batch::Batch};
+use kumo_log::{LogHeader, LogId, PublicKey, SignedHead, Slice};
 
 pub use confirm::LosingBranch;
 pub use insert::{Insertion, RunStatus};
@@ -28,7 +28,8 @@ pub use summary::BlockSummary;
 use crate::{
     BatchId, LoadError, LogLengths, LogSlot, TailSnapshot,
     anchor_sequence::AnchorSequence,
-    log_tail::{LogTail, RunRef},
+    log_tail::LogTail,
+    run_index::RunRef,
     stored_batch::{BatchCache, StoredBatch, estimate_memory_bytes},
 };
 
@@ -67,6 +68,8 @@ pub struct Graph {
     state: TailSnapshot,
     /// The logs that have an unconfirmed entry.
     active_logs: BTreeMap<LogId, LogSlot>,
+    /// The logs whose anchored length has grown since [`Self::take_anchored_logs`].
+    anchored_logs: BTreeSet<LogId>,
     counts: EntryCounts,
     writer_usage: HashMap<PublicKey, WriterUsage>,
     log_anchors: HashMap<LogSlot, anchors::LogAnchors>,
@@ -87,6 +90,7 @@ impl Graph {
         Self {
             state: TailSnapshot::empty(chain),
             active_logs: BTreeMap::new(),
+            anchored_logs: BTreeSet::new(),
             counts: EntryCounts::default(),
             writer_usage: HashMap::new(),
             log_anchors: HashMap::new(),
@@ -177,15 +181,14 @@ impl Graph {
         self.memory_bytes
     }
 
-    /// The batches that are not spilled and have an unconfirmed run, by ascending id.
-    pub fn iter_memory_batches(&self) -> impl Iterator<Item = (BatchId, &Batch)> {
-        let ids = self.memory_batch_ids.iter();
-        ids.filter_map(|id| Some((*id, self.batches[id].batch.as_memory_batch()?)))
-    }
-
     /// The batches and blocks that have ceased to have an unconfirmed run since the last call.
     pub fn take_released_batches(&mut self) -> Vec<BatchId> {
         std::mem::take(&mut self.released_batch_ids)
+    }
+
+    /// The logs of which an anchor has covered more unconfirmed entries since the last call.
+    pub fn take_anchored_logs(&mut self) -> BTreeSet<LogId> {
+        std::mem::take(&mut self.anchored_logs)
     }
 
     fn iter_active_tails(&self) -> impl Iterator<Item = &LogTail> {
@@ -205,6 +208,9 @@ impl Graph {
         counts.unanchored =
             counts.unanchored + (new.held - new.anchored) - (old.held - old.anchored);
         counts.staged = counts.staged + (new.stored - new.held) - (old.stored - old.held);
+        if new.anchored > old.anchored.max(new.confirmed) {
+            self.anchored_logs.insert(tail.id);
+        }
         if new_usage != old_usage {
             let usage = self.writer_usage.entry(tail.header.writer).or_default();
             usage.log_count = usage.log_count + new_usage.log_count - old_usage.log_count;
@@ -225,8 +231,8 @@ impl Graph {
             self.released_batch_ids.push(id);
             return;
         }
-        if let Some(batch) = batch.as_memory_batch() {
-            self.memory_bytes += estimate_memory_bytes(batch);
+        if let Some(batch) = batch.get_memory_batch() {
+            self.memory_bytes += estimate_memory_bytes(&batch);
             self.memory_batch_ids.insert(id);
         }
         let record = BatchRecord {
@@ -236,15 +242,13 @@ impl Graph {
         self.batches.insert(id, record);
     }
 
-    fn unregister_batch(&mut self, id: BatchId) {
-        let record = self.batches.remove(&id);
-        if let Some(batch) = record
-            .as_ref()
-            .and_then(|record| record.batch.as_memory_batch())
-        {
-            self.memory_bytes -= estimate_memory_bytes(batch);
+    fn unregister_batch(&mut self, id: BatchId) -> Option<Arc<StoredBatch>> {
+        let stored = self.batches.remove(&id)?.batch;
+        if let Some(batch) = stored.get_memory_batch() {
+            self.memory_bytes -= estimate_memory_bytes(&batch);
             self.memory_batch_ids.remove(&id);
         }
+        Some(stored)
     }
 
     /// Notes that no log refers to `runs` any more.
@@ -267,12 +271,4 @@ fn compute_usage(tail: &LogTail) -> WriterUsage {
         log_count: u64::from(tail.lengths.stored > tail.lengths.confirmed),
         staged_bytes: tail.staged_bytes,
     }
-}
-
-/// Removes the runs of `tail` whose end index is in `ends`.
-fn remove_runs(tail: &mut LogTail, ends: std::ops::RangeInclusive<u64>) -> Vec<RunRef> {
-    let keys: Vec<u64> = tail.runs.range(ends).map(|(end, _)| *end).collect();
-    keys.iter()
-        .filter_map(|end| tail.runs.remove(end))
-        .collect()
 }

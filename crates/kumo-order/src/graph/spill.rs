@@ -11,10 +11,10 @@ use kumo_log::{
     batch::{Batch, MAX_BATCH_RUNS},
 };
 
-use super::{BlockSummary, Graph, remove_runs, transfer::merge_runs};
+use super::{BlockSummary, Graph, transfer::merge_runs};
 use crate::{
     BatchId, BatchLoader,
-    log_tail::RunRef,
+    run_index::RunRef,
     stored_batch::{BatchContent, StoredBatch},
 };
 
@@ -30,7 +30,7 @@ const MIN_UNMERGED_BATCH_ENTRIES: u64 = 16_384;
 
 /// The batches for the next block. It borrows nothing, so another thread can encode it.
 pub struct SpillPlan {
-    batches: Vec<Arc<StoredBatch>>,
+    batches: Vec<(BatchId, Arc<Batch>)>,
     /// The first unconfirmed index of each log in these batches, and the batch and run index of each
     /// run from there on.
     logs: BTreeMap<LogId, (u64, Vec<(u32, u32)>)>,
@@ -56,10 +56,7 @@ pub struct Block {
 impl SpillPlan {
     /// Merges and compresses the batches.
     pub fn encode(&self) -> Block {
-        let get_batch = |index: u32| {
-            let batch = self.batches[index as usize].as_memory_batch();
-            batch.expect("a plan has batches that are in memory")
-        };
+        let get_batch = |index: u32| &*self.batches[index as usize].1;
         let mut runs = Vec::with_capacity(self.logs.len());
         for (start, locations) in self.logs.values() {
             let mut index = *start;
@@ -83,8 +80,8 @@ impl SpillPlan {
             first_batch
         };
         Block {
-            first_id: self.batches[0].id,
-            id: self.batches[self.batches.len() - 1].id,
+            first_id: self.batches[0].0,
+            id: self.batches[self.batches.len() - 1].0,
             bytes: batch.bytes().clone(),
             is_reencoded,
             summary: BlockSummary::new(batch.runs(), self.held_anchors.as_deref()),
@@ -111,7 +108,7 @@ impl Graph {
         };
         let (mut entry_count, mut byte_count) = (0, 0);
         for (_, record) in self.batches.range(first_id..end_id) {
-            let Some(batch) = record.batch.as_memory_batch() else {
+            let Some(batch) = record.batch.get_memory_batch() else {
                 break;
             };
             let runs = batch.runs();
@@ -129,7 +126,7 @@ impl Graph {
             if (is_full || is_block) && !plan.batches.is_empty() {
                 break;
             }
-            self.add_to_plan(&record.batch, runs, &mut plan);
+            self.add_to_plan(record.batch.id, &batch, &mut plan);
             if is_block {
                 break;
             }
@@ -144,18 +141,15 @@ impl Graph {
     pub fn finish_spill(&mut self, block: &Block, loader: Arc<dyn BatchLoader>) {
         let runs = block.summary.runs();
         let cache = self.cache.clone();
-        let batch = Arc::new(StoredBatch {
-            id: block.id,
-            entry_count: runs.iter().map(|(run, _)| run.end - run.start).sum(),
-            content: BatchContent::Spilled { loader, cache },
-        });
+        let entry_count = runs.iter().map(|(run, _)| run.end - run.start).sum();
+        let content = BatchContent::Spilled { loader, cache };
+        let batch = StoredBatch::new(block.id, entry_count, content.clone());
         let ids = block.first_id..=block.id;
         let mut live_run_count = 0;
         for (run_index, (run, byte_count)) in (0..).zip(runs) {
             let tail = self.state.find_tail(&run.log);
             let is_live = |stored: &RunRef| ids.contains(&stored.batch.id);
-            let Some(tail) = tail.filter(|tail| tail.runs.get(&run.end).is_some_and(is_live))
-            else {
+            let Some(tail) = tail.filter(|tail| tail.runs.get(run.end).is_some_and(is_live)) else {
                 continue;
             };
             let stored = RunRef {
@@ -164,7 +158,7 @@ impl Graph {
                 byte_count: *byte_count,
             };
             self.update_log(tail.slot, |tail| {
-                remove_runs(tail, run.start + 1..=run.end);
+                tail.runs.remove_range(run.start + 1..=run.end);
                 tail.runs.insert(run.end, stored);
                 if tail.lengths.held < run.end {
                     tail.recount_staged_bytes();
@@ -174,26 +168,29 @@ impl Graph {
         }
         let replaced_ids: Vec<_> = self.batches.range(ids.clone()).map(|(id, _)| *id).collect();
         for id in replaced_ids {
-            self.unregister_batch(id);
+            // A view that lags behind would keep the decoded batch in memory through its snapshot.
+            if let Some(replaced) = self.unregister_batch(id).filter(|_| !block.is_reencoded) {
+                replaced.replace_content(content.clone());
+            }
         }
         self.released_batch_ids.retain(|id| *id != block.id);
         self.register_batch(batch, live_run_count);
     }
 
     /// Adds a batch, and those of its runs that a log refers to.
-    fn add_to_plan(&self, batch: &Arc<StoredBatch>, runs: &[Run], plan: &mut SpillPlan) {
+    fn add_to_plan(&self, id: BatchId, batch: &Arc<Batch>, plan: &mut SpillPlan) {
         let batch_index = plan.batches.len() as u32;
-        plan.batches.push(batch.clone());
-        for (run_index, run) in (0..).zip(runs) {
+        plan.batches.push((id, batch.clone()));
+        for (run_index, run) in (0..).zip(batch.runs()) {
             let Some(tail) = self.state.find_tail(&run.slice.log) else {
                 continue;
             };
             let end = run.slice.end();
             let is_this_run =
-                |stored: &RunRef| (stored.batch.id, stored.run_index) == (batch.id, run_index);
-            if tail.runs.get(&end).is_some_and(is_this_run) {
+                |stored: &RunRef| (stored.batch.id, stored.run_index) == (id, run_index);
+            if tail.runs.get(end).is_some_and(is_this_run) {
                 let (_, locations) = plan.logs.entry(tail.id).or_insert_with(|| {
-                    let previous_end = tail.runs.get_prev(&(end - 1)).map(|(end, _)| *end);
+                    let previous_end = tail.runs.find_previous_end(end);
                     (previous_end.unwrap_or(tail.lengths.confirmed), Vec::new())
                 });
                 locations.push((batch_index, run_index));
@@ -205,7 +202,7 @@ impl Graph {
         let mut anchors = Vec::new();
         for (&log, (start, locations)) in &plan.logs {
             let (batch_index, run_index) = *locations.last()?;
-            let batch = plan.batches[batch_index as usize].as_memory_batch()?;
+            let (_, batch) = &plan.batches[batch_index as usize];
             let end = batch.runs()[run_index as usize].slice.end();
             let tail = self.state.find_tail(&log)?;
             if tail.lengths.held < end {

@@ -7,8 +7,8 @@ use imbl::Vector;
 use crate::{LogSlot, TailSnapshot, anchor::AnchorNode};
 
 /// A whole cut is saved once the anchors since the last one have listed this many logs per slot. It
-/// then costs 1 byte per listed log, and any cut is a short replay away.
-const LISTED_LOGS_PER_SAVED_SLOT: usize = if cfg!(test) { 1 } else { 8 };
+/// then costs a quarter of a byte per listed log, and any cut is a short replay away.
+const LISTED_LOGS_PER_SAVED_SLOT: usize = if cfg!(test) { 1 } else { 32 };
 
 #[derive(Clone)]
 struct Segment {

@@ -1,6 +1,6 @@
 //! Pushing, announcing and sending this node's entries.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::LogId;
 
@@ -45,14 +45,11 @@ impl EntryExchange {
         session.open_want = Some((sequence, logs));
     }
 
-    /// Records that the anchored lengths grew.
-    pub fn record_anchored(&mut self, peers: &Peers, local: &impl LocalLogs) {
-        let mut logs = None;
+    /// Records that the anchored lengths of `logs` grew.
+    pub fn record_anchored(&mut self, peers: &Peers, logs: &BTreeSet<LogId>) {
         for (&link, session) in &mut self.sessions {
             if session.is_sharing && self.is_confirmer && is_downward(peers, link) {
-                session
-                    .unpushed
-                    .extend(logs.get_or_insert_with(|| local.list_logs()).iter());
+                session.unpushed.extend(logs);
             }
         }
     }
