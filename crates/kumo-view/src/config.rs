@@ -29,7 +29,7 @@ pub struct ViewConfig {
 impl Default for ViewConfig {
     fn default() -> Self {
         Self {
-            overlay_bytes: 48 << 20,
+            overlay_bytes: 64 << 20,
             unflushed_bytes: 16 << 20,
             cache_bytes: 16 << 20,
             step_entry_count: 131_072,

@@ -105,6 +105,11 @@ impl Overlay {
         self.window.memory_bytes()
     }
 
+    /// Whether the window exceeds `byte_count`, and has entries that a spill would remove.
+    pub fn can_shrink_to(&self, byte_count: usize) -> bool {
+        self.memory_bytes() > byte_count && self.window.entry_count() > 0
+    }
+
     pub fn changes_mut(&mut self) -> &mut OutcomeChanges {
         &mut self.changes
     }

@@ -152,9 +152,7 @@ impl Spill {
         let directory = self.file_system.create_directory(SEGMENT_DIRECTORY);
         directory.map_err(ViewStoreError::Io)?;
         blob::write_blob(&*self.file_system, &bounds.format_path(), bytes)?;
-        self.commit(layer, Some((bounds, Some(outcomes))), Some(inputs))?;
-        self.store.compact()?;
-        Ok(())
+        self.commit(layer, Some((bounds, Some(outcomes))), Some(inputs))
     }
 
     /// Undoes every segment that ends after `position`. The first one cannot be undone, since part of it
@@ -172,7 +170,6 @@ impl Spill {
             let segment = self.load_segment(&bounds)?;
             let changes = segment.compute_changes(segment.entry_count(), 0)?;
             self.commit(&changes.layer, Some((bounds, None)), None)?;
-            self.store.compact()?;
             self.remove_file(&bounds.format_path())?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use crate::ViewError;
 /// It keeps its cache and its unflushed changes until it has not been busy for [`SETTLE_INTERVAL`].
 const BUSY_ENTRY_COUNT: usize = 512;
 const COUNT_INTERVAL: Duration = Duration::from_secs(1);
-const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
+pub(super) const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A settled view is flushed if it has this many unflushed entries, or this much memory to release.
 const SETTLED_ENTRY_COUNT: u64 = 16_384;
 const SETTLED_BYTES: usize = 1 << 20;
@@ -134,15 +134,29 @@ impl ViewWorker {
             }
             flush_time = Some(now + SYNC_POLL_INTERVAL);
         }
+        let spill_time = self
+            .find_early_spill_time()
+            .map(|time| time.max(retry_time));
+        if spill_time.is_some_and(|time| now >= time) {
+            self.spill_overlay(now)?;
+            self.restart_round();
+            return Ok(Step::Busy);
+        }
         let needs_compaction = !self.maintenance.is_compacted || self.overlay.has_stale_data();
-        let compaction_time =
-            (needs_compaction && self.tracker.is_some()).then_some(settle_time.max(retry_time));
+        let compaction_time = (needs_compaction && self.tracker.is_some())
+            .then_some(settle_time.max(retry_time).max(self.tail_settles_at));
         if compaction_time.is_some_and(|time| now >= time) {
             self.run_write(now, Self::compact_stores)?;
             return Ok(Step::Busy);
         }
         let cache_time = Some(settle_time).filter(|time| has_large_cache && now < *time);
-        let deadlines = [deadline, flush_time, compaction_time, cache_time];
+        let deadlines = [
+            deadline,
+            flush_time,
+            spill_time,
+            compaction_time,
+            cache_time,
+        ];
         Ok(Step::Idle {
             deadline: deadlines.into_iter().flatten().min(),
         })

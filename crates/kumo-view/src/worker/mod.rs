@@ -48,6 +48,7 @@ pub fn open_view(
         round: None,
         withholding: None,
         retry_deadline: None,
+        tail_settles_at: Duration::ZERO,
         pacing: ReorderPacing::default(),
         maintenance: Maintenance::default(),
         status: ViewStatus::default(),
@@ -99,6 +100,8 @@ pub struct ViewWorker {
     round: Option<Round>,
     withholding: Option<Withholding>,
     retry_deadline: Option<Duration>,
+    /// When no large batch of unconfirmed entries will have been applied for a while.
+    tail_settles_at: Duration,
     pacing: ReorderPacing,
     maintenance: Maintenance,
     status: ViewStatus,

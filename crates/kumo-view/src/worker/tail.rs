@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use kumo_order::{OrderTracker, TailOrder};
 
-use super::{Phase, Round, Step, ViewWorker, pacing::SHALLOW_ENTRY_COUNT};
+use super::{
+    Phase, Round, Step, ViewWorker, maintenance::SETTLE_INTERVAL, pacing::SHALLOW_ENTRY_COUNT,
+};
 use crate::{
     Event, ViewError,
     overlay::OutcomeChanges,
@@ -15,6 +17,8 @@ use crate::{
 const MAX_BATCH_ENTRIES: usize = 65_536;
 /// After local writes have overtaken this many attempts to publish, they wait for the next one.
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
+/// A settled tail is spilled once its window exceeds the budget divided by this.
+const EARLY_SPILL_DIVISOR: usize = 8;
 
 impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
@@ -112,12 +116,34 @@ impl ViewWorker {
             self.status.entries_reused += reused_count;
             self.pacing.record_work(executed_count, reused_count);
             if self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill {
-                let result = self.overlay.spill_window(&self.confirmed, &order);
-                result.inspect_err(|_| self.maintenance.record_write_failure(now))?;
-                self.maintenance.record_commit();
+                self.spill_overlay(now)?;
             }
         }
+        if end - start >= SHALLOW_ENTRY_COUNT {
+            self.tail_settles_at = now + SETTLE_INTERVAL;
+        }
         Ok(end == order.length())
+    }
+
+    /// When to spill the window of a long anchored tail ahead of its budget. A spill rewrites most of the
+    /// overlay's store, so a merge is several times faster if it fits into the window.
+    pub(super) fn find_early_spill_time(&self) -> Option<Duration> {
+        let order = self.tracker.as_ref()?.order();
+        let is_worthwhile = self.round.is_none()
+            && self.overlay.is_spilled()
+            && order.length() - order.anchored_length() <= SHALLOW_ENTRY_COUNT
+            && self
+                .overlay
+                .can_shrink_to(self.config.overlay_bytes / EARLY_SPILL_DIVISOR);
+        is_worthwhile.then_some(self.tail_settles_at)
+    }
+
+    pub(super) fn spill_overlay(&mut self, now: Duration) -> Result<(), ViewError> {
+        let order = self.get_order().clone();
+        let result = self.overlay.spill_window(&self.confirmed, &order);
+        result.inspect_err(|_| self.maintenance.record_write_failure(now))?;
+        self.maintenance.record_commit();
+        Ok(())
     }
 
     /// Publishes the overlay, after adding the local writes that the round's target lacks.
