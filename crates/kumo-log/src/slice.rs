@@ -2,7 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
+use prefetch_index::prefetch_index;
+
 use crate::{Entry, EntryFields, EntryId, LogId, Payload};
+
+const CACHE_LINE_BYTES: usize = 64;
 
 /// A list of valid entries in one shared buffer. Cloning and slicing copy no entry.
 #[derive(Clone, Default)]
@@ -29,11 +33,19 @@ impl Entries {
     }
 
     /// The canonical bytes of the entry at `offset`. Panics if `offset` is out of range.
-    #[inline]
+    ///
+    /// It prefetches the following entries: an order interleaves more logs than a processor's own
+    /// prefetcher can follow.
+    #[inline(always)]
     pub fn get_bytes(&self, offset: usize) -> &[u8] {
         assert!(offset < self.len(), "entry offset {offset} is out of range");
         let index = self.range.start + offset;
-        &self.buffer.bytes[self.buffer.get_offset(index)..self.buffer.ends[index] as usize]
+        let EntriesBuilder { bytes, ends } = &*self.buffer;
+        let end = ends[index] as usize;
+        prefetch_index(ends, index + CACHE_LINE_BYTES / size_of::<u32>());
+        prefetch_index(bytes, end + 2 * CACHE_LINE_BYTES);
+        prefetch_index(bytes, end + 3 * CACHE_LINE_BYTES);
+        &bytes[self.buffer.get_offset(index)..end]
     }
 
     /// The entry at `offset`. Panics if `offset` is out of range.
@@ -43,7 +55,7 @@ impl Entries {
     }
 
     /// The payload of the entry at `offset`, which is faster than parsing all of it.
-    #[inline]
+    #[inline(always)]
     pub fn get_payload(&self, offset: usize) -> Payload<'_> {
         let payload = Entry::parse_payload(self.get_bytes(offset));
         payload.expect("a builder is given valid entries only")

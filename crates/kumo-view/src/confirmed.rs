@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
     digest::EntryHash,
-    execution::{ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_COUNT, RowChanges},
+    execution::{
+        CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, Executor, OrderedBatch, RowChanges,
+    },
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::ChangedRanges,
@@ -168,29 +170,28 @@ impl ConfirmedView {
         };
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
         let mut declared = DeclaredSlots::with_capacity(items.len());
-        for chunk in items.chunks(PREFETCH_COUNT) {
-            append_entries(&mut self.point.digest, batch, chunk);
-            executor.declare_slots(
-                chunk.iter().map(|&item| batch.get_payload(item)),
-                &mut declared,
-            );
+        executor.table.reserve_slots(items.len() * 2 / 3);
+        for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
+            let payloads = chunk.iter().map(|&item| {
+                append_entry(&mut self.point.digest, batch, item);
+                batch.get_payload(item)
+            });
+            executor.declare_slots(payloads, &mut declared);
         }
         let sorted = executor.table.load_new_slots(&base)?;
-        for (chunk, start) in items
-            .chunks(PREFETCH_COUNT)
-            .zip((0..).step_by(PREFETCH_COUNT))
-        {
-            batch.prefetch_entries(chunk);
-            executor
-                .table
-                .prefetch_values(declared.iter_slots(start..start + chunk.len()));
-            for (&item, offset) in chunk.iter().zip(start..) {
-                let slots = declared.iter_slots(offset..offset + 1);
-                let (context, payload) = (batch.get_context(item), batch.get_payload(item));
-                outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
-                self.tracker
-                    .record_accesses(&executor.table, executor.accesses());
+        let mut slot_count = 0;
+        for (offset, &item) in items.iter().enumerate() {
+            let slots = declared.iter_slots(offset..offset + 1);
+            for _ in 0..slots.len() {
+                executor
+                    .table
+                    .prefetch_values(slot_count, |index| declared.slots().get(index).copied());
+                slot_count += 1;
             }
+            let (context, payload) = (batch.get_context(item), batch.get_payload(item));
+            outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
+            self.tracker
+                .record_accesses(&executor.table, executor.accesses());
         }
         let table = &executor.table;
         Ok(self
@@ -205,8 +206,8 @@ impl ConfirmedView {
         items: &[EntryLocation],
         changes: RowChanges,
     ) {
-        for chunk in items.chunks(PREFETCH_COUNT) {
-            append_entries(&mut self.point.digest, batch, chunk);
+        for &item in items {
+            append_entry(&mut self.point.digest, batch, item);
         }
         let table = &mut self.executor.table;
         self.is_cache_complete &= changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
@@ -302,11 +303,8 @@ fn commit_layers(
     ingestion.commit()
 }
 
-/// Appends the entries of `batch` at `items` to the order of `digest`, and leaves them in the cache.
-#[inline]
-fn append_entries(digest: &mut Digest, batch: &OrderedBatch, items: &[EntryLocation]) {
-    batch.prefetch_entries(items);
-    for &item in items {
-        digest.push_entry(EntryHash::new(batch.get_id(item), batch.get_bytes(item)));
-    }
+/// Appends the entry of `batch` at `item` to the order of `digest`.
+#[inline(always)]
+fn append_entry(digest: &mut Digest, batch: &OrderedBatch, item: EntryLocation) {
+    digest.push_entry(EntryHash::new(batch.get_id(item), batch.get_bytes(item)));
 }

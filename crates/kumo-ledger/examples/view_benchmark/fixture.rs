@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use kumo_chain::{ChainState, Checkpoint, Genesis, Member, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{
-    EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, Slice,
+    EntriesBuilder, EntryFields, Head, Keypair, LogId, LogWriter, Payload, Slice,
     batch::{Batch, split_runs},
     pack,
 };
@@ -88,13 +88,27 @@ impl Fixture {
 
     /// Appends JSON operations with their timestamps. They depend on the confirmed entries only.
     pub fn append_operations(&mut self, writer: usize, operations: &[(i64, String)]) -> Result<()> {
+        self.append_with_heads(writer, operations, |_| Vec::new())
+    }
+
+    pub fn get_log(&self, writer: usize) -> LogId {
+        self.writers[writer].head().log
+    }
+
+    /// Like [`Self::append_operations`]. An entry also depends on `list_heads(timestamp_ms)`.
+    pub fn append_with_heads(
+        &mut self,
+        writer: usize,
+        operations: &[(i64, String)],
+        mut list_heads: impl FnMut(i64) -> Vec<Head>,
+    ) -> Result<()> {
         for chunk in operations.chunks(MAX_APPEND_ENTRIES) {
             let mut builder = EntriesBuilder::default();
             for (timestamp_ms, json) in chunk {
                 builder.push(&EntryFields {
                     timestamp_ms: *timestamp_ms,
                     checkpoint_count: self.graph.chain().checkpoint_count(),
-                    heads: &[],
+                    heads: &list_heads(*timestamp_ms),
                     payload: Payload::Operation {
                         bytes: &kumo_ledger::parse_operation(json.as_bytes())?,
                         writer_applied: true,

@@ -8,10 +8,10 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kumo_chain::{ChainState, Checkpoint};
-use kumo_log::codec;
+use kumo_log::{Head, codec};
 use kumo_order::{Graph, TailSnapshot};
 use kumo_view::{Digest, ViewConfig, ViewKind};
-use rand::{RngExt, SeedableRng};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,7 @@ use crate::{
 };
 
 const TRUCK_DEVICE_COUNT: usize = 30;
+const SYNC_GROUP_DEVICE_COUNT: usize = 6;
 const SCENARIO_FILE: &str = "scenario";
 
 /// Writes the flushed view of a workload's setup, and the checkpoints of its last 30 devices.
@@ -74,6 +75,38 @@ pub fn list_device_files(workload_directory: &Path) -> Result<Vec<PathBuf>> {
     Ok(paths)
 }
 
+/// Appends four days of each truck device's operations. An entry has up to three heads in its sync group.
+fn append_backlog(fixture: &mut Fixture, workload_directory: &Path) -> Result<()> {
+    let paths = list_device_files(workload_directory)?;
+    let mut random = ChaCha8Rng::seed_from_u64(1);
+    let mut logs = Vec::new();
+    for path in &paths[paths.len().saturating_sub(TRUCK_DEVICE_COUNT)..] {
+        let mut timestamp_ms = 1_800_000_000_000;
+        let operations = read_operations(path, || {
+            timestamp_ms += random.random_range(0..86_000);
+            timestamp_ms
+        })?;
+        logs.push((logs.len() + 1, fixture.get_log(logs.len() + 1), operations));
+    }
+    for group in logs.chunks(SYNC_GROUP_DEVICE_COUNT) {
+        for (writer, own_log, operations) in group {
+            fixture.append_with_heads(*writer, operations, |timestamp_ms| {
+                let count = random.random_range(1..=3);
+                let heads = group
+                    .sample(&mut random, count)
+                    .map(|(_, log, others)| Head {
+                        log: *log,
+                        length: others.partition_point(|other| other.0 < timestamp_ms) as u64,
+                    });
+                heads
+                    .filter(|head| head.log != *own_log && head.length > 0)
+                    .collect()
+            })?;
+        }
+    }
+    Ok(())
+}
+
 pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     let mut fixture = Fixture::new(TRUCK_DEVICE_COUNT as u8 + 1)?;
     fixture.confirm_setup(&arguments.workload_directory)?;
@@ -87,19 +120,7 @@ pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
     run_until_idle(&mut worker, Duration::from_secs(1000));
     let chain = fixture.graph.chain().clone();
 
-    let paths = list_device_files(&arguments.workload_directory)?;
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    for (path, writer) in paths[paths.len().saturating_sub(TRUCK_DEVICE_COUNT)..]
-        .iter()
-        .zip(1..)
-    {
-        let mut timestamp_ms = 1_800_000_000_000;
-        let operations = read_operations(path, || {
-            timestamp_ms += random.random_range(0..86_000);
-            timestamp_ms
-        })?;
-        fixture.append_operations(writer, &operations)?;
-    }
+    append_backlog(&mut fixture, &arguments.workload_directory)?;
     while fixture.confirm_entries(arguments.checkpoint_entries)? {}
     let stores = kumo_view::ViewStores::in_memory();
     let application = std::sync::Arc::new(kumo_ledger::Ledger);

@@ -9,9 +9,10 @@ use hashbrown::HashMap;
 
 use super::SliceBounds;
 use super::chunks::{Compression, Content, read_stream};
+use super::field_reader::FieldReader;
 use super::integers::{IntegerReader, IntegerWriter};
 use super::output::{BLOCK_BYTES, Output};
-use super::values::{ValueReader, ValueWriter};
+use super::values::ValueWriter;
 use crate::{
     DecodeError, EntriesBuilder, Entry, LogId, MAX_HEADS, Payload, Slice,
     codec::{check_limit, encode_zigzag},
@@ -254,14 +255,9 @@ impl<'a> BodyWriter<'a> {
     }
 }
 
-enum FieldReader<'a> {
-    Integer(IntegerReader<'a>),
-    Bytes(ValueReader<'a>),
-}
-
 struct BodyReader<'a> {
-    shapes: ValueReader<'a>,
-    opaque_bodies: ValueReader<'a>,
+    shapes: FieldReader<'a>,
+    opaque_bodies: FieldReader<'a>,
     columns: [Option<Box<FieldReader<'a>>>; TAG_COUNT],
 }
 
@@ -269,16 +265,16 @@ impl<'a> BodyReader<'a> {
     fn parse(input: &mut &'a [u8], byte_count: usize) -> Result<Self, DecodeError> {
         // Each distinct value, and each distinct shape, occurs in at least one entry.
         let byte_budget = &mut (2 * byte_count);
-        let shapes = ValueReader::parse(input, None, byte_budget)?;
-        let opaque_bodies = ValueReader::parse(input, None, byte_budget)?;
+        let shapes = FieldReader::parse_values(input, None, byte_budget)?;
+        let opaque_bodies = FieldReader::parse_values(input, None, byte_budget)?;
         let mut columns = [const { None }; TAG_COUNT];
         let tags = read_stream(input)?;
         check_limit("column_count", tags.len() as u64, TAG_COUNT)?;
         for &tag in tags {
             columns[usize::from(tag)] = Some(Box::new(if tag < FIRST_BYTES_TAG {
-                FieldReader::Integer(IntegerReader::parse(input)?)
+                FieldReader::parse_integers(input, tag)?
             } else {
-                FieldReader::Bytes(ValueReader::parse(input, Some(tag), byte_budget)?)
+                FieldReader::parse_values(input, Some(tag), byte_budget)?
             }));
         }
         Ok(Self {
@@ -299,12 +295,8 @@ impl<'a> BodyReader<'a> {
             self.opaque_bodies.copy_next(output)?;
         }
         for &tag in tags {
-            match self.columns[usize::from(tag)].as_deref_mut() {
-                Some(FieldReader::Bytes(column)) => column.copy_next(output)?,
-                Some(FieldReader::Integer(column)) => {
-                    output.write_byte(tag)?;
-                    output.write_varint(column.read()?)?;
-                }
+            match &mut self.columns[usize::from(tag)] {
+                Some(column) => column.copy_next(output)?,
                 None => return Err(DecodeError::Invalid("field tag")),
             }
         }

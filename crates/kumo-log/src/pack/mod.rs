@@ -7,6 +7,7 @@
 mod body;
 mod chunks;
 mod columns;
+mod field_reader;
 mod integers;
 mod literals;
 mod output;

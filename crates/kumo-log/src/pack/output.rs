@@ -30,6 +30,7 @@ impl Output<'_> {
         Ok(())
     }
 
+    #[inline(always)]
     pub fn write_slice(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
         let destination = self.get_unwritten().get_mut(..bytes.len());
         destination
@@ -47,6 +48,9 @@ impl Output<'_> {
     /// Writes the same bytes as [`write_varint`](crate::codec::write_varint).
     #[inline(always)]
     pub fn write_varint(&mut self, mut value: u64) -> Result<(), DecodeError> {
+        if value < 0x80 {
+            return self.write_byte(value as u8);
+        }
         while value >> 56 != 0 {
             self.write_byte(value as u8 | 0x80)?;
             value >>= 7;

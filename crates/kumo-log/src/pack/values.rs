@@ -4,14 +4,13 @@
 //! The others (identifiers, notes) are listed in order of first use, and a repetition is coded as a
 //! distance in that list, which is small for an identifier that is used a few times in a row.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, ops::Range};
 
 use hashbrown::HashMap;
 
 use super::chunks::Content;
 use super::integers::{IntegerReader, IntegerWriter};
 use super::literals::{LiteralWriter, read_literals};
-use super::output::{BLOCK_BYTES, Output};
 use crate::{
     DecodeError,
     codec::{check_limit, read_varint, write_varint},
@@ -88,19 +87,19 @@ impl<'a> ValueWriter<'a> {
     }
 }
 
+/// Resolves the codes of a column to ranges of its dictionary.
 pub(super) struct ValueReader<'a> {
     codes: IntegerReader<'a>,
     distances: IntegerReader<'a>,
     /// The number of literals that are frequent or have been used.
     literal_count: u64,
-    /// The literals, followed by [`BLOCK_BYTES`] of padding.
-    dictionary: Vec<u8>,
     /// Literal `n` is `dictionary[offsets[n]..offsets[n + 1]]`.
     offsets: Vec<u32>,
 }
 
 impl<'a> ValueReader<'a> {
-    /// Reads a column. With a `tag`, each value is returned as a whole field with that tag.
+    /// Reads a column, and returns it with its dictionary. With a `tag`, each literal is a whole field with
+    /// that tag.
     ///
     /// The dictionary's size is subtracted from `byte_budget`, since shared prefixes let a small
     /// input describe a large dictionary.
@@ -108,7 +107,7 @@ impl<'a> ValueReader<'a> {
         input: &mut &'a [u8],
         tag: Option<u8>,
         byte_budget: &mut usize,
-    ) -> Result<Self, DecodeError> {
+    ) -> Result<(Self, Vec<u8>), DecodeError> {
         let frequent_count = read_varint(input)?;
         let codes = IntegerReader::parse(input)?;
         let distances = IntegerReader::parse(input)?;
@@ -124,53 +123,40 @@ impl<'a> ValueReader<'a> {
             Ok(())
         })?;
         *byte_budget -= dictionary.len();
-        dictionary.extend_from_slice(&[0; BLOCK_BYTES]);
         check_limit("frequent_count", frequent_count, offsets.len() - 1)?;
-        Ok(Self {
+        let reader = Self {
             codes,
             distances,
             literal_count: frequent_count,
-            dictionary,
             offsets,
-        })
-    }
-
-    /// Returns the start and the length of the next value in the dictionary.
-    #[inline(always)]
-    fn read_span(&mut self) -> Result<(usize, usize), DecodeError> {
-        let literal_index = match self.codes.read()? {
-            FIRST_USE_CODE => {
-                self.literal_count += 1;
-                self.literal_count - 1
-            }
-            REPETITION_CODE => {
-                (self.literal_count.wrapping_sub(1)).wrapping_sub(self.distances.read()?)
-            }
-            code => code - FIRST_FREQUENT_CODE,
         };
-        let offsets = usize::try_from(literal_index)
-            .ok()
-            .and_then(|index| self.offsets.get(index..));
-        match offsets {
-            Some(&[start, end, ..]) => Ok((start as usize, (end - start) as usize)),
-            _ => Err(DecodeError::Invalid("dictionary index")),
-        }
+        Ok((reader, dictionary))
     }
 
-    #[inline(always)]
-    pub fn read(&mut self) -> Result<&[u8], DecodeError> {
-        let (start, length) = self.read_span()?;
-        Ok(&self.dictionary[start..start + length])
-    }
-
-    /// Appends the next value to `output`.
-    #[inline(always)]
-    pub fn copy_next(&mut self, output: &mut Output<'_>) -> Result<(), DecodeError> {
-        let (start, length) = self.read_span()?;
-        let bytes = &self.dictionary[start..];
-        match bytes.first_chunk::<BLOCK_BYTES>() {
-            Some(block) if length <= BLOCK_BYTES => output.write_block(block, length),
-            _ => output.write_slice(&bytes[..length]),
+    /// Appends the ranges of at least one more value to `ranges`.
+    pub fn read_group(&mut self, ranges: &mut Vec<Range<u32>>) -> Result<(), DecodeError> {
+        let indexes = self.codes.read_group()?;
+        for index in &mut *indexes {
+            *index = match *index {
+                FIRST_USE_CODE => {
+                    self.literal_count += 1;
+                    self.literal_count - 1
+                }
+                REPETITION_CODE => {
+                    (self.literal_count.wrapping_sub(1)).wrapping_sub(self.distances.read()?)
+                }
+                code => code - FIRST_FREQUENT_CODE,
+            };
         }
+        if indexes
+            .iter()
+            .any(|&index| index >= self.offsets.len() as u64 - 1)
+        {
+            return Err(DecodeError::Invalid("dictionary index"));
+        }
+        let get_range =
+            |&index: &u64| self.offsets[index as usize]..self.offsets[index as usize + 1];
+        ranges.extend(indexes.iter().map(get_range));
+        Ok(())
     }
 }

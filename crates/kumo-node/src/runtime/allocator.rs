@@ -7,8 +7,8 @@ use std::time::Duration;
 
 /// A step of the view that takes this long is likely to have used large buffers.
 const LARGE_STEP: Duration = Duration::from_millis(5);
-/// The wait after such a step. It exceeds the time for which the view keeps its cache.
-const TRIM_DELAY: Duration = Duration::from_secs(3);
+/// The wait after such a step, in which the next one can reuse the memory.
+const TRIM_DELAY: Duration = Duration::from_secs(1);
 /// A long tail keeps the view busy for minutes, and fragments the heap meanwhile.
 const BUSY_TRIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the memory that other threads free.

@@ -20,7 +20,7 @@ use super::{Ingestion, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError};
 
 const DEFAULT_PAGE_BYTES: usize = 4096;
 /// The operating system caches the files, and the view engine keeps hot rows.
-const CACHE_BYTES: u64 = 128 << 10;
+const CACHE_BYTES: u64 = 256 << 10;
 const TABLE_BYTES: u64 = 8 << 20;
 /// The number of uncompacted ingestions at which the next one compacts first.
 const MAX_UNCOMPACTED_COUNT: usize = 12;
@@ -110,9 +110,10 @@ impl ViewStore for DiskViewStore {
             self.tree
                 .drop_range(..get_generation_start(self.current.generation()))?;
         }
-        // One ingestion can rewrite every page, so a second one is not left beside it.
+        // One ingestion can rewrite every page. It stays beside the older tables only if it is small.
+        let is_large = 4 * self.tree.current_version().l0().size() >= self.tree.disk_space();
         let strategy = Leveled::default()
-            .with_l0_threshold(2)
+            .with_l0_threshold(if is_large { 1 } else { 2 })
             .with_table_target_size(TABLE_BYTES);
         // A snapshot holds its own tables, so the tree need keep no old value or version.
         self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
@@ -134,11 +135,12 @@ fn open_tree(directory: &Path, page_bytes: usize) -> Result<(AnyTree, Pages), Vi
     let tree = Config::new(directory, sequence.clone(), visible_sequence)
         .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
         .data_block_size_policy(BlockSizePolicy::all(page_bytes as u32 / 2))
-        .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+        .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
         .filter_block_pinning_policy(PinningPolicy::all(true))
         .index_block_pinning_policy(PinningPolicy::all(true))
-        .filter_block_partitioning_policy(PinningPolicy::all(false))
-        .index_block_partitioning_policy(PinningPolicy::all(false))
+        // The library pins nothing of an ingested table, so a lookup would read its whole index and filter.
+        .filter_block_partitioning_policy(PinningPolicy::all(true))
+        .index_block_partitioning_policy(PinningPolicy::all(true))
         .open()?;
     sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
     let pages = Pages::load(&tree)?;

@@ -5,9 +5,12 @@ use std::path::{Path, PathBuf};
 
 use lsm_tree::{AbstractTree, AnyIngestion, AnyTree};
 
-use super::page::{PageReader, PageWriter};
+use super::page::PageEditor;
 use super::pages::{Boundary, FORMAT_VERSION, KeyKind, Pages, build_tree_key};
 use super::{Ingestion, IngestionMode, ViewStoreError, check_next_key};
+
+/// Output of this many pages is split and written, so that loading a whole view needs little memory.
+const MAX_BUFFERED_PAGES: usize = 16;
 
 pub(super) struct PageIngestion<'a> {
     tree: &'a AnyTree,
@@ -17,14 +20,11 @@ pub(super) struct PageIngestion<'a> {
     page_bytes: usize,
     output: AnyIngestion<'a>,
     unfinished_tables: UnfinishedTables<'a>,
-    previous_key: Vec<u8>,
     has_failed: bool,
-    /// The page of `base` that is being rewritten, and its first row that is not yet copied.
+    /// The page of `base` that is being rewritten.
     open_index: Option<usize>,
-    reader: PageReader,
-    has_old_row: bool,
-    /// The page that is being written, whose boundary is the last of `boundaries`.
-    writer: PageWriter,
+    /// The boundary of its output is the last of `boundaries`.
+    editor: PageEditor,
     boundaries: Vec<Boundary>,
     /// The boundaries that were added (true) or removed (false), in ascending order.
     boundary_changes: Vec<(Boundary, bool)>,
@@ -71,19 +71,17 @@ impl<'a> PageIngestion<'a> {
             page_bytes,
             output: tree.ingestion()?,
             unfinished_tables,
-            previous_key: Vec::new(),
             has_failed: false,
             open_index: None,
-            reader: PageReader::default(),
-            has_old_row: false,
-            writer: PageWriter::default(),
+            editor: PageEditor::default(),
             boundaries: Vec::new(),
             boundary_changes: Vec::new(),
         };
         if is_new_generation {
             ingestion.base = Pages::new(tree, ingestion.current.generation() + 1, [].into());
             ingestion.open_index = Some(0);
-            ingestion.add_boundary(&[]);
+            ingestion.boundaries.push([].into());
+            ingestion.boundary_changes.push(([].into(), true));
         }
         Ok(ingestion)
     }
@@ -93,83 +91,54 @@ impl<'a> PageIngestion<'a> {
         if self.open_index != Some(index) {
             self.close_pages(index + 1)?;
             self.open_index = Some(index);
-            self.reader.open(self.base.read_page(index)?);
-            self.has_old_row = self.reader.advance()?;
+            self.editor.open(self.base.read_page(index)?);
         }
-        self.copy_rows(Some(key))?;
-        if self.has_old_row && self.reader.row().0 == key {
-            self.has_old_row = self.reader.advance()?;
+        self.editor.change_row(key, value)?;
+        match self.editor.output().len() >= MAX_BUFFERED_PAGES * self.page_bytes {
+            true => self.write_full_pages(),
+            false => Ok(()),
         }
-        if let Some(value) = value {
-            if self.is_page_full() {
-                self.split_page(key)?;
-            }
-            self.writer.push_row(key, value);
-        }
-        Ok(())
     }
 
-    /// Copies the open page's rows before `end`.
-    fn copy_rows(&mut self, end: Option<&[u8]>) -> Result<(), ViewStoreError> {
-        // After the first, each row follows its old predecessor, so its encoding stays valid.
-        let mut is_encoding_valid = false;
-        while self.has_old_row && end.is_none_or(|end| self.reader.row().0 < end) {
-            if self.is_page_full() {
-                let key = self.reader.row().0.to_vec();
-                self.split_page(&key)?;
-                is_encoding_valid = false;
-            }
-            self.writer.copy_row(
-                &self.reader,
-                std::mem::replace(&mut is_encoding_valid, true),
-            );
-            self.has_old_row = self.reader.advance()?;
-        }
-        Ok(())
+    /// Writes all but the last page of the editor's output.
+    fn write_full_pages(&mut self) -> Result<(), ViewStoreError> {
+        self.editor.split_output(self.page_bytes, |page, next_key| {
+            let boundary = self
+                .boundaries
+                .last()
+                .expect("the open page has a boundary");
+            let key = build_tree_key(self.base.generation(), KeyKind::Page, boundary);
+            self.output.write(key, page)?;
+            self.boundaries.push(next_key.into());
+            self.boundary_changes
+                .extend(self.boundaries.last().map(|added| (added.clone(), true)));
+            Ok(())
+        })
     }
 
-    /// A page may grow by half before it is split, so that a small insertion leaves no tiny page.
-    fn is_page_full(&self) -> bool {
-        let (length, half) = (self.writer.bytes().len(), self.page_bytes / 2);
-        let has_large_rest =
-            self.base.boundaries().is_empty() || self.reader.count_remaining_bytes() >= half;
-        length >= self.page_bytes + if has_large_rest { 0 } else { half }
-    }
-
-    fn split_page(&mut self, next_boundary: &[u8]) -> Result<(), ViewStoreError> {
-        self.write_page()?;
-        self.add_boundary(next_boundary);
-        Ok(())
-    }
-
-    fn add_boundary(&mut self, key: &[u8]) {
-        let boundary = Boundary::from(key);
-        self.boundary_changes.push((boundary.clone(), true));
-        self.boundaries.push(boundary);
-    }
-
-    /// Writes the page, or removes it if it has no row and is not the first.
-    fn write_page(&mut self) -> Result<(), ViewStoreError> {
-        let Some(boundary) = self.boundaries.last() else {
-            return Ok(());
-        };
+    /// Writes the rest of the open page, or removes it if it has no row and is not the first.
+    fn write_last_page(&mut self) -> Result<(), ViewStoreError> {
+        let boundary = self
+            .boundaries
+            .last()
+            .expect("the open page has a boundary");
         let key = build_tree_key(self.base.generation(), KeyKind::Page, boundary);
-        if self.writer.bytes().is_empty() && !boundary.is_empty() {
+        if self.editor.output().is_empty() && !boundary.is_empty() {
             self.output.write_tombstone(key)?;
             self.boundary_changes
                 .extend(self.boundaries.pop().map(|boundary| (boundary, false)));
         } else {
-            self.output.write(key, self.writer.bytes())?;
+            self.output.write(key, self.editor.output())?;
         }
-        self.writer.clear();
         Ok(())
     }
 
     /// Finishes the open page, and takes over the boundaries of the later ones before `end_index`.
     fn close_pages(&mut self, end_index: usize) -> Result<(), ViewStoreError> {
         if self.open_index.is_some() {
-            self.copy_rows(None)?;
-            self.write_page()?;
+            self.editor.finish()?;
+            self.write_full_pages()?;
+            self.write_last_page()?;
         }
         let start_index = self.open_index.map_or(0, |index| index + 1);
         let unchanged = self.base.boundaries().get(start_index..end_index);
@@ -181,8 +150,7 @@ impl<'a> PageIngestion<'a> {
 
 impl Ingestion for PageIngestion<'_> {
     fn write(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewStoreError> {
-        check_next_key(&self.previous_key, key)?;
-        key.clone_into(&mut self.previous_key);
+        check_next_key(self.editor.changed_key(), key)?;
         self.merge_change(key, value)
             .inspect_err(|_| self.has_failed = true)
     }

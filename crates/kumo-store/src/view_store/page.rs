@@ -22,6 +22,13 @@ impl<'a> EncodedRow<'a> {
         output.extend_from_slice(self.value);
     }
 
+    /// Turns the previous row's `key` into this row's.
+    #[inline(always)]
+    fn rebuild_key(&self, key: &mut Vec<u8>) {
+        key.truncate(self.shared_length);
+        key.extend_from_slice(self.suffix);
+    }
+
     #[inline(always)]
     fn read(input: &mut &'a [u8]) -> Result<Self, ViewStoreError> {
         let [shared_length, suffix_length, value_length] = match **input {
@@ -45,51 +52,147 @@ impl<'a> EncodedRow<'a> {
     }
 }
 
-/// Encodes rows with ascending keys.
+/// Applies ascending changes to a page. Unchanged rows are copied as bytes, without reconstructing their keys.
 #[derive(Default)]
-pub(super) struct PageWriter {
-    bytes: Vec<u8>,
-    last_key: Vec<u8>,
+pub(super) struct PageEditor {
+    old_page: Option<Slice>,
+    /// The offset of the first old row that sorts after `changed_key`.
+    old_offset: usize,
+    output: Vec<u8>,
+    changed_key: Vec<u8>,
+    /// The common prefix length of `changed_key` and the old row before `old_offset`.
+    old_matched_length: usize,
+    /// The common prefix length of `changed_key` and the last row of `output`.
+    output_matched_length: usize,
+    /// False if the last change only replaced a value, so that the next old row can keep its encoding.
+    has_new_predecessor: bool,
 }
 
-impl PageWriter {
-    pub fn bytes(&self) -> &[u8] {
-        &self.bytes
+impl PageEditor {
+    /// Starts to edit `page`. The previous one must be finished.
+    pub fn open(&mut self, page: Slice) {
+        (self.old_page, self.old_offset) = (Some(page), 0);
+        (self.old_matched_length, self.output_matched_length) = (0, 0);
+        self.has_new_predecessor = false;
+        self.output.clear();
     }
 
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.last_key.clear();
+    /// The key of the last change, in this page or an earlier one.
+    pub fn changed_key(&self) -> &[u8] {
+        &self.changed_key
     }
 
-    pub fn push_row(&mut self, key: &[u8], value: &[u8]) {
-        let shared_length = count_common_prefix(&self.last_key, key);
-        EncodedRow {
-            shared_length,
-            suffix: &key[shared_length..],
-            value,
+    /// The rows up to the last change.
+    pub fn output(&self) -> &[u8] {
+        &self.output
+    }
+
+    /// Sets or deletes the row of `key`, which sorts after [`changed_key`](Self::changed_key).
+    pub fn change_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewStoreError> {
+        let common_length = count_common_prefix(&self.changed_key, key);
+        let old_rows = &self.old_page.as_deref().unwrap_or_default()[self.old_offset..];
+        let found = seek_row(old_rows, key, common_length.min(self.old_matched_length))?;
+        let end = self.old_offset + old_rows.len() - found.rows.len();
+        let (matched_length, replaced_bytes) = (found.matched_length, found.row.map(|row| row.1));
+        let shared_length = match self.copy_rows(end)? {
+            true => matched_length,
+            false => common_length.min(self.output_matched_length),
+        };
+        self.old_offset += replaced_bytes.unwrap_or(0);
+        self.old_matched_length = replaced_bytes.map_or(matched_length, |_| key.len());
+        self.has_new_predecessor = replaced_bytes.is_none() || value.is_none();
+        self.output_matched_length = value.map_or(shared_length, |_| key.len());
+        if let Some(value) = value {
+            let suffix = &key[shared_length..];
+            EncodedRow {
+                shared_length,
+                suffix,
+                value,
+            }
+            .write(&mut self.output);
         }
-        .write(&mut self.bytes);
-        key.clone_into(&mut self.last_key);
+        key.clone_into(&mut self.changed_key);
+        Ok(())
     }
 
-    /// Appends the reader's row. If the last row here is the one before it, its bytes are reused.
+    /// Copies the rows after the last change.
+    pub fn finish(&mut self) -> Result<(), ViewStoreError> {
+        let end = self.old_page.as_ref().map_or(0, |page| page.len());
+        self.copy_rows(end).map(drop)
+    }
+
+    /// Removes pages of at least `page_bytes` from the start of the output, and calls `visit` with each and
+    /// with the first key after it. A page may grow by half, so that a small insertion leaves no tiny page.
+    pub fn split_output(
+        &mut self,
+        page_bytes: usize,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), ViewStoreError>,
+    ) -> Result<(), ViewStoreError> {
+        if self.output.len() < page_bytes + page_bytes / 2 {
+            return Ok(());
+        }
+        let (mut page, mut key) = (Vec::new(), Vec::new());
+        let (mut rows, mut uncopied) = (&self.output[..], &self.output[..]);
+        while !rows.is_empty() {
+            let (copied, rest_bytes) = (&uncopied[..uncopied.len() - rows.len()], rows.len());
+            let row = EncodedRow::read(&mut rows)?;
+            row.rebuild_key(&mut key);
+            let margin = if rest_bytes < page_bytes / 2 {
+                page_bytes / 2
+            } else {
+                0
+            };
+            if page.len() + copied.len() >= page_bytes + margin {
+                page.extend_from_slice(copied);
+                visit(&page, &key)?;
+                page.clear();
+                EncodedRow {
+                    shared_length: 0,
+                    suffix: &key,
+                    ..row
+                }
+                .write(&mut page);
+                uncopied = rows;
+            }
+        }
+        let copied_bytes = self.output.len() - uncopied.len();
+        self.output.splice(..copied_bytes, page);
+        Ok(())
+    }
+
+    /// Copies the old rows up to the offset `end`, and returns whether there were any.
     #[inline]
-    pub fn copy_row(&mut self, reader: &PageReader, follows_predecessor: bool) {
-        let (key, value) = reader.row();
-        if !follows_predecessor {
-            return self.push_row(key, value);
+    fn copy_rows(&mut self, end: usize) -> Result<bool, ViewStoreError> {
+        let start = std::mem::replace(&mut self.old_offset, end);
+        let mut rows = &self.old_page.as_deref().unwrap_or_default()[start..end];
+        if rows.is_empty() {
+            return Ok(false);
         }
-        self.bytes
-            .extend_from_slice(&reader.page[reader.row_offset..reader.value.end]);
-        key.clone_into(&mut self.last_key);
+        if self.has_new_predecessor {
+            let row = EncodedRow::read(&mut rows)?;
+            let prefix = self
+                .changed_key
+                .get(..row.shared_length)
+                .ok_or_else(report_malformed_row)?;
+            let key =
+                smallvec::SmallVec::<[u8; 64]>::from_iter(prefix.iter().chain(row.suffix).copied());
+            let shared_length =
+                count_common_prefix(&self.changed_key[..self.output_matched_length], &key);
+            EncodedRow {
+                shared_length,
+                suffix: &key[shared_length..],
+                ..row
+            }
+            .write(&mut self.output);
+        }
+        self.output.extend_from_slice(rows);
+        Ok(true)
     }
 }
 
 /// Decodes the rows of a page in order.
 pub(super) struct PageReader {
     page: Slice,
-    row_offset: usize,
     key: Vec<u8>,
     value: Range<usize>,
 }
@@ -98,7 +201,6 @@ impl Default for PageReader {
     fn default() -> Self {
         Self {
             page: Slice::empty(),
-            row_offset: 0,
             key: Vec::new(),
             value: 0..0,
         }
@@ -119,20 +221,15 @@ impl PageReader {
             return Ok(false);
         }
         let row = EncodedRow::read(&mut rest)?;
-        self.key.truncate(row.shared_length);
-        self.key.extend_from_slice(row.suffix);
+        row.rebuild_key(&mut self.key);
         let end = self.page.len() - rest.len();
-        (self.row_offset, self.value) = (self.value.end, end - row.value.len()..end);
+        self.value = end - row.value.len()..end;
         Ok(true)
     }
 
     #[inline]
     pub fn row(&self) -> Row<'_> {
         (&self.key, &self.page[self.value.clone()])
-    }
-
-    pub fn count_remaining_bytes(&self) -> usize {
-        self.page.len() - self.value.end
     }
 }
 
@@ -154,41 +251,72 @@ impl<'a> PageSearch<'a> {
         }
     }
 
+    /// Whether the previous key sorts after every row.
+    pub fn is_at_end(&self) -> bool {
+        self.rows.is_empty()
+    }
+
     /// `key` must not sort before the key of the previous call.
     #[inline]
     pub fn find_value(&mut self, key: &'a [u8]) -> Result<Option<&'a [u8]>, ViewStoreError> {
-        let mut matched_length =
-            count_common_prefix(&self.previous_key[..self.matched_length], key);
-        let (mut rows, mut result) = (self.rows, None);
-        while !rows.is_empty() {
-            let mut later_rows = rows;
-            let row = EncodedRow::read(&mut later_rows)?;
-            if row.shared_length < matched_length {
+        let matched_length = count_common_prefix(&self.previous_key[..self.matched_length], key);
+        let found = seek_row(self.rows, key, matched_length)?;
+        *self = Self {
+            rows: found.rows,
+            previous_key: key,
+            matched_length: found.matched_length,
+        };
+        Ok(found.row.map(|row| row.0))
+    }
+}
+
+/// Where a key is, or would be, in a page.
+struct RowPosition<'a> {
+    /// The rows that do not sort before the key.
+    rows: &'a [u8],
+    /// The common prefix length of the key and the row before those.
+    matched_length: usize,
+    /// The value and the encoded size of the first row, if it has the key.
+    row: Option<(&'a [u8], usize)>,
+}
+
+/// Skips the `rows` that sort before `key`, which shares `matched_length` bytes with the row before them.
+#[inline(always)]
+fn seek_row<'a>(
+    mut rows: &'a [u8],
+    key: &[u8],
+    mut matched_length: usize,
+) -> Result<RowPosition<'a>, ViewStoreError> {
+    let mut found = None;
+    while !rows.is_empty() {
+        let mut later_rows = rows;
+        let row = EncodedRow::read(&mut later_rows)?;
+        if row.shared_length < matched_length {
+            break;
+        }
+        // A row that shares more with its predecessor than `key` does also sorts before `key`.
+        if row.shared_length == matched_length {
+            let remainder = &key[matched_length..];
+            let common_length = count_common_prefix(row.suffix, remainder);
+            let order = row
+                .suffix
+                .get(common_length)
+                .cmp(&remainder.get(common_length));
+            if order.is_ge() {
+                found = order
+                    .is_eq()
+                    .then_some((row.value, rows.len() - later_rows.len()));
                 break;
             }
-            // A row that shares more with its predecessor than `key` does also sorts before `key`.
-            if row.shared_length == matched_length {
-                let remainder = &key[matched_length..];
-                let common_length = count_common_prefix(row.suffix, remainder);
-                let order = row
-                    .suffix
-                    .get(common_length)
-                    .cmp(&remainder.get(common_length));
-                if order.is_ge() {
-                    result = order.is_eq().then_some(row.value);
-                    break;
-                }
-                matched_length += common_length;
-            }
-            rows = later_rows;
+            matched_length += common_length;
         }
-        *self = Self {
-            rows,
-            previous_key: key,
-            matched_length,
-        };
-        Ok(result)
+        rows = later_rows;
     }
+    Ok(RowPosition {
+        rows,
+        matched_length,
+        row: found,
+    })
 }
 
 #[inline]
@@ -238,10 +366,18 @@ pub fn check_page(page: &[u8]) {
         _ = PageSearch::new(page).find_value(key);
         rows.insert(key.to_vec(), value.to_vec());
     }
-    let mut writer = PageWriter::default();
-    rows.iter()
-        .for_each(|(key, value)| writer.push_row(key, value));
-    let mut search = PageSearch::new(writer.bytes());
+    let (mut editor, mut damaged) = (PageEditor::default(), PageEditor::default());
+    damaged.open(page.into());
+    for (index, (key, value)) in rows.iter().enumerate() {
+        editor
+            .change_row(key, Some(value))
+            .expect("there are no old rows");
+        _ = damaged.change_row(key, Some(&value[..]).filter(|_| index % 2 == 0));
+    }
+    _ = damaged
+        .finish()
+        .and_then(|()| damaged.split_output(16, |_, _| Ok(())));
+    let mut search = PageSearch::new(editor.output());
     for (key, value) in &rows {
         assert_eq!(search.find_value(key).ok().flatten(), Some(&value[..]));
     }

@@ -152,12 +152,13 @@ impl StoreSnapshot for Pages {
                 self.boundaries.get(page_index + 1),
             );
             let mut search = PageSearch::new(&page);
-            while let Some((index, key)) =
-                keys.next_if(|(_, key)| end.is_none_or(|end| **key < &**end))
-            {
-                if let Some(value) = search.find_value(key)? {
-                    visit(index, value);
+            while let Some(&(index, key)) = keys.peek() {
+                match search.find_value(key)? {
+                    Some(value) => visit(index, value),
+                    None if search.is_at_end() && end.is_some_and(|end| **end <= **key) => break,
+                    None => {}
                 }
+                keys.next();
             }
         }
         Ok(())

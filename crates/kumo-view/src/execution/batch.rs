@@ -3,7 +3,6 @@
 use kumo_log::{EntryId, Payload, Slice};
 use kumo_order::EntryLocation;
 
-use super::prefetch::{prefetch, read_ends};
 use crate::{Context, Writer};
 
 /// Consecutive entries of the order.
@@ -35,25 +34,19 @@ impl<W> OrderedBatch<W> {
         self.start + self.order.len() as u64
     }
 
-    /// Loads the bytes of the entries at `items` into the cache.
-    #[inline]
-    pub fn prefetch_entries(&self, items: &[EntryLocation]) {
-        prefetch(items.iter().map(|&item| read_ends(self.get_bytes(item))));
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn get_id(&self, EntryLocation { slice, offset }: EntryLocation) -> EntryId {
         self.slices[slice as usize].get_id(offset as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_bytes(&self, EntryLocation { slice, offset }: EntryLocation) -> &[u8] {
         self.slices[slice as usize]
             .entries
             .get_bytes(offset as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_payload(&self, EntryLocation { slice, offset }: EntryLocation) -> Payload<'_> {
         self.slices[slice as usize]
             .entries
@@ -62,7 +55,7 @@ impl<W> OrderedBatch<W> {
 }
 
 impl OrderedBatch {
-    #[inline]
+    #[inline(always)]
     pub fn get_context(&self, item: EntryLocation) -> Context<'_> {
         Context {
             id: self.get_id(item),

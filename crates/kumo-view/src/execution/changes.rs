@@ -1,13 +1,10 @@
 //! Turns changed slots into a sorted layer.
 
-use super::{
-    Access, SlotId, SlotTable, Value,
-    prefetch::{PREFETCH_COUNT, prefetch},
-};
+use super::{Access, PREFETCH_DISTANCE, SlotId, SlotTable, Value};
 use crate::{AdditiveHash, rows::Layer};
 
 /// Sizes a new layer's buffer, which grows if the rows are larger.
-const TYPICAL_ROW_BYTES: usize = 48;
+const TYPICAL_ROW_BYTES: usize = 64;
 
 /// Changed rows, and what they add to the view's hash.
 #[derive(Default)]
@@ -19,11 +16,10 @@ pub(crate) struct RowChanges {
 /// The slots that changed since the last layer was built, with their values at that time.
 #[derive(Default)]
 pub(crate) struct ChangeTracker {
-    changed: Vec<SlotId>,
+    /// The first write to each slot.
+    changed: Vec<Access>,
     /// One bit for each slot that is in `changed`.
     is_changed: Vec<u64>,
-    /// By slot, for those in `changed`.
-    original_values: Vec<Value>,
 }
 
 impl ChangeTracker {
@@ -40,16 +36,16 @@ impl ChangeTracker {
     /// Records that `slot` no longer has the value `before`.
     #[inline]
     pub fn record_change(&mut self, slot: SlotId, before: Value) {
-        let (index, bit) = (slot as usize / 64, 1 << (slot % 64));
+        let (index, bit) = locate_bit(slot);
         if self.is_changed.len() <= index {
             self.is_changed.resize(index + 1, 0);
-            self.original_values.resize(64 * (index + 1), Value::ABSENT);
         }
-        if self.is_changed[index] & bit == 0 {
-            self.is_changed[index] |= bit;
-            self.original_values[slot as usize] = before;
-            self.changed.push(slot);
-        }
+        // The write is pushed and perhaps removed again, because a branch here would be unpredictable.
+        let is_first = self.is_changed[index] & bit == 0;
+        self.is_changed[index] |= bit;
+        let count = self.changed.len();
+        self.changed.push(Access { slot, before });
+        self.changed.truncate(count + usize::from(is_first));
     }
 
     /// Returns the rows whose `get_value` differs from their original value, and forgets them.
@@ -61,72 +57,62 @@ impl ChangeTracker {
         mut sorted: Vec<SlotId>,
         get_value: impl Fn(SlotId) -> Value,
     ) -> RowChanges {
-        let mut take_bit = |&slot: &SlotId| {
-            let (word, bit) = (
-                self.is_changed.get_mut(slot as usize / 64),
-                1 << (slot % 64),
-            );
-            word.is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
-        };
-        sorted.retain(&mut take_bit);
-        self.changed.retain(take_bit);
-        table.sort_slots(&mut self.changed);
         let mut hash_change = AdditiveHash::default();
-        let mut get_change = |slot: SlotId| {
-            let (original, value) = (self.original_values[slot as usize], get_value(slot));
-            let is_changed = !table.are_equal(original, value);
-            is_changed.then(|| {
-                hash_change += table.hash_change(slot, original, value);
-                value
-            })
-        };
-        let mut layer = Layer::default();
-        for slots in [&self.changed, &sorted] {
-            let prefetch_more = |slots: &[SlotId]| {
-                prefetch(
-                    slots
-                        .iter()
-                        .map(|&slot| self.original_values[slot as usize].get_tag()),
-                )
-            };
-            layer = extend_layer(layer, table, slots, prefetch_more, &mut get_change);
+        let get_slot = |index| self.changed.get(index).map(|access: &Access| access.slot);
+        for (index, &Access { slot, before }) in self.changed.iter().enumerate() {
+            table.prefetch_keys(index, get_slot);
+            table.prefetch_values(index, get_slot);
+            if let Some(later) = self.changed.get(index + PREFETCH_DISTANCE) {
+                table.prefetch_value(later.before);
+            }
+            match table.are_equal(before, get_value(slot)) {
+                true => drop(take_bit(&mut self.is_changed, slot)),
+                false => hash_change += table.hash_change(slot, before, get_value(slot)),
+            }
         }
-        self.changed.clear();
+        sorted.retain(|&slot| take_bit(&mut self.is_changed, slot));
+        let mut others: Vec<_> = self.changed.drain(..).map(|access| access.slot).collect();
+        others.retain(|&slot| take_bit(&mut self.is_changed, slot));
+        table.sort_slots(&mut others);
+        let layer = build_layer(table, [&sorted, &others], get_value);
         RowChanges { layer, hash_change }
     }
 }
 
-/// Returns `layer` with the row of each of `slots` for which `get_change` returns a value.
-///
-/// `slots` are in key order, and `layer` has none of their keys.
-pub(crate) fn extend_layer(
-    layer: Layer,
+#[inline]
+fn locate_bit(slot: SlotId) -> (usize, u64) {
+    (slot as usize / 64, 1 << (slot % 64))
+}
+
+/// Clears the bit of `slot`, and returns whether it was set.
+#[inline]
+fn take_bit(bits: &mut [u64], slot: SlotId) -> bool {
+    let (index, bit) = locate_bit(slot);
+    bits.get_mut(index)
+        .is_some_and(|word| std::mem::replace(word, *word & !bit) & bit != 0)
+}
+
+/// Returns the rows of two lists of slots, each in key order, that have no slot in common.
+pub(crate) fn build_layer(
     table: &SlotTable,
-    slots: &[SlotId],
-    prefetch_more: impl Fn(&[SlotId]),
-    mut get_change: impl FnMut(SlotId) -> Option<Value>,
+    lists: [&[SlotId]; 2],
+    get_value: impl Fn(SlotId) -> Value,
 ) -> Layer {
-    if slots.is_empty() {
-        return layer;
+    let row_count = lists[0].len() + lists[1].len();
+    let mut layer = Layer::with_capacity(row_count, row_count * TYPICAL_ROW_BYTES);
+    let mut indexes = [0; 2];
+    for _ in 0..row_count {
+        let [first, second] = [0, 1].map(|side| lists[side].get(indexes[side]));
+        let side = match first.zip(second) {
+            Some((&first, &second)) => usize::from(table.get_key(second) < table.get_key(first)),
+            None => usize::from(first.is_none()),
+        };
+        let (slots, index) = (lists[side], indexes[side]);
+        table.prefetch_keys(index, |index| slots.get(index).copied());
+        table.prefetch_values(index, |index| slots.get(index).copied());
+        let slot = slots[index];
+        layer.push(table.get_key(slot), table.read_value(&get_value(slot)));
+        indexes[side] += 1;
     }
-    let byte_count = layer.memory_bytes() + slots.len() * TYPICAL_ROW_BYTES;
-    let mut merged = Layer::with_capacity(layer.row_count() + slots.len(), byte_count);
-    let mut next = 0;
-    for chunk in slots.chunks(PREFETCH_COUNT) {
-        table.prefetch_keys(chunk.iter().copied());
-        table.prefetch_values(chunk.iter().copied());
-        prefetch_more(chunk);
-        for &slot in chunk {
-            if let Some(value) = get_change(slot) {
-                merged.merge_row(
-                    &layer,
-                    &mut next,
-                    table.get_key(slot),
-                    table.read_value(&value),
-                );
-            }
-        }
-    }
-    merged.copy_rows(&layer, next, layer.row_count());
-    merged
+    layer
 }

@@ -47,6 +47,11 @@ impl DeclaredSlots {
             .copied()
     }
 
+    /// The slots of all entries.
+    pub fn slots(&self) -> &[SlotId] {
+        &self.slots
+    }
+
     pub fn clear(&mut self) {
         self.slots.clear();
         self.ends.clear();

@@ -3,9 +3,12 @@
 //! This is a linear-probing table with each hash next to its slot, so that a lookup reads one cache line
 //! whose address is known in advance, and can be prefetched.
 
+use prefetch_index::prefetch_index;
+
 use super::SlotId;
 
 const MIN_BUCKET_COUNT: usize = 16;
+const GUESSED_BUCKET_COUNT: usize = 3;
 
 #[derive(Clone, Copy)]
 struct Bucket {
@@ -41,11 +44,21 @@ impl SlotIndex {
         }
     }
 
-    /// The slot in the first bucket for `hash` if that has the hash, and otherwise 0.
+    #[inline]
+    pub fn prefetch_buckets(&self, hash: u32) {
+        let index = self.get_first_bucket(hash);
+        prefetch_index(&self.buckets, index);
+        prefetch_index(&self.buckets, index + GUESSED_BUCKET_COUNT - 1);
+    }
+
+    /// The slot with `hash` if one of its first buckets has one, and otherwise 0. It does not branch on them.
     #[inline]
     pub fn guess_slot(&self, hash: u32) -> SlotId {
-        let bucket = self.buckets[self.get_first_bucket(hash)];
-        std::hint::select_unpredictable(bucket.hash == hash, bucket.slot, 0)
+        let buckets =
+            self.buckets[self.get_first_bucket(hash)..].first_chunk::<GUESSED_BUCKET_COUNT>();
+        buckets.into_iter().flatten().fold(0, |slot, bucket| {
+            std::hint::select_unpredictable(bucket.hash == hash, bucket.slot, slot)
+        })
     }
 
     /// Returns the slot with `hash` that `is_match` accepts, or else the bucket for a new one.

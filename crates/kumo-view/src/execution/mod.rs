@@ -9,7 +9,7 @@ mod sort;
 mod table;
 
 pub(crate) use batch::OrderedBatch;
-pub(crate) use changes::{ChangeTracker, RowChanges, extend_layer};
+pub(crate) use changes::{ChangeTracker, RowChanges, build_layer};
 pub(crate) use executor::{Access, DeclaredSlots, Executor};
-pub(crate) use prefetch::{PREFETCH_COUNT, prefetch};
+pub(crate) use prefetch::{CHUNK_ENTRY_COUNT, PREFETCH_DISTANCE};
 pub(crate) use table::{KeyKind, SlotId, SlotTable, Value};

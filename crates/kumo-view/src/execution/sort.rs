@@ -6,38 +6,52 @@
 /// Below this many items, comparing whole keys is faster than loading their chunks.
 const MIN_CHUNKED_ITEMS: usize = 8;
 
-/// Sorts `items` by `get_key`.
-pub(super) fn sort_by_key_bytes<'a>(items: &mut [u32], get_key: impl Fn(u32) -> &'a [u8]) {
+/// An item, and eight bytes of its key.
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+pub(super) struct ChunkedItem {
+    chunk: u64,
+    pub item: u32,
+}
+
+/// Sorts `items` by `get_key`. `prefetch(list, index)` is called before the key of `list[index]` is read.
+pub(super) fn sort_by_key_bytes<'a>(
+    items: &mut [u32],
+    get_key: impl Fn(u32) -> &'a [u8],
+    prefetch: impl Fn(&[ChunkedItem], usize),
+) {
     if items.len() < MIN_CHUNKED_ITEMS {
         return items.sort_unstable_by_key(|&item| get_key(item));
     }
-    let mut pairs: Vec<(u64, u32)> = items.iter().map(|&item| (0, item)).collect();
-    let mut pending = vec![(0..pairs.len(), 0)];
+    let mut list: Vec<_> = (items.iter().map(|&item| ChunkedItem { chunk: 0, item })).collect();
+    // Groups are sorted from first to last, so that prefetches past the end of one serve the next.
+    let mut pending = vec![(0..list.len(), 0)];
     while let Some((range, depth)) = pending.pop() {
-        let group = &mut pairs[range.clone()];
         let mut has_bytes = false;
-        if group.len() >= MIN_CHUNKED_ITEMS {
-            for (chunk, item) in group.iter_mut() {
-                let key = get_key(*item);
+        if range.len() >= MIN_CHUNKED_ITEMS {
+            for index in range.clone() {
+                prefetch(&list, index);
+                let key = get_key(list[index].item);
                 has_bytes |= key.len() > depth;
-                *chunk = read_chunk(key, depth);
+                list[index].chunk = read_chunk(key, depth);
             }
         }
+        let group = &mut list[range.clone()];
         if !has_bytes {
-            group.sort_unstable_by_key(|&(_, item)| get_key(item));
+            group.sort_unstable_by_key(|item| get_key(item.item));
             continue;
         }
-        group.sort_unstable_by_key(|&(chunk, _)| chunk);
-        let mut start = range.start;
-        for tie in group.chunk_by(|a, b| a.0 == b.0) {
+        group.sort_unstable_by_key(|item| item.chunk);
+        let mut end = range.end;
+        for tie in group.chunk_by(|a, b| a.chunk == b.chunk).rev() {
             if tie.len() > 1 {
-                pending.push((start..start + tie.len(), depth + 8));
+                pending.push((end - tie.len()..end, depth + 8));
             }
-            start += tie.len();
+            end -= tie.len();
         }
     }
-    for (item, pair) in items.iter_mut().zip(pairs) {
-        *item = pair.1;
+    for (item, sorted) in items.iter_mut().zip(list) {
+        *item = sorted.item;
     }
 }
 
@@ -72,7 +86,7 @@ mod tests {
             let pad_key = |(zeros, suffix): (usize, Vec<u8>)| [vec![0; zeros], suffix].concat();
             let mut keys: Vec<_> = keys.into_iter().map(pad_key).collect();
             let mut items: Vec<u32> = (0..keys.len() as u32).collect();
-            sort_by_key_bytes(&mut items, |item| &keys[item as usize]);
+            sort_by_key_bytes(&mut items, |item| &keys[item as usize], |_, _| ());
             let actual: Vec<_> = items.iter().map(|&item| keys[item as usize].clone()).collect();
             keys.sort();
             prop_assert_eq!(actual, keys);

@@ -2,11 +2,9 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use super::{
-    index::SlotIndex,
-    prefetch::{PREFETCH_COUNT, prefetch, read_ends},
-    sort::sort_by_key_bytes,
-};
+use prefetch_index::prefetch_index;
+
+use super::{PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes};
 use crate::{
     AdditiveHash, Conflict, KeyList, Rows, ViewError, application::is_application_key,
     rows::RowStack,
@@ -23,6 +21,7 @@ pub(crate) struct Value([u8; 8]);
 
 /// The keys of one read, which stay in the cache while it runs.
 const LOAD_KEY_COUNT: usize = 1024;
+const TYPICAL_KEY_BYTES: usize = 40;
 const MAX_INLINE_BYTES: usize = 7;
 const BUFFERED_TAG: u8 = 0xfe;
 
@@ -45,7 +44,7 @@ impl Value {
 
     /// The inline length, or what the value is instead.
     #[inline]
-    pub fn get_tag(self) -> u8 {
+    fn get_tag(self) -> u8 {
         self.0[7]
     }
 
@@ -95,6 +94,8 @@ pub(crate) struct SlotTable {
     slots: Vec<SlotState>,
     keys: Vec<u8>,
     values: Vec<u8>,
+    /// The hashes of the keys that are being interned.
+    hashes: Vec<u32>,
     /// The slots from this one on have not been loaded.
     loaded_count: usize,
 }
@@ -116,43 +117,77 @@ impl SlotTable {
         index_bytes + size_of_val(&self.slots[..]) + self.keys.len() + self.values.len()
     }
 
+    /// Makes room for `count` more slots, so that the table is not copied while it grows.
+    pub fn reserve_slots(&mut self, count: usize) {
+        self.index.reserve(self.slots.len() + count);
+        self.slots.reserve(count);
+        self.keys.reserve(count * TYPICAL_KEY_BYTES);
+    }
+
     /// Appends the slot of each of `keys` to `slots`. New slots need
     /// [`load_new_slots`](Self::load_new_slots).
     pub fn intern_keys(&mut self, keys: &KeyList, slots: &mut Vec<SlotId>) {
         self.index.reserve(self.slots.len() + keys.len());
-        // Each item is first the key's hash.
-        let start = slots.len();
-        slots.extend(keys.iter().map(|key| self.hash_key(key)));
-        let items = &mut slots[start..];
-        if items.len() > 1 {
-            for hashes in items.chunks(2 * PREFETCH_COUNT) {
-                self.prefetch_keys(hashes.iter().map(|&hash| self.index.guess_slot(hash)));
-            }
-        }
-        for (item, key) in items.iter_mut().zip(keys.iter()) {
-            *item = self.intern_key(key, *item);
-        }
-    }
-
-    /// Loads the keys and the inline values of `slots` into the cache.
-    #[inline]
-    pub fn prefetch_keys(&self, slots: impl Iterator<Item = SlotId> + Clone) {
-        prefetch(slots.clone().map(|slot| slot as u8));
-        let states = slots.filter_map(|slot| self.slots.get(slot as usize));
-        prefetch(states.clone().map(|state| state.key_length as u8));
-        prefetch(states.map(|state| read_ends(read_key(&self.keys, state))));
-    }
-
-    /// Loads the values of `slots` into the cache.
-    #[inline]
-    pub fn prefetch_values(&self, slots: impl Iterator<Item = SlotId> + Clone) {
-        let values = slots.map(|slot| self.get_value(slot));
-        prefetch(values.clone().map(Value::get_tag));
-        prefetch(values.map(|value| {
-            let start = u64::from_le_bytes(value.0) as u32 as usize;
-            let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
-            *self.values.get(start).unwrap_or(&0)
+        let mut hashes = std::mem::take(&mut self.hashes);
+        hashes.clear();
+        hashes.extend(keys.iter().map(|key| {
+            let hash = self.hash_key(key);
+            self.index.prefetch_buckets(hash);
+            hash
         }));
+        let start = slots.len();
+        slots.extend(hashes.iter().map(|&hash| {
+            let slot = self.index.guess_slot(hash);
+            prefetch_index(&self.slots, slot as usize);
+            slot
+        }));
+        let guesses = &mut slots[start..];
+        guesses.iter().for_each(|&slot| self.prefetch_key(slot));
+        for ((slot, key), &hash) in guesses.iter_mut().zip(keys.iter()).zip(&hashes) {
+            *slot = self.intern_key(key, hash);
+        }
+        self.hashes = hashes;
+    }
+
+    /// Prefetches the keys of later items of a list that is being read at `index`.
+    #[inline(always)]
+    pub fn prefetch_keys(&self, index: usize, get_slot: impl Fn(usize) -> Option<SlotId>) {
+        self.prefetch_state(get_slot(index + 2 * PREFETCH_DISTANCE));
+        if let Some(slot) = get_slot(index + PREFETCH_DISTANCE) {
+            self.prefetch_key(slot);
+        }
+    }
+
+    /// Like [`prefetch_keys`](Self::prefetch_keys), for the current values.
+    #[inline(always)]
+    pub fn prefetch_values(&self, index: usize, get_slot: impl Fn(usize) -> Option<SlotId>) {
+        self.prefetch_state(get_slot(index + 2 * PREFETCH_DISTANCE));
+        if let Some(slot) = get_slot(index + PREFETCH_DISTANCE) {
+            self.prefetch_value(self.get_value(slot));
+        }
+    }
+
+    /// Prefetches the contents of `value`.
+    #[inline(always)]
+    pub fn prefetch_value(&self, value: Value) {
+        let start = u64::from_le_bytes(value.0) as u32 as usize;
+        let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
+        prefetch_index(&self.values, start);
+        prefetch_index(&self.values, start + TYPICAL_KEY_BYTES);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_state(&self, slot: Option<SlotId>) {
+        prefetch_index(&self.slots, slot.unwrap_or(0) as usize);
+    }
+
+    #[inline(always)]
+    fn prefetch_key(&self, slot: SlotId) {
+        if let Some(state) = self.slots.get(slot as usize) {
+            let start = state.key_start as usize;
+            prefetch_index(&self.keys, start);
+            prefetch_index(&self.keys, start + usize::from(state.key_length));
+        }
     }
 
     /// Returns the slot of `key`, which has the value `get_value()` if it is new. No other slot may be
@@ -195,13 +230,20 @@ impl SlotTable {
             (self.loaded_count as SlotId..self.slots.len() as SlotId).collect();
         sorted.retain(|&slot| self.get_key_kind(slot) != KeyKind::Invalid);
         self.sort_slots(&mut sorted);
+        let mut states = Vec::new();
         for chunk in sorted.chunks(LOAD_KEY_COUNT) {
-            self.prefetch_keys(chunk.iter().copied());
-            let (slots, values) = (&mut self.slots, &mut self.values);
-            let keys = chunk
+            states.clear();
+            states.extend(chunk.iter().enumerate().map(|(index, &slot)| {
+                self.prefetch_state(chunk.get(index + 2 * PREFETCH_DISTANCE).copied());
+                self.prefetch_key(slot);
+                self.slots[slot as usize]
+            }));
+            let keys = states
                 .iter()
-                .map(|&slot| read_key(&self.keys, &slots[slot as usize]));
-            base.get_sorted(keys.collect(), |index, bytes| {
+                .map(|state| read_key(&self.keys, state))
+                .collect();
+            let (slots, values) = (&mut self.slots, &mut self.values);
+            base.get_sorted(keys, |index, bytes| {
                 slots[chunk[index] as usize].value = Value::new(bytes, values);
             })?;
         }
@@ -211,7 +253,13 @@ impl SlotTable {
 
     /// Sorts `slots` by key.
     pub fn sort_slots(&self, slots: &mut [SlotId]) {
-        sort_by_key_bytes(slots, |slot| self.get_key(slot));
+        sort_by_key_bytes(
+            slots,
+            |slot| self.get_key(slot),
+            |items, index| {
+                self.prefetch_keys(index, |index| Some(items.get(index)?.item));
+            },
+        );
     }
 
     #[inline]

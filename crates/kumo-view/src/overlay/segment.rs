@@ -19,7 +19,7 @@ use kumo_log::{
 use super::window::{Version, Window};
 use crate::{
     AdditiveHash,
-    execution::{PREFETCH_COUNT, RowChanges, SlotTable},
+    execution::{RowChanges, SlotTable},
 };
 
 /// A decoded segment, which can be confirmed piece by piece or undone without running a rule.
@@ -45,12 +45,10 @@ impl Segment {
         });
         let table = window.table();
         let writes = sort_writes(writes, table);
-        let (mut changes, mut start, mut prefetched_count) = (RowChanges::default(), 0, 0);
+        let (mut changes, mut start) = (RowChanges::default(), 0);
         for group in writes.chunk_by(|a, b| a.1.slot == b.1.slot) {
-            if start >= prefetched_count {
-                let upcoming = writes[start..].iter().take(PREFETCH_COUNT);
-                table.prefetch_keys(upcoming.map(|write| write.1.slot));
-                prefetched_count = start + PREFETCH_COUNT;
+            for index in start..start + group.len() {
+                table.prefetch_keys(index, |index| Some(writes.get(index)?.1.slot));
             }
             start += group.len();
             let (first, last) = (group[0].1, group[group.len() - 1].1);

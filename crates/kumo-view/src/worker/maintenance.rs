@@ -2,14 +2,9 @@
 
 use std::time::Duration;
 
-use super::{Step, ViewWorker};
+use super::{Step, ViewWorker, activity::Activity};
 use crate::ViewError;
 
-/// The view is busy while this many entries are confirmed per [`COUNT_INTERVAL`], in batches of any size.
-/// It keeps its cache and its unflushed changes until it has not been busy for [`SETTLE_INTERVAL`].
-const BUSY_ENTRY_COUNT: usize = 512;
-const COUNT_INTERVAL: Duration = Duration::from_secs(1);
-pub(super) const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
 /// A settled view is flushed if it has this many unflushed entries, or this much memory to release.
 const SETTLED_ENTRY_COUNT: u64 = 16_384;
 const SETTLED_BYTES: usize = 1 << 20;
@@ -31,11 +26,7 @@ pub(super) struct Maintenance {
     pub has_discarded_overlay: bool,
     /// When the oldest unflushed change was made.
     first_change: Option<Duration>,
-    /// When the last batch of a busy period was applied.
-    pub last_busy_batch: Option<Duration>,
-    /// The entries applied since `count_start`, which is at most [`COUNT_INTERVAL`] before the last batch.
-    recent_entry_count: usize,
-    count_start: Duration,
+    pub activity: Activity,
     /// Whether there are unflushed outcomes from a peer, which a replay would not restore.
     pub has_imported_outcomes: bool,
     uncompacted_commit_count: u32,
@@ -46,13 +37,7 @@ pub(super) struct Maintenance {
 impl Maintenance {
     pub fn record_batch(&mut self, now: Duration, entry_count: usize) {
         self.first_change.get_or_insert(now);
-        if now >= self.count_start + COUNT_INTERVAL {
-            (self.count_start, self.recent_entry_count) = (now, 0);
-        }
-        self.recent_entry_count += entry_count;
-        if self.recent_entry_count >= BUSY_ENTRY_COUNT {
-            self.last_busy_batch = Some(now);
-        }
+        self.activity.record_batch(now, entry_count);
     }
 
     pub fn record_commit(&mut self) {
@@ -113,7 +98,7 @@ impl ViewWorker {
         now: Duration,
         deadline: Option<Duration>,
     ) -> Result<Step, ViewError> {
-        let settle_time = self.maintenance.last_busy_batch.unwrap_or_default() + SETTLE_INTERVAL;
+        let settle_time = self.maintenance.activity.record_idle(now);
         let has_large_cache = self.confirmed.cache_bytes() > SETTLED_BYTES;
         if has_large_cache && now >= settle_time {
             self.confirmed.drop_cache();

@@ -4,6 +4,7 @@
 //! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
 //! round are coalesced into the next one.
 
+mod activity;
 mod confirm;
 mod maintenance;
 mod pacing;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use kumo_order::{OrderTracker, TailOrder};
 
 use super::{
-    Phase, Round, Step, ViewWorker, maintenance::SETTLE_INTERVAL, pacing::SHALLOW_ENTRY_COUNT,
+    Phase, Round, Step, ViewWorker, activity::SETTLE_INTERVAL, pacing::SHALLOW_ENTRY_COUNT,
 };
 use crate::{
     Event, ViewError,

@@ -10,9 +10,6 @@ use crate::published::Published;
 /// The longest that entries wait while few others are confirmed.
 const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
 
-/// A busy stream of checkpoints is applied at most this often. A batch of a few thousand entries reads
-/// nearly as many of the store's pages as one of [`FULL_BATCH_ENTRIES`].
-const MIN_BATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// This many confirmed entries never wait for more.
 const FULL_BATCH_ENTRIES: u64 = 65_536;
 
@@ -28,7 +25,7 @@ impl ViewWorker {
     /// When to take the next target, if its checkpoints should wait for more. They never wait while the view
     /// has unconfirmed entries, whose writers may be waiting for them.
     pub(super) fn find_batch_time(&self, now: Duration) -> Option<Duration> {
-        let time = self.maintenance.last_busy_batch? + MIN_BATCH_INTERVAL;
+        let time = self.maintenance.activity.find_batch_time()?;
         let confirmed_length = self.confirmed.point().digest.length;
         if now >= time
             || self.round.is_some()

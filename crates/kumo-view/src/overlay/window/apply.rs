@@ -7,7 +7,7 @@ use super::{Record, Version, Window};
 use crate::{
     Context, OutcomeCode, RebaseStrategy, ViewError, Writer,
     digest::EntryHash,
-    execution::{DeclaredSlots, OrderedBatch, PREFETCH_COUNT, SlotId, Value, prefetch},
+    execution::{CHUNK_ENTRY_COUNT, DeclaredSlots, OrderedBatch, SlotId, Value},
     overlay::OutcomeChanges,
     rows::RowStack,
 };
@@ -35,12 +35,11 @@ impl Window {
             .collect();
         let get_log_index = |item: &EntryLocation| slice_logs[item.slice as usize];
         let (mut missing, mut declared) = (Vec::new(), DeclaredSlots::default());
-        for chunk in batch.order.chunks(PREFETCH_COUNT) {
+        for chunk in batch.order.chunks(CHUNK_ENTRY_COUNT) {
             missing.clear();
             missing.extend(chunk.iter().filter(|item| {
                 !self.logs[get_log_index(item) as usize].has_record(batch.get_id(**item).index)
             }));
-            batch.prefetch_entries(&missing);
             declared.clear();
             let payloads = missing.iter().map(|&item| batch.get_payload(item));
             self.executor.declare_slots(payloads, &mut declared);
@@ -114,8 +113,8 @@ impl Window {
         self.slots.add_loaded_slots(&self.executor.table);
         let mut output = ApplyOutput::default();
         output.outcomes.reserve(order.len());
-        let (mut records, mut position) = (Vec::with_capacity(PREFETCH_COUNT), self.end());
-        for chunk in order.chunks(PREFETCH_COUNT) {
+        let (mut records, mut position) = (Vec::with_capacity(CHUNK_ENTRY_COUNT), self.end());
+        for chunk in order.chunks(CHUNK_ENTRY_COUNT) {
             self.take_next_records(chunk, &mut records);
             for (&log_index, (offset, record)) in chunk.iter().zip(&mut records) {
                 let is_reusable = strategy == RebaseStrategy::ChangedInputs;
@@ -192,7 +191,7 @@ impl Window {
         let versions = records
             .iter()
             .filter_map(|(_, record)| self.versions.get(record.first_version as usize));
-        prefetch(versions.map(|version| self.executor.table.get_value(version.slot).get_tag()));
+        versions.for_each(|version| self.executor.table.prefetch_state(Some(version.slot)));
     }
 
     /// Whether each slot of `record` has the value that it had at the last execution.

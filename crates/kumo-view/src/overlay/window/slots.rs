@@ -2,7 +2,7 @@
 
 use crate::{
     AdditiveHash,
-    execution::{Access, ChangeTracker, RowChanges, SlotId, SlotTable, Value, extend_layer},
+    execution::{Access, ChangeTracker, RowChanges, SlotId, SlotTable, Value, build_layer},
     rows::{Layer, LayerList},
 };
 
@@ -122,14 +122,9 @@ impl WindowSlots {
             needs_row
         });
         table.sort_slots(&mut self.touched);
-        let get_value = |slot| Some(table.get_value(slot));
-        self.layers.push(extend_layer(
-            Layer::default(),
-            table,
-            &self.touched,
-            |_| {},
-            get_value,
-        ));
+        let get_value = |slot| table.get_value(slot);
+        self.layers
+            .push(build_layer(table, [&self.touched, &[]], get_value));
         self.touched.clear();
         (&self.layers, self.hash_change)
     }
