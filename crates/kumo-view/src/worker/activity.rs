@@ -50,3 +50,34 @@ impl Activity {
         *self.settle_time.get_or_insert(start + SETTLE_INTERVAL)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn the_batch_interval_grows_with_the_busy_period_and_restarts_after_it() {
+        let mut activity = Activity::default();
+        let mut find_interval = |now| {
+            activity.record_batch(now, BUSY_ENTRY_COUNT);
+            activity.record_idle(now);
+            activity.find_batch_time().unwrap() - now
+        };
+        assert_eq!(find_interval(100 * SECOND), MIN_BATCH_INTERVAL);
+        assert_eq!(find_interval(102 * SECOND), SECOND / 4);
+        assert_eq!(find_interval(105 * SECOND), MAX_BATCH_INTERVAL);
+        assert_eq!(find_interval(200 * SECOND), MIN_BATCH_INTERVAL);
+    }
+
+    #[test]
+    fn a_slow_batch_does_not_count_towards_the_settling_time() {
+        let mut activity = Activity::default();
+        activity.record_batch(100 * SECOND, BUSY_ENTRY_COUNT);
+        let expected = 130 * SECOND + SETTLE_INTERVAL;
+        assert_eq!(activity.record_idle(130 * SECOND), expected);
+        activity.record_batch(131 * SECOND, 1);
+        assert_eq!(activity.record_idle(131 * SECOND), expected);
+    }
+}
