@@ -197,7 +197,7 @@ fn a_stream_of_large_checkpoints_is_applied_in_batches_unless_a_writer_waits() {
         )
     };
     assert_eq!(confirm_more(&mut world).1, 2000);
-    let deadline = world.now + Duration::from_millis(100);
+    let deadline = world.now + Duration::from_millis(40);
     assert_eq!(confirm_more(&mut world), (Some(deadline), 2000));
     world.write_locally(0, &[[ADD, 1, 1]]).unwrap();
     assert_eq!(confirm_more(&mut world).1, 6001);
