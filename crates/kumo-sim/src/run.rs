@@ -77,6 +77,8 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
         let limit_us = choose(random, &[100, 3000, 30_000, 300_000, longest_us]);
         cluster.run_for(Duration::from_micros(random.random_range(0..limit_us)))?;
     }
+    // A stream of its own, so that the check leaves the draws of the later phases unchanged.
+    check_progress_under_faults(&mut cluster, &mut ChaCha8Rng::seed_from_u64(seed))?;
     cluster.converge()?;
     retry_writes(&mut cluster, random)?;
     check_progress_without_minority(&mut cluster, random)?;
@@ -141,9 +143,40 @@ fn check_progress_without_minority(
             _ => cluster.block_direction(hub, majority[0]),
         }
     }
+    require_confirmation(cluster, majority, random, |_| true)
+}
+
+/// Requires an intact, connected majority to confirm a write while every other fault continues.
+fn check_progress_under_faults(
+    cluster: &mut Cluster,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let Some(majority) = cluster.find_working_majority() else {
+        return Ok(());
+    };
+    cluster
+        .statistics
+        .count_event("progress check under faults");
+    let epoch = cluster.chain().confirmers().epoch;
+    // A pending membership change or a scheduled crash may yet end the majority.
+    require_confirmation(cluster, &majority, random, |cluster| {
+        cluster.chain().confirmers().epoch == epoch
+            && majority
+                .iter()
+                .all(|hub| cluster.nodes[*hub].is_responsive())
+    })
+}
+
+/// Writes on the first hub of `majority`, and waits for the confirmation while `is_required` holds.
+fn require_confirmation(
+    cluster: &mut Cluster,
+    majority: &[NodeId],
+    random: &mut ChaCha8Rng,
+    is_required: impl Fn(&Cluster) -> bool,
+) -> Result<(), Violation> {
     let write = cluster.write_operations(majority[0], &[draw_operation(random)], false)?;
     let deadline = cluster.now() + PROGRESS_TIMEOUT;
-    while !cluster.is_confirmed(write) {
+    while !cluster.is_confirmed(write) && is_required(cluster) {
         if cluster.now() >= deadline {
             cluster.log_statuses();
             return Err(violation!(

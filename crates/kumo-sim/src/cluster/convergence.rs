@@ -77,6 +77,33 @@ impl Cluster {
             .is_empty()
     }
 
+    /// Finds a bare majority of `current` confirmers that have intact disks and reach each other.
+    pub(crate) fn find_working_majority(&self) -> Option<Vec<NodeId>> {
+        let confirmers = self.checker.chain().confirmers();
+        let is_working = |hub: &NodeId| {
+            let node = &self.nodes[*hub];
+            let state = self
+                .get_status(*hub)
+                .and_then(|status| status.confirmer_state);
+            state == Some(ConfirmerState::Current)
+                && node
+                    .get_chain()
+                    .is_some_and(|chain| chain.confirmers() == confirmers)
+                && node.is_responsive()
+                && self.get_view(*hub).is_some()
+                && !(node.is_damaged || node.is_disk_failing)
+        };
+        let hubs: Vec<_> = (0..self.config.hub_count).filter(is_working).collect();
+        let select_subset = |mask: usize| -> Vec<_> {
+            let indexes = (0..hubs.len()).filter(|index| mask & (1 << index) != 0);
+            indexes.map(|index| hubs[index]).collect()
+        };
+        (0..1 << hubs.len()).map(select_subset).find(|side| {
+            let reaches_all = |hub: &NodeId| side.iter().all(|other| self.can_send(*hub, *other));
+            side.len() == confirmers.majority() && side.iter().all(reaches_all)
+        })
+    }
+
     /// Returns why the cluster has not converged.
     fn find_obstacle(&mut self) -> Option<Violation> {
         let mut members = (0..self.nodes.len()).filter(|node| self.is_member(*node));

@@ -1,6 +1,9 @@
 //! Quorums, idle clusters and confirmers that lose state (Autobase, etcd).
 
+use std::time::Duration;
+
 use kumo_replica::ConfirmerState;
+use kumo_sim::ClusterConfig;
 
 use crate::support::*;
 
@@ -70,6 +73,27 @@ fn fifteen_confirmers_confirm_with_seven_stopped_and_not_with_eight() -> TestRes
     let write = save_operations(&mut cluster, 15, &[PUT])?;
     run_seconds(&mut cluster, 10)?;
     assert!(!cluster.is_confirmed(write));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn eight_of_fifteen_confirmers_keep_confirming_through_repeated_partitions() -> TestResult {
+    let mut config = ClusterConfig::new(15, 0);
+    config.network.min_delay = Duration::from_millis(40);
+    config.network.max_delay = Duration::from_millis(60);
+    let mut cluster = start_cluster_with(config)?;
+    let mut leader = find_leader(&cluster);
+    for round in 0..10 {
+        let minority: Vec<_> = (0..7).map(|offset| (leader + offset) % 15).collect();
+        cluster.isolate_nodes(&minority);
+        let (writer, started_at) = ((leader + 7) % 15, cluster.now());
+        confirm_write(&mut cluster, writer)?;
+        let elapsed = cluster.now() - started_at;
+        assert!(elapsed.as_secs() < 8, "round {round}: {elapsed:?}");
+        cluster.heal_network();
+        run_seconds(&mut cluster, 2)?;
+        leader = find_leader_of(&cluster, writer);
+    }
     finish_scenario(&mut cluster)
 }
 

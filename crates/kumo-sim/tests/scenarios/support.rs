@@ -128,6 +128,10 @@ pub fn finish_scenario(cluster: &mut Cluster) -> TestResult {
 }
 
 pub fn find_leader(cluster: &Cluster) -> usize {
-    let name = get_status(cluster, 0).leader.unwrap();
+    find_leader_of(cluster, 0)
+}
+
+pub fn find_leader_of(cluster: &Cluster, follower: NodeId) -> usize {
+    let name = get_status(cluster, follower).leader.unwrap();
     name.strip_prefix("node-").unwrap().parse().unwrap()
 }
