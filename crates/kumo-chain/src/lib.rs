@@ -3,6 +3,8 @@
 //! The confirmers jointly write a chain of [`Checkpoint`] values. [`ChainState`] is the fold of that
 //! chain: what every node knows about the confirmed prefix without reading its entries.
 
+#![deny(clippy::disallowed_methods)]
+
 mod certificate;
 mod checkpoint;
 mod membership;

@@ -11,6 +11,8 @@
 //! # Ok::<(), kumo_ledger::ParseError>(())
 //! ```
 
+#![deny(clippy::disallowed_methods)]
+
 mod application;
 pub mod audit;
 mod json;

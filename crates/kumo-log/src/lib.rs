@@ -3,6 +3,8 @@
 //! A writer's log is a hash chain of [`Entry`] values. One signature over the chain hash verifies a
 //! whole [`Run`].
 
+#![deny(clippy::disallowed_methods)]
+
 pub mod batch;
 pub mod codec;
 mod crypto;

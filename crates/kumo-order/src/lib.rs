@@ -6,6 +6,8 @@
 //! - [`TailSnapshot`] is an immutable copy of a graph, which another thread can read.
 //! - [`OrderTracker`] follows successive snapshots and maintains their [`TailOrder`].
 
+#![deny(clippy::disallowed_methods)]
+
 mod anchor;
 mod anchor_sequence;
 mod graph;

@@ -7,6 +7,8 @@
 //! 2. Call [`Replica::advance`] after a burst of inputs, and at [`Replica::next_deadline`].
 //! 3. Carry out everything that [`Replica::poll_output`] returns.
 
+#![deny(clippy::disallowed_methods)]
+
 mod anchors;
 mod bundle;
 mod checkpoint_intake;

@@ -1,5 +1,7 @@
 //! Replication and relay selection.
 
+#![deny(clippy::disallowed_methods)]
+
 pub mod replication;
 pub mod snapshot;
 pub mod topology;

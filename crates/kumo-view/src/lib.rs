@@ -9,6 +9,8 @@
 //!
 //! [`reference`](mod@reference) has a plain replay that gives the same outcomes, rows and hashes.
 
+#![deny(clippy::disallowed_methods)]
+
 mod application;
 mod config;
 mod confirmed;
