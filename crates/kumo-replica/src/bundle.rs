@@ -47,12 +47,10 @@ impl Replica {
                 cursor.next_index += items.len() as u64;
                 Message::Checkpoints(items)
             } else {
-                let graph = self.storage.graph_mut().ok_or(RequestError::CatchingUp)?;
                 // Own entries need no limit, since the reply waits until they are durable.
-                let mut logs = StoredLogs {
-                    graph,
-                    durable_lengths: &BTreeMap::new(),
-                };
+                let no_limits = BTreeMap::new();
+                let mut logs = StoredLogs::open(&mut self.storage, &no_limits)
+                    .ok_or(RequestError::CatchingUp)?;
                 let pending = cursor.pending.get_or_insert_with(|| {
                     logs.list_logs()
                         .into_iter()

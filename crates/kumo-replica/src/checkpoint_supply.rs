@@ -48,14 +48,9 @@ impl Replica {
             }
             self.subscriptions
                 .record_sent(sent_at, &mut self.peers, link, next_index);
-            match self.storage.graph_mut() {
-                Some(graph) if next_index == graph.chain().checkpoint_count() => {
-                    let logs = StoredLogs {
-                        graph,
-                        durable_lengths: &self.own_logs.durable_lengths,
-                    };
-                    self.exchange.forget_confirmed(link, &logs);
-                }
+            let is_complete = next_index == self.get_checkpoint_count();
+            match StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths) {
+                Some(logs) if is_complete => self.exchange.forget_confirmed(link, &logs),
                 _ => self.wake_at(sent_at),
             }
         }

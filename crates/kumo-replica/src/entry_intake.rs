@@ -135,12 +135,9 @@ impl Replica {
                 .record_stored(self.now(), &self.peers, log, None);
             self.handle_graph_change();
         }
-        let Some(graph) = self.storage.graph_mut() else {
+        let Some(mut logs) = StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths)
+        else {
             return;
-        };
-        let mut logs = StoredLogs {
-            graph,
-            durable_lengths: &self.own_logs.durable_lengths,
         };
         if std::mem::take(&mut self.entry_intake.has_stale_sessions) {
             // A subscriber's lengths are kept until its checkpoints are sent, to omit what it stores.

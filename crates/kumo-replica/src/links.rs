@@ -50,11 +50,7 @@ impl Replica {
             Err(error) => return self.close_link(link, &error),
         };
         let now = self.now();
-        let own_logs = &self.own_logs.durable_lengths;
-        let logs = self.storage.graph_mut().map(|graph| StoredLogs {
-            graph,
-            durable_lengths: own_logs,
-        });
+        let logs = StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths);
         match (message, access, logs) {
             // Any peer may supply what verifies itself. A subscription is served to members only.
             (Message::Status(status), ..) => self.peers.handle_status(link, status),

@@ -5,15 +5,29 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use kumo_log::LogId;
 use kumo_order::Graph;
+use kumo_store::Storage;
 use kumo_sync::replication::LocalLogs;
 
 /// The entry bytes of a batch that is encoded for a peer. Larger batches compress better.
 const BATCH_BYTES: usize = 2 << 20;
 
 pub(crate) struct StoredLogs<'a> {
-    pub graph: &'a mut Graph,
+    graph: &'a mut Graph,
     /// Limits this process's own logs, whose entries are sent only once they are durable.
-    pub durable_lengths: &'a BTreeMap<LogId, u64>,
+    durable_lengths: &'a BTreeMap<LogId, u64>,
+}
+
+impl<'a> StoredLogs<'a> {
+    /// Returns `None` before the genesis record is known.
+    pub fn open(
+        storage: &'a mut Storage,
+        durable_lengths: &'a BTreeMap<LogId, u64>,
+    ) -> Option<Self> {
+        Some(Self {
+            graph: storage.graph_mut()?,
+            durable_lengths,
+        })
+    }
 }
 
 impl LocalLogs for StoredLogs<'_> {
