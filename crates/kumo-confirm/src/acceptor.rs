@@ -9,7 +9,7 @@ use kumo_chain::{Ballot, Certificate, ChainState};
 use kumo_log::Hash;
 
 use crate::{
-    BodyStatus, HashedCheckpoint, Host, Marker, Position, Startup, VoteRecord,
+    BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Position, Startup, VoteRecord,
     vote_state::VoteState,
 };
 
@@ -91,6 +91,15 @@ impl Acceptor {
     /// The accepted checkpoints after the certified chain.
     pub(crate) fn uncertified(&self) -> &[HashedCheckpoint] {
         &self.uncertified
+    }
+
+    /// The size of the certified `chain` together with the accepted checkpoints after it.
+    pub(crate) fn get_accepted_size(&self, chain: &ChainState) -> ChainSize {
+        let last = self.uncertified.last();
+        ChainSize {
+            checkpoint_count: last.map_or(chain.checkpoint_count(), |last| last.index + 1),
+            confirmed_length: last.map_or(chain.confirmed_length(), |last| last.confirmed_length),
+        }
     }
 
     pub(crate) fn is_current(&self) -> bool {

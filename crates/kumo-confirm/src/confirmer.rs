@@ -58,6 +58,8 @@ pub struct Confirmer {
     /// Whether the host may hold entries that no checkpoint of this leader has.
     pub(crate) has_new_entries: bool,
     pub(crate) is_halted: bool,
+    /// Whether the last pre-vote was refused by [`Host::covers_known_checkpoints`].
+    pub(crate) is_catching_up: bool,
     pub(crate) outputs: VecDeque<Output>,
     /// Messages to this node itself, which it handles like those of any confirmer.
     loopback: VecDeque<Message>,
@@ -131,6 +133,7 @@ impl Confirmer {
             quorum_seen_at: None,
             has_new_entries: true,
             is_halted: false,
+            is_catching_up: false,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
             longer_chain: None,
@@ -161,7 +164,9 @@ impl Confirmer {
         };
         if message.epoch == self.confirmers.epoch {
             self.dispatch_message(index, message, host);
-        } else if message.epoch < self.confirmers.epoch && message.body == Body::PreVote {
+        } else if message.epoch < self.confirmers.epoch
+            && matches!(message.body, Body::PreVote { .. })
+        {
             self.send_to([index], Body::NewerEpoch);
         }
     }
@@ -274,7 +279,7 @@ impl Confirmer {
             },
         );
         match body {
-            Body::PreVote => self.handle_pre_vote(sender, host),
+            Body::PreVote { accepted_size } => self.handle_pre_vote(sender, accepted_size, host),
             Body::PreVoteReply {
                 candidate_nonce,
                 echo,
@@ -320,7 +325,7 @@ impl Confirmer {
         if let Role::Waiting { candidacy_at } = self.role {
             self.advance_waiting(candidacy_at);
         }
-        self.advance_pre_vote();
+        self.advance_pre_vote(host.chain());
         self.advance_election(host);
         self.advance_leader(host);
     }

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{Ballot, ConfirmerSet};
+use kumo_chain::{Ballot, ChainState, ConfirmerSet};
 use kumo_log::Hash;
 
 use crate::{
@@ -188,7 +188,7 @@ impl Confirmer {
         }
     }
 
-    pub(crate) fn advance_pre_vote(&mut self) {
+    pub(crate) fn advance_pre_vote(&mut self, chain: &ChainState) {
         let Role::PreVoting(pre_vote) = &mut self.role else {
             return;
         };
@@ -209,7 +209,8 @@ impl Confirmer {
         let send_at = pre_vote.send_at;
         self.wake_at(send_at);
         if is_send_due {
-            self.send_to(self.get_all_indexes(), Body::PreVote);
+            let accepted_size = self.acceptor.get_accepted_size(chain);
+            self.send_to(self.get_all_indexes(), Body::PreVote { accepted_size });
         }
     }
 

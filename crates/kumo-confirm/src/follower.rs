@@ -6,7 +6,7 @@ use kumo_chain::{Ballot, Certificate, ChainState, Vote};
 use kumo_log::{Hash, Signature};
 
 use crate::{
-    Body, BodyStatus, Confirmer, HashedCheckpoint, Host, Output,
+    Body, BodyStatus, ChainSize, Confirmer, HashedCheckpoint, Host, Output,
     confirmer::{BodyFetch, Role, Sender},
 };
 
@@ -98,7 +98,12 @@ impl Session {
 }
 
 impl Confirmer {
-    pub(crate) fn handle_pre_vote(&mut self, sender: Sender, host: &impl Host) {
+    pub(crate) fn handle_pre_vote(
+        &mut self,
+        sender: Sender,
+        accepted_size: ChainSize,
+        host: &impl Host,
+    ) {
         let is_behind = sender.checkpoint_count < self.checkpoint_count;
         if is_behind {
             self.send_last_certificate(sender.index, host);
@@ -110,10 +115,12 @@ impl Confirmer {
             self.hasten_candidacy();
         }
         let is_free = self.is_promise_abandoned();
+        self.is_catching_up =
+            !self.acceptor.is_current() && !host.covers_known_checkpoints(accepted_size);
         let reply = Body::PreVoteReply {
             candidate_nonce: sender.nonce,
             echo: sender.sent_at,
-            is_granted: is_free && !is_behind,
+            is_granted: is_free && !is_behind && !self.is_catching_up,
             round: promise.round,
         };
         self.send_to([sender.index], reply);

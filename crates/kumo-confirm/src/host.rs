@@ -3,7 +3,7 @@
 use kumo_chain::{Certificate, ChainState, Vote};
 use kumo_log::{Hash, PublicKey, Signature};
 
-use crate::{HashedCheckpoint, Marker, Message, ProbeId, VoteRecord};
+use crate::{ChainSize, HashedCheckpoint, Marker, Message, ProbeId, VoteRecord};
 
 /// The node's chain, entries, key and boot marker. Every method returns without waiting for a disk
 /// sync or the network.
@@ -24,6 +24,13 @@ pub trait Host {
 
     /// Whether [`Host::chain`] contains an entry that this process wrote.
     fn is_fresh_entry_confirmed(&self) -> bool;
+
+    /// Whether the node has looked for certified checkpoints outside its own disk, and a chain of
+    /// `size` covers all that it learned of. A `recovering` node grants no pre-vote otherwise.
+    ///
+    /// Within the fault model, some confirmer's accepted chain covers them. Beyond it, this keeps
+    /// confirmers that all lost state from certifying over checkpoints that other nodes hold.
+    fn covers_known_checkpoints(&self, size: ChainSize) -> bool;
 
     /// Builds the checkpoint that follows `uncertified`, and stores its body.
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal;

@@ -12,6 +12,8 @@
 //! A leader is chosen in four round trips: pre-vote, elect, validate, adopt. From then on, one round
 //! trip confirms a checkpoint. Safety depends on no timeout.
 
+#![deny(clippy::disallowed_methods)]
+
 mod acceptor;
 mod confirmer;
 mod election;
@@ -26,7 +28,7 @@ mod vote_state;
 
 pub use confirmer::{Confirmer, Startup};
 pub use host::{BodyStatus, Host, Output, Proposal};
-pub use message::{Adoption, Body, HashedCheckpoint, Message, Position};
+pub use message::{Adoption, Body, ChainSize, HashedCheckpoint, Message, Position};
 pub use probe::{PROBE_LIFETIME, ProbeId};
 pub use status::WaitReason;
 pub use timing::Config;

@@ -71,6 +71,15 @@ pub struct Position {
     pub length: u64,
 }
 
+/// How far a chain reaches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ChainSize {
+    /// The number of its checkpoints.
+    pub checkpoint_count: u64,
+    /// The number of their entries.
+    pub confirmed_length: u64,
+}
+
 /// What a leader took over from earlier ballots.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Adoption {
@@ -101,14 +110,17 @@ pub struct Message {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Body {
     /// Asks whether the recipient would take part in an election. It changes no durable state.
-    PreVote,
+    PreVote {
+        /// The size of the sender's accepted chain.
+        accepted_size: ChainSize,
+    },
     /// Answers `PreVote`.
     PreVoteReply {
         /// The nonce of the process that asked.
         candidate_nonce: u64,
         /// The request's `sent_at`.
         echo: Duration,
-        /// Whether the sender has no working leader and no longer chain than the candidate.
+        /// Whether the sender has no working leader and knows of no longer chain than the candidate's.
         is_granted: bool,
         /// The round of the sender's promise.
         round: u64,

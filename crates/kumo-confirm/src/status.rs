@@ -31,6 +31,8 @@ pub enum WaitReason {
         /// The confirmers that are not reachable.
         unreachable_count: usize,
     },
+    /// The election needs this `recovering` node, which still looks for or fetches lost checkpoints.
+    CatchingUp,
     /// Two certificates conflict.
     Halted,
 }
@@ -55,6 +57,10 @@ impl fmt::Display for WaitReason {
                 "{current_count} of the {required_count} required confirmers are current; \
                  reconnect the {unreachable_count} unreachable ones, or run `kumo confirmer \
                  trust-disk` on recovering confirmers whose disks are intact"
+            ),
+            Self::CatchingUp => formatter.write_str(
+                "this hub may have lost checkpoints, and waits for a peer to supply them; if no \
+                 peer has any, run `kumo confirmer trust-disk`",
             ),
             Self::Halted => formatter.write_str(
                 "two certificates conflict: a majority of confirmers lost durable state",
@@ -132,8 +138,12 @@ impl Confirmer {
                 .map(|(_, is_current)| is_current)
         };
         let (reachable_count, required_count) = (are_current().count(), self.confirmers.majority());
+        let current_count = are_current().filter(|is_current| *is_current).count();
         Some(if is_election_quorum(&self.confirmers, are_current()) {
-            WaitReason::Electing
+            match self.is_catching_up && current_count < required_count {
+                true => WaitReason::CatchingUp,
+                false => WaitReason::Electing,
+            }
         } else if reachable_count < required_count {
             WaitReason::NoMajority {
                 reachable_count,
@@ -141,7 +151,7 @@ impl Confirmer {
             }
         } else {
             WaitReason::Recovering {
-                current_count: are_current().filter(|is_current| *is_current).count(),
+                current_count,
                 required_count,
                 unreachable_count: self.confirmers.keys.len() - reachable_count,
             }

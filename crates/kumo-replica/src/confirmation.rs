@@ -89,11 +89,6 @@ impl Replica {
     }
 
     pub(crate) fn advance_confirmation(&mut self) {
-        self.update_voting_permission();
-        if self.must_delay_voting() {
-            // Starts the state machine, so that the status shows its state.
-            return self.with_confirmer(|_, _| {});
-        }
         let (now, has_new_entries) = (
             self.now(),
             std::mem::take(&mut self.confirmation.has_new_entries),

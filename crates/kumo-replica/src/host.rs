@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint, Vote};
-use kumo_confirm::{BodyStatus, HashedCheckpoint, Host, Marker, Proposal};
+use kumo_confirm::{BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Proposal};
 use kumo_log::{Hash, Signature, codec, pack};
 use kumo_order::{Collection, Graph, ProposalLimits};
 use kumo_store::{HistoryRecord, StoreError};
@@ -117,6 +117,10 @@ impl Host for ConfirmerHost<'_> {
     fn is_fresh_entry_confirmed(&self) -> bool {
         let mut own_logs = self.0.own_logs.durable_lengths.keys();
         own_logs.any(|log| self.chain().get_log_length(log) > 0)
+    }
+
+    fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
+        self.0.covers_known_checkpoints(size)
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {

@@ -1,7 +1,8 @@
-//! When a node that has just started may serve reads, accept writes, and vote alone.
+//! When a node that has just started may serve reads, accept writes, and help to elect a leader.
 
 use std::time::Duration;
 
+use kumo_confirm::ChainSize;
 use kumo_store::Storage;
 use kumo_sync::replication::Access;
 use kumo_view::ViewKind;
@@ -10,10 +11,16 @@ use crate::{Output, Replica, ReplicaConfig, marker::MarkerState, records::Record
 
 /// How long a node looks for a peer that is ahead before it settles for its own data.
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for a `recovering` confirmer that has reached no other member.
+const ISOLATED_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the chain may stay unchanged before a non-member's report of a longer one is ignored.
+const UNKNOWN_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(crate) struct Readiness {
     started_at: Duration,
+    /// When the certified chain last grew.
+    pub chain_changed_at: Duration,
     /// Whether the node has ever caught up with this data directory. If so, it accepts writes.
     has_view: bool,
     is_readable: bool,
@@ -21,10 +28,6 @@ pub(crate) struct Readiness {
     is_founder: bool,
     /// Whether the node started with no data, although its key may have been in use.
     is_wiped: bool,
-    /// Whether the boot marker shows how far the node had come.
-    has_marker: bool,
-    /// Whether the node may vote as the only confirmer.
-    may_vote_alone: bool,
     /// Whether checkpoints came from a bundle, which stands in for a peer.
     has_imported: bool,
     /// The confirmed length that the node had reached since boot, before this process.
@@ -37,14 +40,20 @@ impl Readiness {
     pub fn new(
         now: Duration,
         config: &ReplicaConfig,
-        storage: &Storage,
+        storage: &mut Storage,
         marker: &MarkerState,
     ) -> Self {
         let is_unused_key =
             marker.votes() == Some(Default::default()) && marker.confirmed_length() == 0;
         let stored_length = storage.chain().map_or(0, |chain| chain.confirmed_length());
+        let wiped_key = RecordKind::Wiped.build_key(&[]);
+        let is_empty = storage.chain().is_none() && !is_unused_key;
+        if is_empty && let Err(error) = storage.put_record(&wiped_key, Vec::new()) {
+            tracing::warn!("cannot record that the node was wiped: {error}");
+        }
         Self {
             started_at: now,
+            chain_changed_at: now,
             has_view: storage.chain().is_some()
                 && storage
                     .get_record(&RecordKind::HasView.build_key(&[]))
@@ -52,9 +61,7 @@ impl Readiness {
             is_readable: false,
             is_founder: config.genesis.is_some() && is_unused_key,
             previous_confirmed_length: marker.confirmed_length().max(stored_length),
-            is_wiped: storage.chain().is_none() && !is_unused_key,
-            has_marker: marker.votes().is_some() || marker.confirmed_length() > 0,
-            may_vote_alone: is_unused_key,
+            is_wiped: is_empty || storage.get_record(&wiped_key).is_some(),
             has_imported: false,
             target_count: None,
         }
@@ -113,45 +120,45 @@ impl Replica {
         }
     }
 
-    /// Whether this node is the only confirmer of its chain, and must catch up before it votes.
-    ///
-    /// Such a node is a majority by itself, so no other confirmer keeps it from certifying over what it
-    /// lost. That includes the founder of a larger database, whose wiped chain is back at the first epoch.
-    pub(crate) fn must_delay_voting(&self) -> bool {
-        !self.readiness.may_vote_alone && self.is_only_confirmer()
+    /// Whether a chain of `size` covers all that the boot marker and the peers show to be certified.
+    /// A reboot clears the marker, so the answer is no until the peers have had time to connect.
+    pub(crate) fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
+        let (now, readiness) = (self.now(), &self.readiness);
+        let peers = || self.peers.iter().map(|(_, peer)| peer);
+        let has_reached_member =
+            peers().any(|peer| peer.access == Access::Member && peer.status.is_some());
+        let search_timeout = match has_reached_member || self.is_only_member() {
+            true => PEER_SEARCH_TIMEOUT,
+            false => ISOLATED_SEARCH_TIMEOUT,
+        };
+        // A peer that was enrolled in a lost checkpoint is a member only once it has supplied that.
+        let counts_non_members = now < readiness.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
+        let is_peer_ahead = peers()
+            .filter(|peer| peer.access == Access::Member || counts_non_members)
+            .any(|peer| peer.checkpoint_count() > size.checkpoint_count);
+        readiness.has_view
+            && now >= readiness.started_at + search_timeout
+            && size.confirmed_length >= readiness.previous_confirmed_length
+            && !is_peer_ahead
     }
 
-    pub(crate) fn update_voting_permission(&mut self) {
-        if !self.must_delay_voting() {
-            return;
-        }
-        let is_search_over = self.readiness.has_marker
-            || self.is_due(self.readiness.started_at + PEER_SEARCH_TIMEOUT);
-        // A power loss can take the newest checkpoints from the history, but not their accepted copies.
-        let accepted = self
-            .confirmation
-            .bodies
-            .values()
-            .map(|(checkpoint, _)| checkpoint.index + 1);
-        let checkpoint_count = accepted.fold(self.get_checkpoint_count(), u64::max);
-        let is_peer_ahead = self
-            .peers
-            .iter()
-            .any(|(_, peer)| peer.checkpoint_count() > checkpoint_count);
-        self.readiness.may_vote_alone =
-            self.readiness.is_readable && is_search_over && !is_peer_ahead;
-    }
-
-    /// Lets the only confirmer continue from the data that it has, on the operator's word.
+    /// Lets a confirmer that is catching up continue from the data that it has, on the operator's word.
     pub(crate) fn accept_own_data(&mut self) {
-        let Some(chain) = self.storage.chain().filter(|_| self.must_delay_voting()) else {
+        let is_waiting = !self.readiness.is_readable && self.is_confirmer_key(&self.key);
+        let Some(chain) = self.storage.chain().filter(|_| is_waiting) else {
             return;
         };
         if let Err(error) = self.marker.reset_confirmed_length(chain.confirmed_length()) {
             tracing::warn!("cannot write the boot marker: {error}");
         }
         self.readiness.previous_confirmed_length = chain.confirmed_length();
-        (self.readiness.is_founder, self.readiness.may_vote_alone) = (true, true);
+        self.readiness.is_founder = true;
+    }
+
+    fn is_only_member(&self) -> bool {
+        self.storage
+            .chain()
+            .is_some_and(|chain| chain.membership().member_count() == 1)
     }
 
     fn is_only_confirmer(&self) -> bool {
@@ -174,13 +181,9 @@ impl Replica {
         let target = &mut self.readiness.target_count;
         *target = peer_count.map(|count| count.min(target.unwrap_or(u64::MAX)));
         let target = *target;
-        let is_only_member = self
-            .storage
-            .chain()
-            .is_some_and(|chain| chain.membership().member_count() == 1);
         let is_recreated = self.config.genesis.is_some()
             && is_regained
-            && (is_alone || is_only_member)
+            && (is_alone || self.is_only_member())
             && !(self.readiness.is_wiped && self.is_only_confirmer());
         let is_imported = self.readiness.has_imported
             && self

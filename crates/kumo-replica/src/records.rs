@@ -24,6 +24,8 @@ pub(crate) enum RecordKind {
     HasView = b'r',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
+    /// Present if the node started with no data, although its key may have been in use.
+    Wiped = b'w',
 }
 
 impl RecordKind {

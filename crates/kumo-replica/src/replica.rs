@@ -62,7 +62,7 @@ impl Replica {
     /// Starts a replica on opened storage. The caller runs the worker of `view`.
     pub fn open(
         config: ReplicaConfig,
-        storage: Storage,
+        mut storage: Storage,
         marker: Box<dyn BootMarker>,
         view: ViewHandle,
         time: Time,
@@ -84,7 +84,7 @@ impl Replica {
             || LogWriter::new(config.keypair.clone(), config.database, random.random());
         let mut replica = Self {
             own_logs: OwnLogs::new(open_log(), open_log()),
-            readiness: Readiness::new(time.monotonic, &config, &storage, &marker),
+            readiness: Readiness::new(time.monotonic, &config, &mut storage, &marker),
             healing: Healing::default(),
             anchoring: Anchoring::new(time.monotonic),
             forks: Forks::read(&storage),
@@ -244,6 +244,7 @@ impl Replica {
             self.report_members();
         }
         self.confirmation.progress_at = self.now();
+        self.readiness.chain_changed_at = self.now();
         self.entry_intake.has_stale_sessions = true;
         self.exchange.recheck_offers();
         self.handle_graph_change();

@@ -181,10 +181,6 @@ impl Replica {
         if let Some(removal) = self.describe_removal() {
             return removal;
         }
-        if self.must_delay_voting() {
-            return "this hub may have lost data, and waits for a peer to supply it; if no peer has any, \
-                    run `kumo confirmer trust-disk`".to_owned();
-        }
         let machine = self.confirmation.machine();
         if let Some(reason) = machine.and_then(|machine| machine.get_wait_reason(self.now())) {
             return reason.to_string();

@@ -267,6 +267,29 @@ fn rebooted_majority_waits_for_all_confirmers_or_the_operator() {
 }
 
 #[test]
+fn wiped_confirmers_elect_no_leader_until_one_has_the_known_checkpoints() {
+    for confirmer_count in 1..=3 {
+        let (mut simulation, leader) = start_cluster(confirmer_count, 10);
+        expect_confirmation(&mut simulation, leader, SECOND);
+        let history = simulation.nodes[leader].host.disk.history.clone();
+        simulation.run_for(SECOND);
+        simulation.nodes[0].host.known_checkpoint_count = 1;
+        for node in 0..confirmer_count {
+            simulation.restart(node, Restart::Restore(Default::default()));
+        }
+        simulation.run_for(20 * SECOND);
+        assert_eq!(simulation.find_leader(), None);
+        let reason = simulation.nodes[0]
+            .confirmer
+            .get_wait_reason(simulation.now);
+        assert_eq!(reason, Some(WaitReason::CatchingUp));
+        let last_node = &mut simulation.nodes[confirmer_count - 1];
+        last_node.host.copy_history(&history);
+        expect_confirmation(&mut simulation, 0, SECOND);
+    }
+}
+
+#[test]
 fn new_epoch_confirms_without_waiting_for_a_timeout() {
     for offset in [0, 1] {
         let (mut simulation, leader) = start_cluster(3, 10);

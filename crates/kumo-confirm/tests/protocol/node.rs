@@ -10,8 +10,8 @@ use kumo_chain::{
     Certificate, ChainState, Change, Checkpoint, Effect, Genesis, Member, Role, Vote,
 };
 use kumo_confirm::{
-    BodyStatus, Config, Confirmer, HashedCheckpoint, Host, Marker, Output, Proposal, Startup,
-    VoteRecord,
+    BodyStatus, ChainSize, Config, Confirmer, HashedCheckpoint, Host, Marker, Output, Proposal,
+    Startup, VoteRecord,
 };
 use kumo_log::{EntryId, Hash, Keypair, LogId, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
@@ -94,6 +94,8 @@ pub struct TestHost {
     pub marker: Option<Marker>,
     /// The held entries that the certified chain lacks.
     pub entries: BTreeSet<Entry>,
+    /// The checkpoint count that the node knows to be certified somewhere.
+    pub known_checkpoint_count: u64,
     pub is_disk_full: bool,
     pub is_marker_read_only: bool,
     /// Real signatures take most of a test's time, so they are off unless a test is about them.
@@ -197,6 +199,10 @@ impl Host for TestHost {
 
     fn is_fresh_entry_confirmed(&self) -> bool {
         self.is_confirmed(Entry::Fresh { nonce: self.nonce })
+    }
+
+    fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
+        size.checkpoint_count >= self.known_checkpoint_count
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {
@@ -327,6 +333,7 @@ impl Node {
                 disk: Disk::default(),
                 marker: Some(Marker::default()),
                 entries: BTreeSet::new(),
+                known_checkpoint_count: 0,
                 is_disk_full: false,
                 is_marker_read_only: false,
                 uses_signatures: false,

@@ -53,7 +53,7 @@ pub fn get_envelopes(sender: usize, outputs: &[Output]) -> Vec<Envelope> {
             recipients,
             message,
         } = output
-            && !matches!(message.body, Body::PreVote | Body::Reject { .. })
+            && !matches!(message.body, Body::PreVote { .. } | Body::Reject { .. })
         {
             let message = Arc::new(message.clone());
             let recipients = recipients.iter().map(find_node);

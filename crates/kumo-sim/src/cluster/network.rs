@@ -24,6 +24,8 @@ pub(crate) struct Network {
     pub next_link_id: u64,
     /// Each sender and receiver between which no packet passes.
     pub blocked_pairs: BTreeSet<(NodeId, NodeId)>,
+    /// The senders whose bulk messages stay queued.
+    stalled_senders: BTreeSet<NodeId>,
 }
 
 #[derive(Debug)]
@@ -64,10 +66,16 @@ impl Cluster {
         self.network.blocked_pairs.insert((sender, receiver));
     }
 
+    /// Delivers no bulk message from `sender` until the network heals. Its control messages pass.
+    pub fn stall_bulk_lane(&mut self, sender: NodeId) {
+        self.network.stalled_senders.insert(sender);
+    }
+
     /// Ends all partitions. Links that have not timed out continue.
     pub fn heal_network(&mut self) {
         tracing::info!(now = ?self.now, "heal");
         self.network.blocked_pairs.clear();
+        self.network.stalled_senders.clear();
         for link in self.network.links.keys().copied().collect::<Vec<_>>() {
             for (end, lane) in [0, 1]
                 .into_iter()
@@ -205,6 +213,9 @@ impl Cluster {
             return None;
         }
         let bytes = match packet {
+            Packet::Queued {
+                lane: Lane::Bulk, ..
+            } if self.network.stalled_senders.contains(&sender) => return None,
             Packet::Queued { lane, .. } => {
                 let queue = &mut self.network.links.get_mut(&link)?.queues[end][*lane as usize];
                 queue.pop_front_if(|(time, _)| *time <= self.now)?.1

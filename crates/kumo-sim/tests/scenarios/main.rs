@@ -6,6 +6,7 @@ mod confirmation;
 mod history_repair;
 mod identity;
 mod ledger;
+mod lost_majority;
 mod membership;
 mod ordering;
 mod replication;

@@ -103,7 +103,8 @@ impl Message {
 pub struct Status {
     /// Whether the node lacks the genesis record.
     pub needs_genesis: bool,
-    /// Whether the node has yet to catch up for the first time, or after losing data.
+    /// Whether the node has yet to catch up for the first time, or after losing data. Always set
+    /// for a non-member, which is told no counts.
     pub is_catching_up: bool,
     /// The number of checkpoints that the node holds.
     pub checkpoint_count: u64,

@@ -290,9 +290,11 @@ impl Peers {
                     ..self.local
                 },
                 Access::Member => self.local,
+                // A node that catches up must not take the withheld count for its target.
                 access => Status {
                     needs_genesis: self.local.needs_genesis,
                     is_receiver_removed: access == Access::Removed,
+                    is_catching_up: true,
                     ..Status::default()
                 },
             };

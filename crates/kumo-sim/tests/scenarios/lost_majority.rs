@@ -1,0 +1,116 @@
+//! Beyond the fault model: every confirmer loses state, and a device still holds the certified chain.
+//!
+//! The simulator fails any step that certifies over a lost checkpoint.
+
+use kumo_sim::{Backup, Cluster, ClusterConfig, NodeId, Violation, WriteId};
+
+use crate::support::*;
+
+struct Loss {
+    cluster: Cluster,
+    device: NodeId,
+    /// The last confirmed write, which only `device` holds.
+    write: WriteId,
+}
+
+/// Cuts the device off, and starts every hub with an empty or an old disk. The founder is at first the
+/// only confirmer, as after `kumo init`.
+fn lose_all_hubs(hub_count: usize, is_wiped: bool, is_rebooted: bool) -> Result<Loss, Violation> {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..ClusterConfig::new(hub_count, 1)
+    })?;
+    for hub in 1..hub_count {
+        confirm_roles(&mut cluster, 0, &[(hub, CONFIRMER_ROLES)])?;
+    }
+    cluster.converge()?;
+    let backups: Vec<_> = (0..hub_count)
+        .map(|hub| match is_wiped {
+            true => Backup::default(),
+            false => cluster.back_up_disk(hub),
+        })
+        .collect();
+    let device = hub_count;
+    let write = confirm_write(&mut cluster, device)?;
+    cluster.converge()?;
+    cluster.isolate_nodes(&[device]);
+    for (hub, backup) in backups.iter().enumerate() {
+        cluster.restore_disk(hub, backup);
+        cluster.stop_node(hub, is_rebooted);
+    }
+    (0..hub_count).try_for_each(|hub| cluster.start_node(hub))?;
+    Ok(Loss {
+        cluster,
+        device,
+        write,
+    })
+}
+
+impl Loss {
+    /// Reconnects the device, and requires the hubs to continue its chain.
+    fn check_recovery(mut self) -> TestResult {
+        self.cluster.heal_network();
+        confirm_write(&mut self.cluster, self.device)?;
+        finish_scenario(&mut self.cluster)?;
+        let receipt = find_receipt(&self.cluster, 0, self.write);
+        assert!(receipt.is_some_and(|receipt| receipt.is_confirmed));
+        Ok(())
+    }
+}
+
+#[test]
+fn hubs_that_can_detect_their_loss_wait_for_a_device_without_a_timeout() -> TestResult {
+    for hub_count in 1..=3 {
+        for (is_wiped, is_rebooted) in [(true, false), (true, true), (false, false)] {
+            let mut loss = lose_all_hubs(hub_count, is_wiped, is_rebooted)?;
+            run_seconds(&mut loss.cluster, 100)?;
+            // A later process must still know of the loss.
+            loss.cluster.stop_node(0, is_rebooted);
+            loss.cluster.start_node(0)?;
+            run_seconds(&mut loss.cluster, 100)?;
+            let wait_reason = get_status(&loss.cluster, 0).confirmation_wait;
+            assert!(wait_reason.is_some_and(|reason| reason.contains("trust-disk")));
+            loss.check_recovery()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_and_rebooted_hubs_continue_the_chain_of_a_device_that_connects_in_time() -> TestResult {
+    for (hub_count, delay_seconds) in [(1, 28), (2, 4), (3, 4)] {
+        let mut loss = lose_all_hubs(hub_count, false, true)?;
+        run_seconds(&mut loss.cluster, delay_seconds)?;
+        loss.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn restored_and_rebooted_hubs_wait_for_a_linked_device_that_is_ahead_and_supplies_nothing()
+-> TestResult {
+    for hub_count in 1..=3 {
+        let mut loss = lose_all_hubs(hub_count, false, true)?;
+        loss.cluster.heal_network();
+        loss.cluster.stall_bulk_lane(loss.device);
+        run_seconds(&mut loss.cluster, 100)?;
+        assert!(!get_status(&loss.cluster, 0).has_quorum);
+        loss.check_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn rebooted_hubs_with_intact_disks_confirm_although_no_device_is_reachable() -> TestResult {
+    for (hub_count, device_count, limit_seconds) in [(1, 0, 6), (1, 1, 31), (2, 1, 6), (3, 1, 6)] {
+        let mut cluster = start_cluster(hub_count, device_count)?;
+        confirm_write(&mut cluster, 0)?;
+        (0..hub_count + device_count).for_each(|node| cluster.stop_node(node, true));
+        (0..hub_count).try_for_each(|hub| cluster.start_node(hub))?;
+        wait_until_readable(&mut cluster, 0)?;
+        let write = save_operations(&mut cluster, 0, &[PUT])?;
+        run_seconds(&mut cluster, limit_seconds)?;
+        assert!(cluster.is_confirmed(write), "{hub_count} hubs");
+    }
+    Ok(())
+}
