@@ -12,7 +12,7 @@ use kumo_sync::replication::LocalLogs;
 const BATCH_BYTES: usize = 2 << 20;
 
 pub(crate) struct StoredLogs<'a> {
-    graph: &'a mut Graph,
+    pub graph: &'a mut Graph,
     /// Limits this process's own logs, whose entries are sent only once they are durable.
     durable_lengths: &'a BTreeMap<LogId, u64>,
 }
