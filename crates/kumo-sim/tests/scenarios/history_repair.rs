@@ -43,6 +43,8 @@ fn is_history_readable(cluster: &Cluster) -> bool {
 #[test]
 fn a_relay_refetches_a_deleted_segment_that_no_snapshot_replaces_and_supplies_it() -> TestResult {
     let mut cluster = start_relayed_cluster(ClusterConfig::new(1, 2))?;
+    // Once the view is flushed, the relay itself no longer needs the first checkpoints.
+    run_seconds(&mut cluster, 310)?;
     cluster.delete_file(RELAY, FIRST_SEGMENT);
     cluster.start_node(RELAY)?;
     damage_first_segment(&mut cluster);
