@@ -10,7 +10,7 @@ use kumo_store::view_store::{
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tempfile::tempdir;
+use tempfile::{TempDir, tempdir};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 type RowList = Vec<(Vec<u8>, Vec<u8>)>;
@@ -18,6 +18,8 @@ type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
 
 /// Small enough that a few thousand rows make many pages.
 const PAGE_BYTES: usize = 128;
+/// `lsm-tree` ends its files with fields that it never reads, such as a length.
+const UNREAD_TRAILER_BYTES: usize = 8;
 
 fn open_store(directory: &Path) -> DiskViewStore {
     DiskViewStore::open_with_page_size(directory, PAGE_BYTES).unwrap()
@@ -214,52 +216,110 @@ fn crash_at_any_step_restores_the_last_committed_rows() {
     }
 }
 
-#[test]
-fn corruption_gives_an_error_or_an_empty_store_and_never_a_wrong_row() {
-    let mut random = ChaCha8Rng::seed_from_u64(9);
-    let directory = tempdir().unwrap();
-    let mut rows = Rows::new();
-    for count in [1500, 100, 20] {
-        let changes = generate_changes(&mut random, count, 0.2);
+/// Returns a store with one ingestion per item of `counts`, and its rows.
+fn create_closed_store(counts: &[usize], random: &mut ChaCha8Rng) -> (TempDir, Rows) {
+    let (directory, mut rows) = (tempdir().unwrap(), Rows::new());
+    for count in counts {
+        let changes = generate_changes(random, *count, 0.2);
         let mut store = open_store(directory.path());
         ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
     }
-    let mut detected_count = 0;
-    for trial in 0..150 {
-        let damaged = tempdir().unwrap();
-        copy_directory(directory.path(), damaged.path());
-        let files = list_files(damaged.path());
-        let path = &files[trial % files.len()];
-        let mut bytes = fs::read(path).unwrap();
-        let offset = random.random_range(0..bytes.len());
-        match random.random_range(0..4) {
-            0 => bytes.truncate(offset),
-            _ => bytes[offset] ^= 1 << random.random_range(0..8),
-        }
-        fs::write(path, bytes).unwrap();
+    // Opening deletes the superseded list of tables.
+    drop(open_store(directory.path()));
+    (directory, rows)
+}
 
-        let mut store = open_store(damaged.path());
-        let snapshot = store.snapshot();
-        if store.discarded_corruption().is_none() {
-            match read_all(&*snapshot) {
-                // The damage is in a page that a later ingestion replaced.
-                Ok(actual) => assert_eq!(actual, rows),
-                Err(error) => {
-                    assert!(matches!(error, ViewStoreError::Corrupt(_)), "{error}");
-                    detected_count += 1;
-                }
-            }
-            for (key, expected) in &rows {
-                assert!(
-                    snapshot.get(key).is_err() || snapshot.get(key).unwrap().unwrap() == *expected
-                );
-            }
-            store.clear().unwrap();
-        }
-        while store.compact().unwrap() {}
-        assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
+/// Returns a copy of `directory` with one damaged file, and the number of bytes from the damage to
+/// that file's end.
+fn copy_with_damage(directory: &Path, trial: usize, random: &mut ChaCha8Rng) -> (TempDir, usize) {
+    let damaged = tempdir().unwrap();
+    copy_directory(directory, damaged.path());
+    let files = list_files(damaged.path());
+    let path = &files[trial % files.len()];
+    let mut bytes = fs::read(path).unwrap();
+    let offset = random.random_range(0..bytes.len());
+    let end_distance = bytes.len() - offset;
+    match random.random_range(0..4) {
+        0 => bytes.truncate(offset),
+        _ => bytes[offset] ^= 1 << random.random_range(0..8),
     }
-    assert!(detected_count > 0);
+    fs::write(path, bytes).unwrap();
+    (damaged, end_distance)
+}
+
+/// Returns `None` for `Corrupt`, which is the only error that damage may cause.
+#[track_caller]
+fn accept_corrupt<T>(result: Result<T, ViewStoreError>) -> Option<T> {
+    match result {
+        Err(ViewStoreError::Corrupt(_)) => None,
+        result => Some(result.unwrap()),
+    }
+}
+
+/// Checks that every read gives `Corrupt` or the right answer. Returns whether a scan succeeds.
+fn check_damaged_reads(snapshot: &dyn StoreSnapshot, rows: &Rows, random: &mut ChaCha8Rng) -> bool {
+    let other_keys: Vec<_> = (0..100).map(|_| generate_key(random)).collect();
+    for key in rows.keys().chain(&other_keys) {
+        if let Some(value) = accept_corrupt(snapshot.get(key)) {
+            assert_eq!(value.as_ref(), rows.get(key));
+        }
+    }
+    let is_readable = accept_corrupt(read_all(snapshot)).is_some();
+    if is_readable {
+        assert_matches_model(snapshot, rows, random);
+    }
+    is_readable
+}
+
+/// Checks that the store in `directory` is emptied, reports `Corrupt`, or has exactly `rows`, also
+/// after a compaction and a restart. Returns whether opening or the first scan found the damage.
+fn check_damaged_store(directory: &Path, rows: &Rows, random: &mut ChaCha8Rng) -> bool {
+    let mut is_detected = None;
+    for is_restarted in [false, true] {
+        let mut store = open_store(directory);
+        if store.discarded_corruption().is_some() {
+            assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
+            break;
+        }
+        let is_readable = check_damaged_reads(&*store.snapshot(), rows, random);
+        is_detected.get_or_insert(!is_readable);
+        if is_restarted {
+            store.clear().unwrap();
+            while store.compact().unwrap() {}
+            assert_eq!(read_all(&*store.snapshot()).unwrap(), Rows::new());
+        } else {
+            // A compaction must not drop a damaged page, or revive the page that it replaced.
+            while accept_corrupt(store.compact()) == Some(true) {}
+            check_damaged_reads(&*store.snapshot(), rows, random);
+        }
+    }
+    is_detected.unwrap_or(true)
+}
+
+#[test]
+fn corruption_of_a_store_with_no_replaced_page_gives_an_error_or_an_empty_store() {
+    let mut random = ChaCha8Rng::seed_from_u64(9);
+    let (directory, rows) = create_closed_store(&[1500], &mut random);
+    for trial in 0..150 {
+        let (damaged, end_distance) = copy_with_damage(directory.path(), trial, &mut random);
+        let is_detected = check_damaged_store(damaged.path(), &rows, &mut random);
+        assert!(
+            is_detected || end_distance <= UNREAD_TRAILER_BYTES,
+            "trial {trial}: damage {end_distance} bytes before the end of a file is not detected"
+        );
+    }
+}
+
+#[test]
+fn corruption_of_a_replaced_page_never_gives_a_wrong_or_missing_row() {
+    let mut random = ChaCha8Rng::seed_from_u64(9);
+    let (directory, rows) = create_closed_store(&[1500, 100, 20], &mut random);
+    let mut undetected_count = 0;
+    for trial in 0..150 {
+        let (damaged, _) = copy_with_damage(directory.path(), trial, &mut random);
+        undetected_count += usize::from(!check_damaged_store(damaged.path(), &rows, &mut random));
+    }
+    assert!(undetected_count > 0, "no trial damages a replaced page");
 }
 
 #[test]
