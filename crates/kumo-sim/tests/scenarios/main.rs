@@ -3,12 +3,14 @@
 //! The cluster checks every promise after each step, so a test asserts only what is specific to it.
 
 mod confirmation;
+mod fast_forward;
 mod history_repair;
 mod identity;
 mod ledger;
 mod lost_majority;
 mod membership;
 mod ordering;
+mod regressions;
 mod replication;
 mod restart;
 mod snapshots;

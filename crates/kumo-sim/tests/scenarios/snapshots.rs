@@ -7,10 +7,10 @@ use kumo_sim::{Cluster, ClusterConfig, Defect, NodeId, Property, Violation};
 
 use crate::support::*;
 
-const INTERVAL: u64 = 16;
+pub const INTERVAL: u64 = 16;
 
 /// Three hubs and `device_count` devices, which make and use snapshots after a few entries.
-fn create_config(device_count: usize) -> ClusterConfig {
+pub fn create_config(device_count: usize) -> ClusterConfig {
     let mut config = ClusterConfig::new(3, device_count);
     config.storage.history_segment_checkpoints = 4;
 
@@ -27,7 +27,7 @@ fn create_config(device_count: usize) -> ClusterConfig {
 }
 
 /// Confirms `checkpoint_count` checkpoints of four entries, and lets the hubs certify a snapshot.
-fn write_history(cluster: &mut Cluster, checkpoint_count: u64) -> TestResult {
+pub fn write_history(cluster: &mut Cluster, checkpoint_count: u64) -> TestResult {
     for _ in 0..checkpoint_count {
         let write = save_operations(cluster, 0, &[PUT; 4])?;
         wait_until_confirmed(cluster, write)?;
@@ -46,7 +46,7 @@ fn wait_for_pruning(cluster: &mut Cluster) -> TestResult {
     run_seconds(cluster, 310)
 }
 
-fn count_jumps(cluster: &Cluster, node: NodeId) -> u64 {
+pub fn count_jumps(cluster: &Cluster, node: NodeId) -> u64 {
     let mut counters = get_status(cluster, node).counters.into_iter();
     counters
         .find(|(name, _)| *name == "snapshot_jumps")

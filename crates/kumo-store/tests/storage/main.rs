@@ -2,6 +2,8 @@
 
 mod crash;
 mod damage;
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+mod failed_sync;
 mod files;
 mod fixture;
 mod history;

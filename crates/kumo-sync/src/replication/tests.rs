@@ -222,3 +222,34 @@ fn refused_batches_are_requested_again() {
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [250, 250]);
 }
+
+#[test]
+fn a_late_announcement_does_not_shorten_the_offer_of_a_refused_batch() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.run_until_idle();
+    // The child's batch overtook its announcement, and it will send neither again by itself.
+    network.nodes[1].logs.0.insert(LOG, 20);
+    let build_range = |indexes| LogRange { log: LOG, indexes };
+    let batch = Message::Batch(codec::encode(&build_range(10..20)).into());
+    for message in [batch, Message::Have(vec![build_range(0..10)])] {
+        network.nodes[0].handle_message(network.now, LinkId(1), message);
+    }
+    network.run_until_idle();
+    assert_eq!(network.get_lengths(), [20, 20]);
+}
+
+#[test]
+fn a_confirmer_announces_unanchored_entries_when_a_downward_link_joins_the_mesh() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.nodes[0].exchange.set_confirmer(true);
+    network.nodes[0].logs.0.insert(LOG, 5);
+    network.run_until_idle();
+    assert_eq!(network.get_lengths(), [5, 0]);
+    for (node, peer) in [(0, 1), (1, 0)] {
+        let (link, key) = (LinkId(peer.into()), PublicKey([peer; 32]));
+        let peers = &mut network.nodes[node].peers;
+        peers.insert(network.now, link, key, LinkKind::Mesh, Access::Member);
+    }
+    network.run_until_idle();
+    assert_eq!(network.get_lengths(), [5, 5]);
+}

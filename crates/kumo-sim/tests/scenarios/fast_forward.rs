@@ -1,0 +1,210 @@
+//! Jumps to snapshots over ranges in which something else changed (Autobase's fast-forward tests).
+
+use std::time::Duration;
+
+use kumo_chain::Role;
+use kumo_replica::{ConfirmerState, RequestError};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, WriteState};
+
+use crate::snapshots::{INTERVAL, count_jumps, create_config, write_history};
+use crate::support::*;
+
+const DEVICE: NodeId = 3;
+
+/// Cuts `node` off, and lets its links time out so that they deliver nothing later.
+fn disconnect_node(cluster: &mut Cluster, node: NodeId) -> TestResult {
+    cluster.isolate_nodes(&[node]);
+    run_seconds(cluster, 5)
+}
+
+#[track_caller]
+fn assert_caught_up(cluster: &Cluster, node: NodeId, expected_jump_count: u64) {
+    assert_eq!(count_jumps(cluster, node), expected_jump_count);
+    assert_eq!(
+        read_view(cluster, node).digest(),
+        read_view(cluster, 0).digest()
+    );
+}
+
+#[test]
+fn a_device_that_missed_many_snapshots_and_confirmer_sets_jumps_once() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    write_history(&mut cluster, 2)?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    let offline_write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    for (hub, roles) in [(2, ADMIN_ROLES), (1, ADMIN_ROLES), (2, CONFIRMER_ROLES)] {
+        confirm_roles(&mut cluster, 0, &[(hub, roles)])?;
+        write_history(&mut cluster, 20)?;
+    }
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, DEVICE, 1);
+    assert!(cluster.is_confirmed(offline_write));
+    Ok(())
+}
+
+#[test]
+fn a_download_ends_although_newer_snapshots_keep_replacing_its_target() -> TestResult {
+    let mut config = create_config(1);
+    config.network.min_delay = Duration::from_millis(100);
+    config.network.max_delay = Duration::from_millis(100);
+    config.snapshots.settle_delay = Duration::ZERO;
+    let mut cluster = start_cluster_with(config)?;
+    write_history(&mut cluster, 40)?;
+    let first_length = get_status(&cluster, 0).snapshot_length;
+    cluster.wipe_disk(DEVICE);
+    cluster.start_node(DEVICE)?;
+    for _ in 0..50 {
+        cluster.write_operations(0, &[PUT; INTERVAL as usize], false)?;
+        cluster.run_for(Duration::from_millis(200))?;
+    }
+    assert!(read_view(&cluster, DEVICE).confirmed_length() > first_length);
+    assert!(count_jumps(&cluster, DEVICE) > 0);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_jump_to_an_empty_view_removes_the_earlier_rows() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    save_operations(&mut cluster, 0, &[format_stock_operation("receive", 7)])?;
+    cluster.converge()?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    save_operations(&mut cluster, 0, &[format_stock_operation("issue", 7)])?;
+    for _ in 0..40 {
+        let write = save_operations(&mut cluster, 0, &[r#"{"type":"kv.delete","key":"k"}"#; 4])?;
+        wait_until_confirmed(&mut cluster, write)?;
+    }
+    run_seconds(&mut cluster, 2)?;
+    assert_eq!(sum_stock(&cluster, DEVICE, "north"), 7);
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, DEVICE, 1);
+    assert_eq!(sum_stock(&cluster, DEVICE, "north"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_device_that_was_added_inside_the_skipped_range_writes() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        spare_count: 1,
+        ..create_config(0)
+    })?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    write_history(&mut cluster, 20)?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Writer])])?;
+    write_history(&mut cluster, 20)?;
+    cluster.converge()?;
+    confirm_write(&mut cluster, DEVICE)?;
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, DEVICE, 1);
+    Ok(())
+}
+
+#[test]
+fn a_device_that_lost_the_writer_role_inside_the_skipped_range_stops_writing() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    let offline_write = save_operations(
+        &mut cluster,
+        DEVICE,
+        &[format_stock_operation("receive", 1)],
+    )?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Reader])])?;
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, DEVICE, 1);
+    assert!(cluster.is_confirmed(offline_write));
+    assert_eq!(sum_stock(&cluster, DEVICE, "north"), 0);
+    let write = cluster.write_operations(DEVICE, &[PUT], false)?;
+    let state = wait_for_reply(&mut cluster, write)?;
+    assert!(
+        matches!(state, WriteState::Refused(RequestError::NotWriter)),
+        "{state:?}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_device_that_was_removed_gets_no_snapshot_until_it_is_added_again() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[])])?;
+    write_history(&mut cluster, 40)?;
+    cluster.heal_network();
+    run_seconds(&mut cluster, 20)?;
+    assert_eq!(read_view(&cluster, DEVICE).length(), 0);
+    disconnect_node(&mut cluster, DEVICE)?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Writer])])?;
+    write_history(&mut cluster, 20)?;
+    cluster.converge()?;
+    confirm_write(&mut cluster, DEVICE)?;
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, DEVICE, 1);
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_was_promoted_inside_the_skipped_range_votes() -> TestResult {
+    let mut config = create_config(0);
+    config.hub_count = 4;
+    let mut cluster = start_cluster_with(config)?;
+    let backup = cluster.back_up_disk(3);
+    confirm_roles(&mut cluster, 0, &[(3, CONFIRMER_ROLES)])?;
+    write_history(&mut cluster, 40)?;
+    cluster.restore_disk(3, &backup);
+    finish_scenario(&mut cluster)?;
+    assert_caught_up(&cluster, 3, 1);
+    assert_eq!(
+        get_status(&cluster, 3).confirmer_state,
+        Some(ConfirmerState::Current)
+    );
+    cluster.stop_node(1, false);
+    confirm_write(&mut cluster, 3)?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_hub_that_was_demoted_inside_the_skipped_range_stops_voting() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(0))?;
+    disconnect_node(&mut cluster, 2)?;
+    confirm_roles(&mut cluster, 0, &[(2, ADMIN_ROLES)])?;
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_status(&cluster, 2).confirmer_state, None);
+    cluster.stop_node(1, false);
+    let write = save_operations(&mut cluster, 2, &[PUT])?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(!cluster.is_confirmed(write));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_jumps_twice_and_restarts_offline_after_each_jump() -> TestResult {
+    for is_power_loss in [false, true] {
+        let mut cluster = start_cluster_with(create_config(1))?;
+        disconnect_node(&mut cluster, DEVICE)?;
+        for _ in 0..2 {
+            write_history(&mut cluster, 40)?;
+            cluster.converge()?;
+            assert_caught_up(&cluster, DEVICE, 1);
+            disconnect_node(&mut cluster, DEVICE)?;
+            save_operations(&mut cluster, DEVICE, &[PUT])?;
+            let digest = read_view(&cluster, DEVICE).digest();
+            restart_node(&mut cluster, DEVICE, is_power_loss)?;
+            assert_eq!(read_view(&cluster, DEVICE).digest(), digest);
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_process_jumps_twice_in_a_row() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    for jump_count in 1..=2 {
+        disconnect_node(&mut cluster, DEVICE)?;
+        save_operations(&mut cluster, DEVICE, &[PUT])?;
+        write_history(&mut cluster, 40)?;
+        finish_scenario(&mut cluster)?;
+        assert_caught_up(&cluster, DEVICE, jump_count);
+    }
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Bugs that random runs found (`journal/simulation.md`), each scripted so that no seed has to find it.
+
+use std::time::Duration;
+
+use kumo_sim::{Cluster, ClusterConfig, NodeId};
+
+use crate::snapshots::{INTERVAL, create_config};
+use crate::support::*;
+
+/// Shorter than a sync or a message, so that a fault lands directly after the state that it needs.
+const STEP: Duration = Duration::from_micros(100);
+
+fn step_until(cluster: &mut Cluster, condition: impl Fn(&Cluster) -> bool) -> TestResult {
+    let deadline = cluster.now() + TIMEOUT;
+    while !condition(cluster) {
+        assert!(
+            cluster.now() < deadline,
+            "the condition is false after {TIMEOUT:?}"
+        );
+        cluster.run_for(STEP)?;
+    }
+    Ok(())
+}
+
+fn get_durable_count(cluster: &Cluster, node: NodeId) -> u64 {
+    let history = cluster.get_storage(node).unwrap().history();
+    history.durable_checkpoint_count()
+}
+
+#[test]
+fn a_power_loss_of_all_hubs_as_a_snapshot_is_certified_loses_no_checkpoint() -> TestResult {
+    for seed in 0..8 {
+        let mut config = ClusterConfig {
+            seed,
+            ..create_config(0)
+        };
+        config.storage.history_segment_checkpoints = 4096;
+        config.snapshots.settle_delay = Duration::ZERO;
+        let mut cluster = start_cluster_with(config)?;
+        cluster.write_operations(0, &[PUT; INTERVAL as usize], false)?;
+        step_until(&mut cluster, |cluster| {
+            (0..3).any(|hub| get_status(cluster, hub).snapshot_length > 0)
+        })?;
+        let count = cluster.chain().checkpoint_count();
+        let holders = (0..3).filter(|hub| get_durable_count(&cluster, *hub) >= count);
+        assert!(holders.count() >= 2, "seed {seed}");
+        (0..3).for_each(|hub| cluster.stop_node(hub, true));
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_spill_does_not_attach_an_unsynced_write_to_a_durable_one() -> TestResult {
+    for memory_bytes in [0, 1000, 4000] {
+        let mut config = ClusterConfig::new(1, 1);
+        config.max_sync_delay = Duration::from_secs(1);
+        config.storage.tail_memory_bytes = memory_bytes;
+        let mut cluster = start_cluster_with(config)?;
+        // The cluster fails as soon as the hub shows a write that is not durable on the device.
+        for _ in 0..200 {
+            cluster.write_operations(1, &[PUT], false)?;
+            cluster.run_for(Duration::from_millis(50))?;
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_rebooted_sole_confirmer_does_not_wait_for_a_checkpoint_that_it_accepted() -> TestResult {
+    for seed in 0..16 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        let write = cluster.write_operations(0, &[PUT; 100], false)?;
+        step_until(&mut cluster, |cluster| {
+            get_status(cluster, 1).checkpoint_count > 0
+        })?;
+        cluster.stop_node(0, true);
+        run_seconds(&mut cluster, 6)?;
+        cluster.flip_bit(1, "history/");
+        finish_scenario(&mut cluster)?;
+        assert!(cluster.is_confirmed(write));
+    }
+    Ok(())
+}
