@@ -21,12 +21,15 @@ const env = { ...process.env, XDG_RUNTIME_DIR: root };
 class TestNode {
   /** @type {import("node:child_process").ChildProcess | undefined} */
   child;
-  listenAddress = "127.0.0.1:0";
-  apiAddress = "127.0.0.1:0";
 
-  /** @param {string} name */
-  constructor(name) {
+  /**
+   * @param {string} name
+   * @param {string} host A loopback address of its own, so that no other socket takes its ports while it is down.
+   */
+  constructor(name, host) {
     this.name = name;
+    this.listenAddress = `${host}:0`;
+    this.apiAddress = `${host}:0`;
     this.commonArguments = ["--json", "--data-dir", join(root, name)];
   }
 
@@ -61,8 +64,8 @@ class TestNode {
   }
 }
 
-const hub = new TestNode("hub");
-const device = new TestNode("truck-1");
+const hub = new TestNode("hub", "127.0.200.1");
+const device = new TestNode("truck-1", "127.0.200.2");
 /** @type {import("playwright-core").Browser} */
 let browser;
 /** @type {import("playwright-core").Page} */
