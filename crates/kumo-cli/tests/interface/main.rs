@@ -9,5 +9,6 @@ mod invitations;
 mod members;
 mod operations;
 mod reads;
+mod recipes;
 mod replication;
 mod support;
