@@ -2,6 +2,7 @@
 
 mod disk;
 mod formats;
+mod http;
 mod ledger;
 mod network;
 mod peers;
@@ -10,6 +11,8 @@ mod transport;
 
 pub use disk::{check_storage, check_storage_frames, check_view_store};
 pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
+pub use http::check_http;
+pub use kumo_cli::check_csv;
 pub use kumo_node::check_invitation;
 pub use kumo_store::view_store::check_page;
 pub use kumo_view::check_segment;
@@ -23,7 +26,9 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 17] = [
+pub const TARGETS: [(&str, Check); 19] = [
+    ("csv", check_csv),
+    ("http", check_http),
     ("bundle_framing", check_bundle_framing),
     ("invitation", check_invitation),
     ("page", check_page),

@@ -69,6 +69,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ),
         ("page", vec![b"\x00\x02\x01abv\x01\x01\x00c".to_vec()]),
         ("segment", vec![segment]),
+        ("csv", generate_tables()),
+        ("http", generate_requests()),
         (
             "entry",
             runs[1][0]
@@ -287,4 +289,64 @@ is_bootstrapping: false,
     statuses
         .chain(others.map(|(opcode, payload)| encode_step(opcode, payload)))
         .collect()
+}
+
+fn generate_tables() -> Vec<Vec<u8>> {
+    let key = get_keypair(1).public_key();
+    let tables = [
+        "site,item,quantity,lot,note\nnorth,thé,\"1,200.00\",A,\"a\nb\"\nsouth,'=salt,1.20E+02,,\n",
+        "\u{feff}Stock;;\r\n;;\r\nITEM;Site; Quantity \r\nrice;north;1.200,0\r\n",
+        "site\titem\tquantity\rnorth\te\u{301}\t１ ２００\r",
+        &format!("name|public key|roles\ntablet|{key}|writer+admin\n"),
+    ];
+    let prefix_selector = |selector| tables.map(|table| [&[selector], table.as_bytes()].concat());
+    [0, 0x41, 0x83]
+        .into_iter()
+        .flat_map(prefix_selector)
+        .collect()
+}
+
+fn generate_requests() -> Vec<Vec<u8>> {
+    let key = get_keypair(1).public_key();
+    let member = format!(r#"{{"name":"tablet","public_key":"{key}","roles":["writer"]}}"#);
+    let ndjson = "content-type: application/x-ndjson\nidempotency-key: k";
+    let mut requests = vec![
+        format!(
+            "POST /v1/operations?precheck=false\n{ndjson}\n\n{}",
+            OPERATIONS.join("\r\n")
+        ),
+        format!("POST /v1/members\n\n{member}"),
+        format!("POST /v1/members\n\n[{member}]"),
+        "DELETE /v1/members/tablet".into(),
+        "POST /v1/invitations\n\n{\"name\":\"a\",\"roles\":[\"reader\"],\"lifetime_seconds\":9}"
+            .into(),
+        "PUT /v1/clock\n\n{\"offset_seconds\":-1.5e3}".into(),
+        "POST /v1/confirmer/trust-disk".into(),
+        "POST /v1/bundle\n\nbundle".into(),
+        "GET /v1/events\nlast-event-id: 1-2-3-4\norigin: http://a\nhost: a".into(),
+    ];
+    let write = |json| format!("POST /v1/operations?wait=confirmed&timeout_ms=9\n\n{json}");
+    requests.extend(OPERATIONS.map(write));
+    let paths = [
+        "operations/$LOG:1?wait=confirmed&timeout_ms=1",
+        "conflicts/$LOG:1/competitors?limit=2",
+        "conflicts?writer=hub&site=north&after=00",
+        "stock?site=north&item=rice&after=6e&view=confirmed",
+        "stock-card?site=north&item=rice&after=1",
+        "tasks?site=north&owner=hub",
+        "kv?prefix=k&min_confirmed_length=1",
+        "kv/a%2Fb/c",
+        "history?from=1&limit=5&after=3",
+        "checkpoints?from=0&after=0",
+        "events?after=1",
+        "bundle?from_checkpoint=1",
+    ];
+    let lists = "sites reservations handoffs losses digest members status".split(' ');
+    requests.extend(
+        paths
+            .into_iter()
+            .chain(lists)
+            .map(|path| format!("GET /v1/{path}")),
+    );
+    requests.into_iter().map(Vec::from).collect()
 }

@@ -15,6 +15,8 @@ use clap::Parser;
 use serde_json::json;
 
 use crate::client::ResponseError;
+#[cfg(feature = "fuzzing")]
+pub use crate::{commands::import::fuzzing::check_csv, http::build_router};
 
 /// A peer-to-peer database for stock and tasks that keeps working offline.
 #[derive(Parser)]

@@ -1,5 +1,8 @@
 //! `kumo import`: members and opening stock from CSV, all or nothing.
 
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
+
 use std::collections::HashMap;
 use std::path::PathBuf;
 

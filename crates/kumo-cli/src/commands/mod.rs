@@ -1,7 +1,7 @@
 //! The subcommands of `kumo`.
 
 mod bundle;
-mod import;
+pub mod import;
 mod init;
 mod invite;
 mod list;
