@@ -231,6 +231,9 @@ impl Confirmer {
         if requests_signatures {
             session.signed_length = 0;
         }
+        if !checkpoints.is_empty() {
+            session.check_at = None;
+        }
         let checkpoints = checkpoints
             .into_iter()
             .map(|checkpoint| (checkpoint.index, checkpoint));
@@ -334,6 +337,9 @@ impl Confirmer {
         let is_check_due = session
             .check_at
             .is_none_or(|check_at| self.is_due(check_at));
+        if is_check_due {
+            host.prepare_bodies(&extension[..index], &extension[index..]);
+        }
         if is_check_due && self.acceptor.check_body(&extension, index, host) == BodyStatus::Ready {
             session.check_at = None;
             let Some(next_index) = find_unchecked(self) else {

@@ -35,6 +35,15 @@ pub trait Host {
     /// Builds the checkpoint that follows `uncertified`, and stores its body.
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal;
 
+    /// Announces that [`Host::check_body`] will be called for each of `proposed`, which follow
+    /// `uncertified`, so that the node can work on them in parallel.
+    fn prepare_bodies(
+        &mut self,
+        _uncertified: &[HashedCheckpoint],
+        _proposed: &[HashedCheckpoint],
+    ) {
+    }
+
     /// Checks `checkpoint` against the node's own entries, and stores its body if it is valid.
     fn check_body(
         &mut self,
@@ -80,6 +89,9 @@ pub enum Proposal {
         /// Whether it reached a size limit, so that the next one should follow without delay.
         is_full: bool,
     },
+    /// The checkpoint is being built. The node calls
+    /// [`Confirmer::on_entries_held`](crate::Confirmer::on_entries_held) when it is done.
+    Pending,
     /// Every held entry is in a checkpoint.
     Idle,
     /// Storage failed. The node gives up the leadership.
@@ -92,7 +104,7 @@ pub enum BodyStatus {
     /// The entries are verified, the cuts are closed, the hashes and effects match, and the body is
     /// stored.
     Ready,
-    /// Entries are missing, or storage failed. The check is repeated after
+    /// Entries are missing, the check is in progress, or storage failed. The check is repeated after
     /// [`Confirmer::on_entries_held`](crate::Confirmer::on_entries_held), and periodically.
     Missing,
     /// The checkpoint is wrong. It is not acknowledged.

@@ -274,6 +274,7 @@ impl Confirmer {
                 leader.proposed_at = Some(self.now);
                 self.wake_at(self.now);
             }
+            Proposal::Pending => self.has_new_entries = false,
             Proposal::Idle => {
                 leader.is_last_proposal_full = false;
                 self.has_new_entries = false;

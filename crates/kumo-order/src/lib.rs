@@ -24,7 +24,7 @@ mod tests;
 mod window;
 
 pub use graph::{
-    Block, BlockSummary, Collection, EntryCounts, Graph, Insertion, LosingBranch, Proposal,
+    Block, BlockSummary, Collection, Draft, EntryCounts, Graph, Insertion, LosingBranch, Proposal,
     ProposalLimits, RunStatus, SpillPlan, WriterUsage,
 };
 pub use log_tail::{LogLengths, LogSlot};

@@ -94,7 +94,7 @@ impl Replica {
             }
             Message::Batch(bytes) => {
                 let directory = read_directory(&bytes).map_err(to_invalid_record)?;
-                self.store_batch(bytes, &directory, None)
+                self.store_batch(bytes, &directory, None, None)
                     .map_err(to_invalid_record)?;
                 match directory.iter().find(|run| !self.is_stored(run)) {
                     None => Ok(()),

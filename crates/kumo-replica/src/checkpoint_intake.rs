@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_log::{DecodeError, SignedHead, pack};
+use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{replication::CheckpointItem, topology::LinkId};
 
@@ -24,6 +25,13 @@ pub(crate) struct CheckpointIntake {
 impl CheckpointIntake {
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&Some(link));
+    }
+
+    /// The checkpoints from `link` that wait for their certificate.
+    pub fn list_uncertified(&self, link: LinkId) -> Vec<Checkpoint> {
+        let stream = self.streams.get(&Some(link));
+        let records = stream.into_iter().flat_map(|stream| &stream.uncertified);
+        records.map(|record| record.checkpoint.clone()).collect()
     }
 }
 
@@ -197,7 +205,13 @@ impl Replica {
             return Ok(());
         }
         let pack = if is_partial {
-            self.complete_pack(&stream.uncertified, &checkpoint, &pack)?
+            let tail = self
+                .storage
+                .graph()
+                .ok_or(StoreError::NoGenesis)?
+                .snapshot();
+            let earlier = stream.uncertified.iter().map(|record| &record.checkpoint);
+            complete_pack(&tail, earlier, &checkpoint, &pack)?
         } else if pack::compute_hash(&pack)? == checkpoint.pack_hash {
             pack
         } else {
@@ -246,45 +260,43 @@ impl Replica {
         }
         Ok(())
     }
+}
 
-    /// Adds the stored entries of the logs that `partial_pack` omits.
-    fn complete_pack(
-        &self,
-        earlier: &[HistoryRecord],
-        checkpoint: &Checkpoint,
-        partial_pack: &[u8],
-    ) -> Result<Bytes, IntakeError> {
-        let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
-        let mut received = pack::decode(partial_pack)?.into_iter().peekable();
-        let (mut slices, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
-        for update in &checkpoint.logs {
-            let slice = received
-                .next_if(|slice| slice.log == update.log)
-                .or_else(|| {
-                    let previous = earlier
-                        .iter()
-                        .rev()
-                        .find_map(|r| r.checkpoint.find_log(&update.log));
-                    let start =
-                        previous.map_or(graph.chain().get_log_length(&update.log), |p| p.length);
-                    let is_bounded =
-                        update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64;
-                    is_bounded
-                        .then(|| graph.load_slice(&update.log, start..update.length).ok()?)?
-                });
-            let slice = slice.filter(|slice| !slice.entries.is_empty());
-            let slice = slice.ok_or(IntakeError::Incomplete(checkpoint.index))?;
-            entry_count += slice.entries.len();
-            byte_count += slice.entries.byte_count();
-            if entry_count > pack::MAX_PACK_ENTRIES || byte_count > pack::MAX_PACK_BYTES {
-                return Err(IntakeError::Incomplete(checkpoint.index));
-            }
-            slices.push(slice);
+/// Adds the stored entries of the logs that `partial_pack` omits.
+///
+/// `earlier` has the checkpoints between the chain of `tail` and `checkpoint`.
+pub(crate) fn complete_pack<'a>(
+    tail: &TailSnapshot,
+    earlier: impl DoubleEndedIterator<Item = &'a Checkpoint> + Clone,
+    checkpoint: &Checkpoint,
+    partial_pack: &[u8],
+) -> Result<Bytes, IntakeError> {
+    let mut received = pack::decode(partial_pack)?.into_iter().peekable();
+    let (mut slices, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
+    for update in &checkpoint.logs {
+        let slice = received
+            .next_if(|slice| slice.log == update.log)
+            .or_else(|| {
+                let previous = earlier
+                    .clone()
+                    .rev()
+                    .find_map(|other| other.find_log(&update.log));
+                let start = previous.map_or(tail.chain().get_log_length(&update.log), |p| p.length);
+                let is_bounded = update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64;
+                is_bounded.then(|| tail.load_slice(&update.log, start..update.length).ok()?)?
+            });
+        let slice = slice.filter(|slice| !slice.entries.is_empty());
+        let slice = slice.ok_or(IntakeError::Incomplete(checkpoint.index))?;
+        entry_count += slice.entries.len();
+        byte_count += slice.entries.byte_count();
+        if entry_count > pack::MAX_PACK_ENTRIES || byte_count > pack::MAX_PACK_BYTES {
+            return Err(IntakeError::Incomplete(checkpoint.index));
         }
-        let pack = pack::encode(&slices);
-        let is_equal = pack.hash == checkpoint.pack_hash;
-        is_equal
-            .then_some(pack.bytes)
-            .ok_or(IntakeError::Incomplete(checkpoint.index))
+        slices.push(slice);
     }
+    let pack = pack::encode(&slices);
+    let is_equal = pack.hash == checkpoint.pack_hash;
+    is_equal
+        .then_some(pack.bytes)
+        .ok_or(IntakeError::Incomplete(checkpoint.index))
 }

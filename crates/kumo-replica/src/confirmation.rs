@@ -125,6 +125,8 @@ impl Replica {
         self.confirmation
             .fetched_packs
             .retain(|(index, _), _| *index >= checkpoint_count);
+        let is_leader = self.confirmation.get_leader() == Some(self.key);
+        self.pack_jobs.discard_obsolete(checkpoint_count, is_leader);
     }
 
     /// Whether this node is a confirmer in a majority that makes progress.
@@ -259,6 +261,7 @@ impl Replica {
             }
             Output::Persist(record) => self.confirmation.unsaved_vote = Some(record),
             Output::AppendFreshEntry => self.confirmation.needs_fresh_entry = true,
+            Output::FetchBody { checkpoint, .. } if self.pack_jobs.is_encoding(&checkpoint) => {}
             Output::FetchBody { source, checkpoint } => self.request_pack(&source, &checkpoint),
             Output::FetchCertified {
                 source,

@@ -54,6 +54,10 @@ impl Replica {
             tracing::error!("{error}");
         }
         self.release_waiters();
+        if let Some(files) = self.storage.take_removed_files() {
+            let job = Job::new(move || drop(files), |_, ()| {});
+            self.outputs.push_back(Output::Job(job));
+        }
     }
 
     pub(crate) fn advance_durability(&mut self) {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kumo_log::{
-    DecodeError, Head, RunError,
+    DatabaseId, DecodeError, Head, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::RunStatus;
@@ -29,8 +29,20 @@ pub(crate) enum BatchError {
     Store(#[from] StoreError),
 }
 
+/// Decodes a batch, and verifies all its runs.
+pub(crate) fn verify_batch(bytes: Bytes, database: &DatabaseId) -> Result<Batch, BatchError> {
+    let batch = Batch::decode(bytes)?;
+    verify_runs(&batch, database)?;
+    Ok(batch)
+}
+
+fn verify_runs(batch: &Batch, database: &DatabaseId) -> Result<(), RunError> {
+    batch.runs().iter().try_for_each(|run| run.verify(database))
+}
+
 impl Replica {
-    pub(crate) fn handle_batch(&mut self, link: LinkId, bytes: Bytes) {
+    /// `verified` is the result of [`verify_batch`] for `bytes`, if a job has computed it.
+    pub(crate) fn handle_batch(&mut self, link: LinkId, bytes: Bytes, verified: Option<Batch>) {
         let Some(peer) = self.peers.get(link) else {
             return;
         };
@@ -43,7 +55,7 @@ impl Replica {
             .map_err(BatchError::from)
             .and_then(|directory| {
                 let result = if is_known {
-                    self.store_batch(bytes, &directory, Some(link))
+                    self.store_batch(bytes, &directory, verified, Some(link))
                 } else {
                     Ok(())
                 };
@@ -74,6 +86,7 @@ impl Replica {
         &mut self,
         bytes: Bytes,
         directory: &[RunInfo],
+        verified: Option<Batch>,
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
         let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
@@ -84,7 +97,8 @@ impl Replica {
         if !selection.contains(&true) {
             return Ok(());
         }
-        let mut batch = Batch::decode(bytes)?;
+        let is_verified = verified.is_some();
+        let mut batch = verified.map_or_else(|| Batch::decode(bytes), Ok)?;
         if selection.contains(&false) {
             let runs = batch
                 .runs()
@@ -93,10 +107,9 @@ impl Replica {
                 .filter(|(_, is_selected)| *is_selected);
             batch = Batch::encode(runs.map(|(run, _)| run.clone()).collect());
         }
-        batch
-            .runs()
-            .iter()
-            .try_for_each(|run| run.verify(&self.config.database))?;
+        if !is_verified {
+            verify_runs(&batch, &self.config.database)?;
+        }
         let new_logs = batch
             .runs()
             .iter()

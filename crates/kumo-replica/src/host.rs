@@ -4,17 +4,10 @@ use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint, Vote};
 use kumo_confirm::{BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Proposal};
 use kumo_log::{Hash, Signature, codec, pack};
-use kumo_order::{Collection, Graph, ProposalLimits};
+use kumo_order::{Collection, Graph};
 use kumo_store::{HistoryRecord, StoreError};
 
-use crate::{Replica, records::RecordKind};
-
-/// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
-const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
-    max_entries: 65_536,
-    max_bytes: 4 << 20,
-    max_cuts: kumo_chain::MAX_CUTS,
-};
+use crate::{Replica, pack_jobs::ProposalPoll, records::RecordKind};
 
 /// A replica that has a chain.
 pub(crate) struct ConfirmerHost<'a>(pub &'a mut Replica);
@@ -65,14 +58,20 @@ impl ConfirmerHost<'_> {
     fn obtain_pack(
         &mut self,
         base: &ChainState,
-        checkpoint: &Checkpoint,
+        checkpoint: &HashedCheckpoint,
     ) -> Result<Bytes, BodyStatus> {
+        let check_hash = |pack: pack::Pack| {
+            let is_equal = pack.hash == checkpoint.pack_hash;
+            is_equal.then_some(pack.bytes).ok_or(BodyStatus::Invalid)
+        };
+        if self.0.pack_jobs.is_encoding(checkpoint) {
+            return Err(BodyStatus::Missing);
+        }
+        if let Some(pack) = self.0.pack_jobs.take_pack(checkpoint) {
+            return check_hash(pack);
+        }
         match self.graph().collect(base, checkpoint) {
-            Ok(Collection::Ready(slices)) => {
-                let pack = pack::encode(&slices);
-                let is_equal = pack.hash == checkpoint.pack_hash;
-                return is_equal.then_some(pack.bytes).ok_or(BodyStatus::Invalid);
-            }
+            Ok(Collection::Ready(slices)) => return check_hash(pack::encode(&slices)),
             Ok(Collection::Invalid(_)) => return Err(BodyStatus::Invalid),
             Ok(Collection::Missing | Collection::Conflict(_)) => {}
             Err(error) => tracing::error!("cannot read entries for a checkpoint: {error}"),
@@ -133,28 +132,37 @@ impl Host for ConfirmerHost<'_> {
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };
-        let Some(graph) = self.0.storage.graph_mut() else {
-            return Proposal::Failed;
-        };
-        let held_end = graph.chain().confirmed_length() + graph.counts().held;
-        let proposal = match graph.propose(&base, &PROPOSAL_LIMITS) {
-            Ok(Some(proposal)) => proposal,
-            Ok(None) => return Proposal::Idle,
+        let (checkpoint, pack, is_full) = match self.0.poll_proposal(&base) {
+            Ok(ProposalPoll::Ready {
+                checkpoint,
+                pack,
+                is_full,
+            }) => (checkpoint, pack, is_full),
+            Ok(ProposalPoll::Pending) => return Proposal::Pending,
+            Ok(ProposalPoll::Idle) => return Proposal::Idle,
             Err(error) => {
                 tracing::error!("cannot read entries for a checkpoint: {error}");
                 return Proposal::Failed;
             }
         };
-        let checkpoint = HashedCheckpoint::from(proposal.checkpoint);
-        match self.store_body(&checkpoint, proposal.pack.bytes) {
+        match self.store_body(&checkpoint, pack.bytes) {
             Ok(()) => Proposal::Ready {
-                is_full: checkpoint.confirmed_length < held_end,
                 checkpoint,
+                is_full,
             },
             Err(error) => {
                 tracing::error!("cannot store a proposed checkpoint: {error}");
                 Proposal::Failed
             }
+        }
+    }
+
+    fn prepare_bodies(&mut self, uncertified: &[HashedCheckpoint], proposed: &[HashedCheckpoint]) {
+        let end = proposed.last().map_or(0, |last| last.confirmed_length);
+        if end >= self.chain().confirmed_length() + self.0.min_job_entries
+            && let Some(base) = self.compute_base(uncertified)
+        {
+            self.0.encode_proposed_packs(base, proposed);
         }
     }
 

@@ -68,7 +68,7 @@ pub enum Input {
     Synced(SyncResult),
     /// The view engine published a view.
     ViewPublished,
-    /// An [`Output::Job`] finished.
+    /// A [`Job`] finished.
     JobFinished(JobResult),
     /// A client's request. Exactly one [`Output::Reply`] answers it.
     Request {
@@ -100,6 +100,8 @@ pub enum Output {
     Sync(SyncJob),
     /// Runs the job on a background thread of low priority.
     Job(Job),
+    /// Runs the job at once, in parallel with others. Confirmation waits for it.
+    Compute(Job),
     /// Answers a request.
     Reply {
         /// The request's id.
@@ -117,6 +119,17 @@ pub enum Output {
 pub struct Job(pub(crate) Box<dyn FnOnce() -> JobResult + Send>);
 
 impl Job {
+    /// Creates a job that runs `work`, and whose result passes the value to `finish`.
+    pub(crate) fn new<T: Send + 'static>(
+        work: impl FnOnce() -> T + Send + 'static,
+        finish: impl FnOnce(&mut Replica, T) + Send + 'static,
+    ) -> Self {
+        Self(Box::new(move || {
+            let value = work();
+            JobResult(Box::new(move |replica| finish(replica, value)))
+        }))
+    }
+
     /// Does the work.
     pub fn run(self) -> JobResult {
         (self.0)()

@@ -27,6 +27,8 @@ mod local_logs;
 mod marker;
 mod member_updates;
 mod membership;
+mod message_jobs;
+mod pack_jobs;
 mod quotas;
 mod readiness;
 mod records;

@@ -78,7 +78,7 @@ impl Replica {
             (Message::Snapshot(message), ..) => {
                 self.handle_snapshot_message(link, key, access, message)
             }
-            (Message::Batch(bytes), ..) => self.handle_batch(link, bytes),
+            (Message::Batch(bytes), ..) => self.handle_batch(link, bytes, None),
             (Message::WantCompleted { sequence, ranges }, _, Some(logs)) => {
                 self.exchange
                     .handle_want_completed(now, link, sequence, ranges, &logs);

@@ -15,9 +15,12 @@ use crate::{
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
     healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
-    member_updates::MemberUpdates, membership::MembershipRequests, readiness::Readiness,
-    snapshots::Snapshots, status::Counters, writes::OwnLogs,
+    member_updates::MemberUpdates, membership::MembershipRequests, pack_jobs::PackJobs,
+    readiness::Readiness, snapshots::Snapshots, status::Counters, writes::OwnLogs,
 };
+
+/// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
+const DEFAULT_MIN_JOB_ENTRIES: u64 = 4096;
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
 pub struct Replica {
@@ -47,9 +50,12 @@ pub struct Replica {
     pub(crate) member_updates: MemberUpdates,
     pub(crate) membership_requests: MembershipRequests,
     pub(crate) own_logs: OwnLogs,
+    pub(crate) pack_jobs: PackJobs,
     pub(crate) readiness: Readiness,
     pub(crate) snapshots: Snapshots,
 
+    /// The fewest entries that are verified or packed in a job.
+    pub(crate) min_job_entries: u64,
     pub(crate) outputs: VecDeque<Output>,
     /// Whether the chain or the held entries changed since the view was last given its target.
     pub(crate) is_target_stale: bool,
@@ -109,6 +115,8 @@ impl Replica {
             history_repair: HistoryRepair::default(),
             member_updates: MemberUpdates::default(),
             membership_requests: MembershipRequests::default(),
+            pack_jobs: PackJobs::default(),
+            min_job_entries: DEFAULT_MIN_JOB_ENTRIES,
             outputs: VecDeque::from([Output::Readable(false)]),
             is_target_stale: false,
             reported_effect_count: None,
@@ -120,6 +128,12 @@ impl Replica {
         }
         replica.advance(time);
         Ok(replica)
+    }
+
+    /// Replaces the fewest entries that are verified or packed in a job. The simulator makes it small,
+    /// to reach those paths often.
+    pub fn set_min_job_entries(&mut self, entry_count: u32) {
+        self.min_job_entries = entry_count.into();
     }
 
     /// Handles one input.

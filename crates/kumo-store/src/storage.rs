@@ -361,6 +361,12 @@ impl Storage {
         Ok(sync.point.sequence)
     }
 
+    /// Takes the open handles of the files that the last sync removed. Closing such a handle frees the
+    /// file's blocks, which can wait for the disk, so drop them on another thread.
+    pub fn take_removed_files(&mut self) -> Option<impl Send + use<>> {
+        Some(std::mem::take(&mut self.wal.removed_files)).filter(|files| !files.is_empty())
+    }
+
     /// Makes every change durable on this thread. No other job may be outstanding.
     pub fn sync_now(&mut self) -> Result<(), StoreError> {
         let result = self.begin_sync().run();

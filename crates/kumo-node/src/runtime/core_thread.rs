@@ -9,9 +9,11 @@ use std::time::{Duration, Instant};
 use kumo_log::PublicKey;
 use kumo_replica::{Input, Job, Output, Replica, RequestId};
 use kumo_store::SyncJob;
-use kumo_transport::{Event, LinkId, MemberSet, Transport};
+use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport};
 
 use super::Shared;
+use super::bulk_queue::BulkQueues;
+use super::compute_pool::ComputePool;
 use super::inbox::{LocalWork, ReplySender};
 
 /// Peer events are handled in bursts of about this long, between calls of [`Replica::advance`].
@@ -23,6 +25,8 @@ pub(super) struct Core {
     pub transport: Transport,
     pub sync_sender: Sender<SyncJob>,
     pub job_sender: Sender<Job>,
+    pub compute_pool: ComputePool,
+    pub bulk_queues: BulkQueues,
     /// This node's key, if another process on this machine runs with the same one.
     pub duplicate_key: Option<PublicKey>,
     pub peers: HashMap<LinkId, PublicKey>,
@@ -42,6 +46,7 @@ impl Core {
                 .next_deadline()
                 .saturating_sub(self.shared.clock.read_monotonic());
             if !self.shared.inbox.take_local_work(timeout, &mut local_work) {
+                self.compute_pool.join_threads();
                 return self.replica;
             }
             let start = Instant::now();
@@ -66,7 +71,18 @@ impl Core {
         let mut yields_to_local_work = false;
         let mut has_handled_event = false;
         while let Some(event) = self.shared.inbox.pop_peer_event(yields_to_local_work) {
-            self.handle_peer_event(event);
+            match event {
+                Event::Message {
+                    link,
+                    lane: Lane::Bulk,
+                    ..
+                }
+                | Event::LinkDown { link } => {
+                    self.bulk_queues.push_event(link, event);
+                    self.handle_queued_events(link);
+                }
+                event => self.handle_peer_event(event),
+            }
             has_handled_event = true;
             let now = Instant::now();
             yields_to_local_work = now - start >= reserved_duration;
@@ -81,9 +97,30 @@ impl Core {
         has_handled_event
     }
 
+    /// Handles the bulk messages of `link`, and its end, up to the first that waits for a job.
+    fn handle_queued_events(&mut self, link: LinkId) {
+        while let Some((event, result)) =
+            self.bulk_queues
+                .pop_event(link, &self.replica, &mut self.compute_pool)
+        {
+            match result {
+                Some(result) => self.handle_input(Input::JobFinished(result)),
+                None => self.handle_peer_event(event),
+            }
+        }
+    }
+
     fn handle_local_work(&mut self, work: LocalWork) {
         let input = match work {
             LocalWork::Input(input) => input,
+            LocalWork::PreparedMessage {
+                link,
+                sequence,
+                result,
+            } => {
+                self.bulk_queues.record_result(link, sequence, result);
+                return self.handle_queued_events(link);
+            }
             LocalWork::Request(request, reply_sender) => {
                 self.request_count += 1;
                 self.reply_senders.insert(self.request_count, reply_sender);
@@ -144,6 +181,9 @@ impl Core {
                 Output::Close { link } => self.transport.close_link(link),
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
+                Output::Compute(job) => self
+                    .compute_pool
+                    .submit_work(|| LocalWork::Input(Input::JobFinished(job.run()))),
                 Output::Reply { id, reply } => {
                     if let Some(reply_sender) = self.reply_senders.remove(&id.0) {
                         let _ = reply_sender.send(reply);

@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kumo_replica::{Input, Reply, Request, RequestError};
-use kumo_transport::Event;
+use kumo_replica::{Input, JobResult, Reply, Request, RequestError};
+use kumo_transport::{Event, LinkId};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
@@ -15,6 +15,12 @@ pub(crate) type ReplySender = oneshot::Sender<Result<Reply, RequestError>>;
 pub(crate) enum LocalWork {
     Request(Request, ReplySender),
     Input(Input),
+    /// The job of a queued bulk message finished.
+    PreparedMessage {
+        link: LinkId,
+        sequence: u64,
+        result: JobResult,
+    },
 }
 
 #[derive(Default)]

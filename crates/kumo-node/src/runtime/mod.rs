@@ -5,13 +5,17 @@
 //! | the caller's tokio runtime | sockets, and the [`Node`](crate::Node) methods |
 //! | `kumo-core` | the replica: ordering, replication, confirmation, local writes |
 //! | `kumo-sync` | `fdatasync`, so that the core never waits for the disk |
+//! | `kumo-compute` | verifies large batches and encodes large packs; up to four, started on demand |
 //! | `kumo-view` | applies entries, at a low priority |
-//! | `kumo-job` | the replica's background jobs, at a low priority |
+//! | `kumo-job` | the replica's background jobs, at the lowest priority |
 
 mod allocator;
+mod bulk_queue;
 mod clock;
+mod compute_pool;
 mod core_thread;
 mod inbox;
+mod priority;
 mod startup;
 
 use std::fs::File;
@@ -29,11 +33,9 @@ pub use self::allocator::limit_retained_memory;
 use self::clock::Clock;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;
+use self::priority::Priority;
 pub(crate) use self::startup::start_runtime;
 use crate::SetupError;
-
-/// The niceness that background threads add, so that local requests stay fast on a busy machine.
-const BACKGROUND_NICENESS: i32 = 10;
 
 /// Whether a node is running.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -107,12 +109,6 @@ impl Drop for Runtime {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
-    Normal,
-    Background,
-}
-
 /// Starts a thread whose panic stops the whole node.
 fn spawn_thread(
     shared: &Arc<Shared>,
@@ -122,10 +118,7 @@ fn spawn_thread(
 ) -> Result<JoinHandle<()>, SetupError> {
     let shared = Arc::clone(shared);
     let run = move || {
-        // Only Linux has a niceness per thread. Failing to raise it costs only latency.
-        if cfg!(target_os = "linux") && priority == Priority::Background {
-            let _ = rustix::process::nice(BACKGROUND_NICENESS);
-        }
+        priority.apply_to_current_thread();
         if std::panic::catch_unwind(std::panic::AssertUnwindSafe(body)).is_err() {
             shared.stop(Some(format!("thread {name} panicked")));
         }

@@ -16,6 +16,8 @@ use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::bulk_queue::BulkQueues;
+use super::compute_pool::ComputePool;
 use super::core_thread::Core;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
@@ -203,7 +205,7 @@ fn start_threads(
 
     let (sync_sender, sync_jobs) = mpsc::channel::<SyncJob>();
     let run_syncs = serve_jobs(shared, sync_jobs, |job| Input::Synced(job.run()));
-    let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Normal, run_syncs)?;
+    let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Interactive, run_syncs)?;
 
     let (job_sender, jobs) = mpsc::channel::<Job>();
     let run_jobs = serve_jobs(shared, jobs, |job| Input::JobFinished(job.run()));
@@ -220,13 +222,15 @@ fn start_threads(
         transport: runtime.transport.clone(),
         sync_sender,
         job_sender,
+        compute_pool: ComputePool::new(shared),
+        bulk_queues: BulkQueues::default(),
         duplicate_key,
         peers: HashMap::new(),
         reply_senders: HashMap::new(),
         request_count: 0,
     };
     core.dispatch_outputs();
-    let core_thread = spawn_thread(shared, "kumo-core", Priority::Normal, move || {
+    let core_thread = spawn_thread(shared, "kumo-core", Priority::Interactive, move || {
         let replica = core.run();
         // The final sync must not overlap one that is still running.
         let _ = sync_thread.join();
@@ -234,7 +238,7 @@ fn start_threads(
     })?;
 
     let view_shared = Arc::clone(shared);
-    threads.push(spawn_thread(shared, "kumo-view", Priority::Background, move || {
+    threads.push(spawn_thread(shared, "kumo-view", Priority::View, move || {
         let mut worker = run_view(&view_shared, view_worker);
         // The view is saved only up to the durable history.
         let _ = core_thread.join();

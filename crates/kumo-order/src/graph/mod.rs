@@ -21,7 +21,7 @@ use kumo_log::{LogHeader, LogId, PublicKey, SignedHead, Slice};
 
 pub use confirm::LosingBranch;
 pub use insert::{Insertion, RunStatus};
-pub use propose::{Collection, Proposal, ProposalLimits};
+pub use propose::{Collection, Draft, Proposal, ProposalLimits};
 pub use spill::{Block, SpillPlan};
 pub use summary::BlockSummary;
 

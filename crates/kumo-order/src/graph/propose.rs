@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use hashbrown::HashMap;
 use kumo_chain::{ChainState, Checkpoint, Cut, LogUpdate, MAX_CUTS};
 use kumo_log::{
-    Anchor, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
+    Anchor, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
     pack::{self, MAX_PACK_BYTES, MAX_PACK_ENTRIES, Pack},
 };
 
@@ -48,6 +48,15 @@ pub struct Proposal {
     pub pack: Pack,
 }
 
+/// A [`Proposal`] whose pack is not encoded yet.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Draft {
+    /// The checkpoint, whose `pack_hash` is not set.
+    pub checkpoint: Checkpoint,
+    /// Its entries, one slice per log.
+    pub slices: Vec<Slice>,
+}
+
 /// What a graph has of a proposed checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Collection {
@@ -70,6 +79,23 @@ impl Graph {
         base: &ChainState,
         limits: &ProposalLimits,
     ) -> Result<Option<Proposal>, LoadError> {
+        let encode_pack = |draft: Draft| {
+            let pack = pack::encode(&draft.slices);
+            let checkpoint = Checkpoint {
+                pack_hash: pack.hash,
+                ..draft.checkpoint
+            };
+            Proposal { checkpoint, pack }
+        };
+        Ok(self.draft_proposal(base, limits)?.map(encode_pack))
+    }
+
+    /// Like [`Self::propose`], but leaves encoding the pack, which is most of the work, to the caller.
+    pub fn draft_proposal(
+        &mut self,
+        base: &ChainState,
+        limits: &ProposalLimits,
+    ) -> Result<Option<Draft>, LoadError> {
         if self.counts.held == 0 || base.checkpoint_count() < self.chain().checkpoint_count() {
             return Ok(None);
         }
@@ -88,7 +114,7 @@ impl Graph {
             let tails = self.iter_active_tails();
             prefix.add_segment(tails.map(|tail| (tail.slot, tail.lengths.held)))?;
         }
-        prefix.build_proposal()
+        prefix.build_draft()
     }
 
     /// Loads the entries of `checkpoint`, which follows `base`, and checks its cuts and effects.
@@ -259,7 +285,7 @@ impl<'a> OrderPrefix<'a> {
         Ok(length)
     }
 
-    fn build_proposal(mut self) -> Result<Option<Proposal>, LoadError> {
+    fn build_draft(mut self) -> Result<Option<Draft>, LoadError> {
         let heads = self.cuts.iter().flatten();
         let lengths: BTreeMap<_, _> = heads.map(|head| (head.log, head.length)).collect();
         if self.cuts.pop().is_none() {
@@ -285,7 +311,6 @@ impl<'a> OrderPrefix<'a> {
             EntryLocation { slice, offset }
         };
         let order: Vec<_> = self.items.iter().map(locate_item).collect();
-        let pack = pack::encode(&slices);
         let checkpoint = Checkpoint {
             index: self.base.checkpoint_count(),
             parent: self.base.last_hash(),
@@ -293,9 +318,9 @@ impl<'a> OrderPrefix<'a> {
             effects: derive_effects(self.base, &logs, &slices, &order),
             logs,
             inner_cuts: self.cuts,
-            pack_hash: pack.hash,
+            pack_hash: Hash::default(),
         };
-        Ok(Some(Proposal { checkpoint, pack }))
+        Ok(Some(Draft { checkpoint, slices }))
     }
 }
 

@@ -102,6 +102,13 @@ impl Cluster {
         match event {
             ProcessEvent::Input(input) => {
                 process.spin_count = 0;
+                let job = match &input {
+                    Input::Message { link, bytes } => {
+                        process.replica.prepare_message(*link, bytes, true)
+                    }
+                    _ => None,
+                };
+                let input = job.map_or(input, |job| Input::JobFinished(job.run()));
                 process.replica.handle(time, input);
                 // Otherwise further inputs may arrive first, as in a burst.
                 if self.random.random_bool(0.8) {
@@ -265,6 +272,10 @@ impl Cluster {
             }
             Output::Job(job) => {
                 let delay = self.draw_delay(self.config.max_view_delay);
+                self.schedule_for(node, delay, ProcessEvent::RunJob(job));
+            }
+            Output::Compute(job) => {
+                let delay = self.draw_delay(self.config.max_sync_delay);
                 self.schedule_for(node, delay, ProcessEvent::RunJob(job));
             }
             Output::Reply { id, reply } => self.handle_reply(node, id, reply)?,

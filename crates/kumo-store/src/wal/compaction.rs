@@ -67,7 +67,9 @@ impl Wal {
             } else {
                 self.file_system.remove_file(path).context("remove", path)?;
             }
-            self.total_bytes -= entry.remove().length;
+            let segment = entry.remove();
+            self.total_bytes -= segment.length;
+            self.removed_files.push(segment.file);
         }
         Ok(())
     }

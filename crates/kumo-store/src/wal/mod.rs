@@ -49,6 +49,8 @@ pub(crate) struct Wal {
     /// Segments up to this one are compacted even if they are mostly live.
     last_damaged_segment: Option<u64>,
     compaction: Option<compaction::Compaction>,
+    /// The segments that were removed by the last sync, and are still open.
+    pub removed_files: Vec<FrameFile>,
 }
 
 struct Segment {
@@ -178,6 +180,7 @@ impl Wal {
         self.watermark.durable_position = point.wal_position.max(previous.durable_position);
         self.watermark.durable_checkpoint_count = point.checkpoint_count;
         self.is_watermark_written &= self.watermark == previous;
+        self.removed_files.clear();
         let removal = self.remove_segments_before(point.first_wal_segment);
         self.write_watermark().and(removal)
     }

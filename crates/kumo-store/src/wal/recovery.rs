@@ -103,6 +103,7 @@ impl WalScan {
             records: BTreeMap::new(),
             retained_ids: BTreeSet::new(),
             next_batch_id: 0,
+            removed_files: Vec::new(),
             live_bytes: 0,
             checkpoint_count,
             watermark,

@@ -1,0 +1,92 @@
+//! Keeps each link's bulk messages in order while jobs prepare the large ones.
+//!
+//! A queued message keeps its permit, so the link's receive budget bounds its queue.
+
+use std::collections::{HashMap, VecDeque};
+
+use kumo_replica::{JobResult, Replica};
+use kumo_transport::{Event, LinkId};
+
+use super::compute_pool::ComputePool;
+use super::inbox::LocalWork;
+
+/// The messages at the front of a link's queue that may have a job. It bounds the decoded entries.
+const MAX_PREPARED_PER_LINK: usize = 4;
+
+#[derive(Default)]
+pub(super) struct BulkQueues {
+    queues: HashMap<LinkId, VecDeque<QueuedEvent>>,
+    event_count: u64,
+}
+
+struct QueuedEvent {
+    sequence: u64,
+    event: Event,
+    state: State,
+}
+
+enum State {
+    New,
+    /// It gets no job before it is at the front.
+    Deferred,
+    Running,
+    Prepared(JobResult),
+}
+
+impl BulkQueues {
+    pub fn push_event(&mut self, link: LinkId, event: Event) {
+        self.event_count += 1;
+        self.queues.entry(link).or_default().push_back(QueuedEvent {
+            sequence: self.event_count,
+            event,
+            state: State::New,
+        });
+    }
+
+    pub fn record_result(&mut self, link: LinkId, sequence: u64, result: JobResult) {
+        let mut queue = self.queues.get_mut(&link).into_iter().flatten();
+        if let Some(queued) = queue.find(|queued| queued.sequence == sequence) {
+            queued.state = State::Prepared(result);
+        }
+    }
+
+    /// Starts the jobs that are due on `link`. Returns its next event unless that waits for its job,
+    /// with the result that replaces it if it had one.
+    pub fn pop_event(
+        &mut self,
+        link: LinkId,
+        replica: &Replica,
+        pool: &mut ComputePool,
+    ) -> Option<(Event, Option<JobResult>)> {
+        let queue = self.queues.get_mut(&link)?;
+        for (index, queued) in queue.iter_mut().take(MAX_PREPARED_PER_LINK).enumerate() {
+            let Event::Message { bytes, .. } = &queued.event else {
+                continue;
+            };
+            if !matches!(
+                (&queued.state, index),
+                (State::New, _) | (State::Deferred, 0)
+            ) {
+                continue;
+            }
+            queued.state = State::Deferred;
+            if let Some(job) = replica.prepare_message(link, bytes, index == 0) {
+                let sequence = queued.sequence;
+                queued.state = State::Running;
+                pool.submit_work(move || LocalWork::PreparedMessage {
+                    link,
+                    sequence,
+                    result: job.run(),
+                });
+            }
+        }
+        let next = queue.pop_front_if(|queued| !matches!(queued.state, State::Running))?;
+        if queue.is_empty() {
+            self.queues.remove(&link);
+        }
+        Some(match next.state {
+            State::Prepared(result) => (next.event, Some(result)),
+            _ => (next.event, None),
+        })
+    }
+}

@@ -1,0 +1,94 @@
+//! Decoding, verifying and completing large messages off the replica's thread.
+//!
+//! A job only computes what handling its message would compute otherwise. Every decision is made when
+//! its result is handled, so the replica may change in between.
+
+use bytes::Bytes;
+use kumo_log::batch::{RunInfo, read_directory};
+use kumo_order::RunStatus;
+use kumo_sync::{
+    replication::{Access, CheckpointItem, Message},
+    topology::LinkId,
+};
+
+use crate::{Job, Replica, checkpoint_intake::complete_pack, entry_intake::verify_batch};
+
+/// Checking the signature of a run takes about as long as decoding and hashing this many entries.
+const ENTRIES_PER_SIGNATURE: u64 = 200;
+
+impl Replica {
+    /// Returns a job if the message `bytes` from `link` takes long to handle. Passing its result to
+    /// [`Input::JobFinished`](crate::Input::JobFinished) then replaces
+    /// [`Input::Message`](crate::Input::Message), in the order of the link's bulk messages.
+    ///
+    /// `is_next` says whether the earlier ones have been handled. Only batches get a job before that.
+    pub fn prepare_message(&self, link: LinkId, bytes: &[u8], is_next: bool) -> Option<Job> {
+        let access = self.peers.get(link)?.access;
+        match Message::decode(bytes).ok()? {
+            Message::Batch(bytes) if access == Access::Member => self.prepare_batch(link, bytes),
+            Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
+                self.prepare_checkpoints(link, items)
+            }
+            _ => None,
+        }
+    }
+
+    fn prepare_batch(&self, link: LinkId, bytes: Bytes) -> Option<Job> {
+        let (graph, database) = (self.storage.graph()?, self.config.database);
+        let directory = read_directory(&bytes).ok()?;
+        let estimate_cost = |run: &RunInfo| run.end - run.start + ENTRIES_PER_SIGNATURE;
+        let is_duplicate = |run: &RunInfo| graph.classify(run) == RunStatus::Duplicate;
+        if directory.iter().map(estimate_cost).sum::<u64>() < self.min_job_entries
+            || directory.iter().all(is_duplicate)
+        {
+            return None;
+        }
+        Some(Job::new(
+            move || (verify_batch(bytes.clone(), &database), bytes),
+            move |replica, (verified, bytes)| match verified {
+                Ok(batch) => replica.handle_batch(link, bytes, Some(batch)),
+                Err(error) => replica.close_link(link, &error),
+            },
+        ))
+    }
+
+    /// Completes the partial packs. One that cannot be completed stays partial, and fails when handled.
+    fn prepare_checkpoints(&self, link: LinkId, mut items: Vec<CheckpointItem>) -> Option<Job> {
+        let graph = self.storage.graph()?;
+        let end = items
+            .iter()
+            .rfind(|item| item.is_partial)?
+            .checkpoint
+            .confirmed_length;
+        if end.saturating_sub(graph.chain().confirmed_length()) < self.min_job_entries {
+            return None;
+        }
+        let tail = graph.snapshot();
+        let uncertified = self.checkpoint_intake.list_uncertified(link);
+        let complete_packs = move || {
+            let mut byte_count = 0;
+            for index in 0..items.len() {
+                let (earlier, [item, ..]) = items.split_at_mut(index) else {
+                    break;
+                };
+                if !item.is_partial || item.checkpoint.index < tail.chain().checkpoint_count() {
+                    continue;
+                }
+                let earlier = earlier.iter().map(|item| &item.checkpoint);
+                let earlier = uncertified.iter().chain(earlier);
+                let Ok(pack) = complete_pack(&tail, earlier, &item.checkpoint, &item.pack) else {
+                    break;
+                };
+                byte_count += pack.len();
+                (item.pack, item.is_partial) = (pack, false);
+                if byte_count >= kumo_log::pack::MAX_PACK_BYTES {
+                    break;
+                }
+            }
+            items
+        };
+        Some(Job::new(complete_packs, move |replica, items| {
+            replica.handle_checkpoints(link, items)
+        }))
+    }
+}

@@ -1,0 +1,200 @@
+//! Encoding the packs of large checkpoints off the replica's thread, several at a time.
+//!
+//! A checkpoint's cuts depend only on the log lengths before it, so a leader drafts several ahead. It
+//! links each to its parent once that one's pack, and therefore its hash, is known.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_confirm::HashedCheckpoint;
+use kumo_log::{
+    Hash, Slice,
+    pack::{self, Pack},
+};
+use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
+
+use crate::{Job, Output, Replica};
+
+/// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
+const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
+    max_entries: 65_536,
+    max_bytes: 4 << 20,
+    max_cuts: kumo_chain::MAX_CUTS,
+};
+/// The most drafts of a leader, and the most packs that a follower encodes ahead.
+const MAX_PACK_JOBS: usize = 4;
+/// A draft that follows another has this many times the entries of the smallest job, so that drafting
+/// ahead does not make packs small.
+const FOLLOWING_DRAFT_RATIO: u64 = 8;
+
+#[derive(Default)]
+pub(crate) struct PackJobs {
+    /// The hash of the checkpoint that the first draft follows.
+    parent: Hash,
+    drafts: VecDeque<PendingDraft>,
+    draft_count: u64,
+    /// The packs of proposed checkpoints by their index and hash, or `None` while the job runs.
+    proposed_packs: BTreeMap<(u64, Hash), Option<Pack>>,
+}
+
+/// A checkpoint whose `parent` and `pack_hash` are not set yet.
+struct PendingDraft {
+    id: u64,
+    checkpoint: Checkpoint,
+    pack: Option<Pack>,
+    /// Whether it left out held entries.
+    is_full: bool,
+    /// The chain state after it, apart from the last hash, if another draft may follow.
+    next_base: Option<ChainState>,
+}
+
+/// The result of [`Replica::poll_proposal`].
+pub(crate) enum ProposalPoll {
+    Ready {
+        checkpoint: HashedCheckpoint,
+        pack: Pack,
+        is_full: bool,
+    },
+    Pending,
+    Idle,
+}
+
+impl PackJobs {
+    /// Drops the work that the chain has passed, and the drafts of a former leader.
+    pub fn discard_obsolete(&mut self, checkpoint_count: u64, is_leader: bool) {
+        self.proposed_packs
+            .retain(|(index, _), _| *index >= checkpoint_count);
+        if !is_leader {
+            self.drafts.clear();
+        }
+    }
+
+    /// Whether a job is encoding the pack of `checkpoint`.
+    pub fn is_encoding(&self, checkpoint: &HashedCheckpoint) -> bool {
+        matches!(self.proposed_packs.get(&get_key(checkpoint)), Some(None))
+    }
+
+    /// Takes the pack that a job encoded from the verified entries of `checkpoint`.
+    pub fn take_pack(&mut self, checkpoint: &HashedCheckpoint) -> Option<Pack> {
+        self.proposed_packs.remove(&get_key(checkpoint))?
+    }
+}
+
+fn get_key(checkpoint: &HashedCheckpoint) -> (u64, Hash) {
+    (checkpoint.index, checkpoint.hash())
+}
+
+impl Replica {
+    /// Returns the checkpoint that follows `base` if its pack is encoded, and starts on later ones.
+    pub(crate) fn poll_proposal(&mut self, base: &ChainState) -> Result<ProposalPoll, LoadError> {
+        let jobs = &mut self.pack_jobs;
+        if std::mem::replace(&mut jobs.parent, base.last_hash()) != base.last_hash() {
+            jobs.drafts.clear();
+        }
+        while self.pack_jobs.drafts.len() < MAX_PACK_JOBS && self.add_draft(base)? {}
+        let jobs = &mut self.pack_jobs;
+        let Some(pack) = jobs.drafts.front_mut().map(|draft| draft.pack.take()) else {
+            return Ok(ProposalPoll::Idle);
+        };
+        let Some((pack, draft)) = pack.and_then(|pack| Some((pack, jobs.drafts.pop_front()?)))
+        else {
+            return Ok(ProposalPoll::Pending);
+        };
+        let checkpoint = HashedCheckpoint::from(Checkpoint {
+            parent: jobs.parent,
+            pack_hash: pack.hash,
+            ..draft.checkpoint
+        });
+        jobs.parent = checkpoint.hash();
+        Ok(ProposalPoll::Ready {
+            checkpoint,
+            pack,
+            is_full: draft.is_full || !jobs.drafts.is_empty(),
+        })
+    }
+
+    /// Drafts one more checkpoint after `base` and the earlier drafts. Returns whether there was one.
+    fn add_draft(&mut self, base: &ChainState) -> Result<bool, LoadError> {
+        let Some(graph) = self.storage.graph_mut() else {
+            return Ok(false);
+        };
+        let held_end = graph.chain().confirmed_length() + graph.counts().held;
+        let min_count = FOLLOWING_DRAFT_RATIO * self.min_job_entries;
+        let base = match self.pack_jobs.drafts.back().map(|last| &last.next_base) {
+            None => base,
+            Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
+            Some(_) => return Ok(false),
+        };
+        let Some(Draft { checkpoint, slices }) = graph.draft_proposal(base, &PROPOSAL_LIMITS)?
+        else {
+            return Ok(false);
+        };
+        let is_large = self.is_large_checkpoint(base, &checkpoint);
+        let next_base =
+            (is_large && checkpoint.effects.is_empty()).then(|| base.apply(&checkpoint));
+        self.pack_jobs.draft_count += 1;
+        let id = self.pack_jobs.draft_count;
+        self.pack_jobs.drafts.push_back(PendingDraft {
+            id,
+            pack: (!is_large).then(|| pack::encode(&slices)),
+            is_full: checkpoint.confirmed_length < held_end,
+            next_base: next_base.and_then(Result::ok),
+            checkpoint,
+        });
+        if is_large {
+            self.start_pack_job(slices, move |jobs| {
+                let draft = jobs.drafts.iter_mut().find(|draft| draft.id == id)?;
+                Some(&mut draft.pack)
+            });
+        }
+        Ok(true)
+    }
+
+    /// Starts encoding the large ones of the `proposed` checkpoints, which follow `base`, up to the first
+    /// that is invalid or whose entries are not held.
+    pub(crate) fn encode_proposed_packs(
+        &mut self,
+        mut base: ChainState,
+        proposed: &[HashedCheckpoint],
+    ) -> Option<()> {
+        for checkpoint in proposed.iter().take(MAX_PACK_JOBS) {
+            let (key, packs) = (get_key(checkpoint), &self.pack_jobs.proposed_packs);
+            let is_known =
+                packs.contains_key(&key) || self.confirmation.bodies.contains_key(&key.1);
+            if !is_known
+                && packs.len() < MAX_PACK_JOBS
+                && self.is_large_checkpoint(&base, checkpoint)
+            {
+                let collection = self.storage.graph()?.collect(&base, checkpoint);
+                let Ok(Collection::Ready(slices)) = collection else {
+                    return None;
+                };
+                self.pack_jobs.proposed_packs.insert(key, None);
+                self.start_pack_job(slices, move |jobs| jobs.proposed_packs.get_mut(&key));
+            }
+            base = base.apply(checkpoint).ok()?;
+        }
+        Some(())
+    }
+
+    fn is_large_checkpoint(&self, base: &ChainState, checkpoint: &Checkpoint) -> bool {
+        checkpoint.confirmed_length >= base.confirmed_length() + self.min_job_entries
+    }
+
+    /// Encodes `slices` in a job. `find_slot` returns where the pack belongs, if it is still needed.
+    fn start_pack_job(
+        &mut self,
+        slices: Vec<Slice>,
+        find_slot: impl FnOnce(&mut PackJobs) -> Option<&mut Option<Pack>> + Send + 'static,
+    ) {
+        self.outputs.push_back(Output::Compute(Job::new(
+            move || pack::encode(&slices),
+            |replica, pack| {
+                if let Some(slot) = find_slot(&mut replica.pack_jobs) {
+                    *slot = Some(pack);
+                    replica.confirmation.has_new_entries = true;
+                }
+            },
+        )));
+    }
+}
