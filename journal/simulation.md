@@ -15,7 +15,7 @@ production `Replica`, `Storage` and `ViewWorker` with the ledger in one thread, 
 | Forks | Two processes start from one disk with the same randomness. Both branches then take the production path, with no hand-made entries. |
 | Which writes may be lost | Only those that were unconfirmed when their own node's disk was wiped, restored or damaged, and those of a forked process. |
 | Fault mix | Each run enables a random subset of the fault kinds and draws tiny or production limits for segments, spilling and snapshots. |
-| Liveness | After the faults, all members must converge and go idle. Then a minority of confirmers is broken for good, and the rest must confirm a write. |
+| Liveness | Before the faults end, an intact and connected majority of `current` confirmers must confirm a write within 30 s; about 4 runs in 10 have one. After the faults, all members must converge and go idle. Then a minority of confirmers is broken for good, and the rest must confirm a write. |
 
 ## Can the checkers fail?
 
@@ -68,6 +68,10 @@ guard the bugs marked with an asterisk.
 | 26, 53* | A view stuck for good | Nothing refetched damaged history. |
 | 104891 | The same | A device that lost early history waited for a snapshot that did not exist yet. |
 | 155747 | A view stuck for minutes | A device that needed a snapshot neither downloaded it, since it could build it, nor built it before its usual delay. |
+| 5071261* | No confirmation for over 30 s | A leader whose disk filled went silent. The others waited for a timeout that earlier elections had raised, and it won again with its last free bytes. It now sends `Resign`. |
+| 5037271* | Damaged history never repaired on a device | Its relay had lost the same file and took it for pruned, although no snapshot existed. A device now refetches whatever no snapshot replaces. |
+| 5084952* | The same | It kept the damage because a removed peer had the range, and never asked that peer. One function now answers both questions. |
+| scripted* | **Lost checkpoints certified over** (beyond the fault model) | A wiped hub took the zero count that a peer reports to non-members for its catch-up target. That status now says `catching up`. A wiped founder also forgot its wipe at the next reboot. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.
@@ -76,6 +80,38 @@ Four failures were the simulator's own: a retry after a backup or a clone may re
 key lives on the disk that was copied; a retry may run in a forked process; a rejected membership entry has an outcome; and
 a removed device was given an upstream peer that it did not know. One fix passed only with logging on, because it called a
 function inside a `tracing` macro.
+
+Each test for the last three seeds was run with its fix removed. One passed all the same, because the relay's unflushed view
+needed the deleted file itself; it now waits for the flush.
+
+## The stall with 8 of 15 hubs
+
+The fault check saw confirmation stop on a side with 8 of 15 hubs, and blamed its own demotions. The simulator shows another
+cause. With 100 ms round trips, the leader and six others are cut off, and the network heals for 2 s after each confirmation:
+
+| Partition | 1 | 2 | 3 | 4 | 5 | 6 to 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Time to confirm, before | 1.2 s | 2.0 s | 3.4 s | 6.5 s | 12.4 s | 24.5 s |
+| After | 1.2 s | 2.0 s | 3.4 s | 6.3 s | 6.4 s | 6.3 to 6.5 s |
+
+The timeout doubled with each leadership shorter than six timeouts, so the longer it grew, the more leaderships counted as short.
+A certified checkpoint now reduces it to 6 s. A fixed limit of 6 s was rejected: a disk that needs over 12 s for a sync would never
+finish an election. The logs of the original run were not examined, so its stalls may also have had two causes that are by design:
+a demotion, or a `recovering` hub among the eight.
+
+## Catching up before an election
+
+A sole confirmer had a special delay. Two or three hubs that all lost their disks had none, and certified over what devices held.
+
+| Option | Result |
+| --- | --- |
+| No vote until the node's own certified chain is as long as its marker and its peers show | Not built. It deadlocks within the fault model, when the only certified copy is damaged and the others hold accepted copies. |
+| The candidate checks the adopted chain | Not built. Each failed adoption is a round, which raises the backoff. |
+| A `recovering` node grants a pre-vote only to an **accepted** chain that covers them | Chosen. Within the fault model some confirmer has such a chain, so only the search time is added, and only to elections that need all hubs. |
+
+A restored and rebooted hub has no evidence. Waiting for a device without a timeout is safest, but a database with one enrolled and
+lost tablet would then stop after each power cut. Devices redial a hub every second, so hubs wait 5 s, and a hub that has reached no
+member waits 30 s.
 
 ## The long run
 
@@ -87,7 +123,7 @@ function inside a `tracing` macro.
 | 779ec00 | 2,000,000 | 10,000 | 63 s | 1: the stalled leader of seed 2000982 |
 | 779ec00 with that fix | 3,000,000 | 10,000 | 60 s | 0 |
 | cba3d31 | 4,000,000 | 15,000 | 93 s | 1: seed 4011259, which passes since 72fe16f |
-| 72fe16f | 5,000,000 | 100,000 | 654 s | 3, **not fixed**, all of liveness: seeds 5037271, 5071261 and 5084952 |
+| 72fe16f | 5,000,000 | 100,000 | 654 s | 3, all of liveness: seeds 5037271, 5071261 and 5084952 |
 
 The first 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
 crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks.
@@ -95,8 +131,3 @@ The stalled leader did not appear in them, so bugs of that rarity may remain.
 
 In seed 4011259 the only confirmer rebooted without its last checkpoint in its history, and waited for a peer whose copy was damaged.
 It now counts its own accepted checkpoints.
-
-Open, with no saved write lost and no cause established:
-
-- In 5071261, one of three hubs has a full disk, and the other two, both `current`, stay in an election.
-- In 5037271 and 5084952, a device's history stays unreadable after its files were truncated.

@@ -7,7 +7,7 @@ use kumo_sim::{Defect, Property, run_seed, run_seed_with_defect};
 const REGRESSION_SEEDS: &[u64] = &[
     26, 53, 205, 342, 1097, 1666, 1791, 2375, 2890, 3593, 6645, 7178, 17663, 101_363, 103_021,
     104_324, 104_891, 110_832, 129_672, 155_747, 1_009_665, 1_035_401, 1_040_052, 2_000_982,
-    4_011_259,
+    4_011_259, 5_037_271, 5_071_261, 5_084_952,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
