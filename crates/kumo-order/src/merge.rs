@@ -106,10 +106,11 @@ impl Tournament {
 
 struct Cursor {
     range: LogRange,
-    /// The timestamp, size and unmet dependency count of the entry at `range.emitted`.
+    /// The timestamp and size of the entry at `range.emitted`.
     timestamp_ms: i64,
     byte_count: u32,
-    unmet_count: u32,
+    /// Its dependencies that are not known to be emitted, each as a cursor index and a length.
+    dependencies: Vec<(u32, u64)>,
     /// The length of this log that each blocked cursor waits for.
     waiters: BinaryHeap<Reverse<(u64, u32)>>,
 }
@@ -118,7 +119,9 @@ struct Cursor {
 pub(crate) struct Merger {
     cursors: Vec<Cursor>,
     cursor_indexes: HashMap<LogId, u32>,
-    ready: Tournament,
+    /// The next entry of each log, unless it waits. Only the smallest is known to have its dependencies
+    /// emitted: checking that last finds nearly all of them emitted, since they mostly have earlier timestamps.
+    candidates: Tournament,
     emitted_byte_count: usize,
 }
 
@@ -133,19 +136,20 @@ impl Merger {
             range,
             timestamp_ms: 0,
             byte_count: 0,
-            unmet_count: 0,
+            dependencies: Vec::new(),
             waiters: BinaryHeap::new(),
         });
         let mut merger = Self {
             cursors: cursors.collect(),
             cursor_indexes: ranges.iter().map(|range| range.log).zip(0..).collect(),
-            ready: Tournament::new(ranges.len()),
+            candidates: Tournament::new(ranges.len()),
             emitted_byte_count: 0,
         };
         for cursor_index in 0..ranges.len() {
             let key = merger.examine_next_entry(cursor_index, source)?;
-            merger.ready.set_leaf(cursor_index, key);
+            merger.candidates.set_leaf(cursor_index, key);
         }
+        merger.remove_blocked_candidates();
         Ok(merger)
     }
 
@@ -173,7 +177,7 @@ impl Merger {
     /// The sort key of the entry that [`Self::emit_next`] would return.
     #[inline]
     pub fn peek_key(&self) -> Option<SortKey> {
-        self.ready.peek_min()
+        self.candidates.peek_min()
     }
 
     /// Emits the smallest entry whose dependencies are emitted, if there is one.
@@ -192,8 +196,9 @@ impl Merger {
         self.emitted_byte_count += cursor.byte_count as usize;
         cursor.range.emitted += 1;
         let key = self.examine_next_entry(cursor_index, source)?;
-        self.ready.set_leaf(cursor_index, key);
+        self.candidates.set_leaf(cursor_index, key);
         self.wake_waiters(cursor_index);
+        self.remove_blocked_candidates();
         Ok(Some(item))
     }
 
@@ -206,14 +211,15 @@ impl Merger {
     ) -> Result<(), S::Error> {
         self.cursors[cursor_index].range.emitted += 1;
         if let Some(key) = self.examine_next_entry(cursor_index, source)? {
-            self.ready.set_leaf(cursor_index, Some(key));
+            self.candidates.set_leaf(cursor_index, Some(key));
         }
         self.wake_waiters(cursor_index);
+        self.remove_blocked_candidates();
         Ok(())
     }
 
-    /// Registers the unmet dependencies of a cursor's next entry. Returns its key if it has none.
-    #[inline]
+    /// Reads a cursor's next entry, and returns its key unless it can never be emitted.
+    #[inline(always)]
     fn examine_next_entry<S: EntrySource>(
         &mut self,
         cursor_index: usize,
@@ -227,31 +233,38 @@ impl Merger {
         let fields = Entry::parse_ordering_fields(bytes);
         let (timestamp_ms, heads) = fields.expect("`Entries` holds valid entries only");
         let byte_count = bytes.len() as u32;
-        let mut unmet_count = 0;
+        let mut dependencies = std::mem::take(&mut self.cursors[cursor_index].dependencies);
         let mut outside_heads = smallvec::SmallVec::<[Head; 4]>::new();
         for head in heads {
             let Some(&target_index) = self.cursor_indexes.get(&head.log) else {
                 outside_heads.push(head);
                 continue;
             };
-            let target = &mut self.cursors[target_index as usize];
-            if head.length > target.range.end {
+            let end = self.cursors[target_index as usize].range.end;
+            if head.length > end {
                 outside_heads.push(head);
             }
-            let length = head.length.min(target.range.end);
-            if length > target.range.emitted {
-                target.waiters.push(Reverse((length, cursor_index as u32)));
-                unmet_count += 1;
-            }
+            dependencies.push((target_index, head.length.min(end)));
         }
-        // Nothing decrements the count for such a dependency, so the log is blocked from here on.
-        let is_blocked = outside_heads
-            .iter()
-            .any(|head| !source.is_emitted_outside(*head));
         let cursor = &mut self.cursors[cursor_index];
         (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, byte_count);
-        cursor.unmet_count = unmet_count + u32::from(is_blocked);
-        Ok((cursor.unmet_count == 0).then(|| SortKey::new(timestamp_ms, cursor_index)))
+        cursor.dependencies = dependencies;
+        let is_emitted = |head: &Head| source.is_emitted_outside(*head);
+        Ok((outside_heads.iter().all(is_emitted)).then(|| SortKey::new(timestamp_ms, cursor_index)))
+    }
+
+    /// Makes the smallest candidate wait for a dependency, until there is one that has none left.
+    #[inline]
+    fn remove_blocked_candidates(&mut self) {
+        while let Some(cursor_index) = self.peek_key().map(SortKey::cursor_index)
+            && let Some((target_index, length)) = self.cursors[cursor_index].dependencies.pop()
+        {
+            let target = &mut self.cursors[target_index as usize];
+            if length > target.range.emitted {
+                target.waiters.push(Reverse((length, cursor_index as u32)));
+                self.candidates.set_leaf(cursor_index, None);
+            }
+        }
     }
 
     #[inline]
@@ -261,12 +274,9 @@ impl Merger {
             && length <= emitted
         {
             self.cursors[cursor_index].waiters.pop();
-            let waiter = &mut self.cursors[waiter_index as usize];
-            waiter.unmet_count -= 1;
-            if waiter.unmet_count == 0 {
-                let key = SortKey::new(waiter.timestamp_ms, waiter_index as usize);
-                self.ready.set_leaf(waiter_index as usize, Some(key));
-            }
+            let waiter_index = waiter_index as usize;
+            let key = SortKey::new(self.cursors[waiter_index].timestamp_ms, waiter_index);
+            self.candidates.set_leaf(waiter_index, Some(key));
         }
     }
 }

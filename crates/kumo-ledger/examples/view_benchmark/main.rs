@@ -14,6 +14,9 @@ use clap::Parser;
 use kumo_store::{DiskFileSystem, view_store::DiskViewStore};
 use kumo_view::{Step, ViewConfig, ViewHandle, ViewStores, ViewWorker};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 #[derive(Parser)]
 enum Command {
     PrepareMerge(merge::PrepareArguments),
