@@ -250,7 +250,10 @@ impl Merger {
         (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, byte_count);
         cursor.dependencies = dependencies;
         let is_emitted = |head: &Head| source.is_emitted_outside(*head);
-        Ok((outside_heads.iter().all(is_emitted)).then(|| SortKey::new(timestamp_ms, cursor_index)))
+        Ok(
+            (outside_heads.iter().all(is_emitted))
+                .then(|| SortKey::new(timestamp_ms, cursor_index)),
+        )
     }
 
     /// Makes the smallest candidate wait for a dependency, until there is one that has none left.

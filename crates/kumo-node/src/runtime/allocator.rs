@@ -1,7 +1,7 @@
-//! Returns freed memory to the operating system.
+//! The memory allocator, and the return of freed memory to the operating system.
 //!
-//! By default glibc keeps up to 64 MiB of freed memory per thread once a large batch has passed through,
-//! which left an idle device at 100 MiB. Other allocators need none of this. See `journal/views.md`.
+//! With glibc's allocator, the core thread waited up to a second for locks that the descheduled view thread
+//! held, and an idle device kept 100 MiB. See `journal/truck-merge.md`.
 
 use std::time::Duration;
 
@@ -13,21 +13,19 @@ const TRIM_DELAY: Duration = Duration::from_secs(1);
 const BUSY_TRIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the memory that other threads free.
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(30);
+/// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
+const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
 
-/// Limits the freed memory that the process's allocator keeps. A program that embeds a node may call it
-/// once at its start; it affects the whole process.
-pub fn limit_retained_memory() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    for (parameter, byte_count) in [
-        (libc::M_MMAP_THRESHOLD, 4 << 20),
-        (libc::M_TRIM_THRESHOLD, 2 << 20),
-    ] {
-        // SAFETY: `mallopt` takes two integers, and locks the allocator itself.
-        #[allow(unsafe_code)]
-        unsafe {
-            libc::mallopt(parameter, byte_count)
-        };
-    }
+/// The allocator that a node's latency and memory figures assume. A program that embeds a node can make it
+/// its `#[global_allocator]`, and then calls [`configure_allocator`] at its start.
+pub use mimalloc::MiMalloc as Allocator;
+
+/// Limits the freed memory that [`Allocator`] keeps. It affects the whole process.
+pub fn configure_allocator() {
+    mimalloc::option_set(
+        mimalloc::sys::mi_option_remap_threshold,
+        REMAP_THRESHOLD_KIB,
+    );
 }
 
 /// Decides when to release the free pages inside the heap.
@@ -64,12 +62,7 @@ impl TrimSchedule {
     pub fn trim_if_due(&mut self, now: Duration) -> Duration {
         if now >= self.deadline {
             (self.trimmed_at, self.deadline) = (now, now + MAX_TRIM_INTERVAL);
-            // SAFETY: `malloc_trim` takes an integer, and locks the allocator itself.
-            #[cfg(all(target_os = "linux", target_env = "gnu"))]
-            #[allow(unsafe_code)]
-            unsafe {
-                libc::malloc_trim(0)
-            };
+            mimalloc::collect(true);
         }
         self.deadline
     }

@@ -29,7 +29,7 @@ use kumo_view::ViewHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::allocator::limit_retained_memory;
+pub use self::allocator::{Allocator, configure_allocator};
 use self::clock::Clock;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;
