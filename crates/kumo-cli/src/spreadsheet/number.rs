@@ -1,7 +1,6 @@
 //! Whole numbers as spreadsheets format them.
 
 use anyhow::{Context, Result, bail, ensure};
-use unicode_normalization::UnicodeNormalization;
 
 /// Digit group separators that are never a decimal separator.
 const GROUP_SEPARATORS: [char; 3] = [' ', '\'', '’'];
@@ -10,7 +9,7 @@ const GROUP_SEPARATORS: [char; 3] = [' ', '\'', '’'];
 ///
 /// `1,200` and `1.200` mean different numbers in different locales, so they need `decimal_separator`.
 pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64> {
-    let normalized: String = text.nfkc().collect();
+    let normalized: String = text.chars().map(normalize_width).collect();
     let digits = normalized.strip_prefix('+').unwrap_or(&normalized);
     if let Some((mantissa, exponent)) = digits.to_lowercase().split_once("e+") {
         return read_scientific(mantissa, exponent).with_context(|| {
@@ -39,6 +38,16 @@ pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64
         _ => bail!(
             "quantity {text:?} is ambiguous; write it without separators, or pass --decimal-separator"
         ),
+    }
+}
+
+/// Maps a full-width character to its ASCII form, and any space to a plain one. NFKC would also turn a
+/// superscript, such as a footnote mark, into a digit.
+fn normalize_width(character: char) -> char {
+    match character {
+        '！'..='～' => char::from((u32::from(character) - u32::from('！')) as u8 + b'!'),
+        _ if character.is_whitespace() && !character.is_control() => ' ',
+        _ => character,
     }
 }
 
@@ -95,7 +104,9 @@ mod tests {
             "1200",
             "+1200",
             "１２００",
+            "１，２００．０",
             "1\u{a0}200",
+            "1\u{202f}200",
             "1.200E+03",
             "1200.0",
             "1200,00",
@@ -120,6 +131,11 @@ mod tests {
             ("-3", "whole"),
             ("1.2E+03", "all digits"),
             ("12 kg", "whole"),
+            ("120¹", "whole"),
+            ("10²", "whole"),
+            ("1₂", "whole"),
+            ("①", "whole"),
+            ("⒈", "whole"),
             ("", "whole"),
         ] {
             let message = parse_quantity(text, None).unwrap_err().to_string();
