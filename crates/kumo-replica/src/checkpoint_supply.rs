@@ -1,13 +1,14 @@
 //! Streaming certified checkpoints to subscribers.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
+use bytes::Bytes;
 use kumo_chain::ChainState;
 use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
     replication::{CheckpointItem, Message, Subscriber},
-    topology::{LinkId, LinkKind},
+    topology::{Lane, LinkId, LinkKind},
 };
 
 use crate::{Replica, local_logs::StoredLogs};
@@ -16,44 +17,92 @@ use crate::{Replica, local_logs::StoredLogs};
 const MESSAGE_BYTES: usize = 192 << 10;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
-/// Every message costs each device a certificate check, so a confirmer gathers small checkpoints for
-/// this long per member, unless the camp waits for one of them.
-const PACING_PER_MEMBER: Duration = Duration::from_micros(400);
+/// The fewest entries that a subscriber must store for packs to be decoded in search of them.
+const MIN_OMITTED_ENTRIES: u64 = 64;
+/// Every message costs its receiver a certificate check and wakes each of its threads. Small checkpoints
+/// are therefore gathered for this long per member, unless the subscriber waits for one of them.
+const PACING_PER_MEMBER: Duration = Duration::from_millis(2);
 const MAX_PACING: Duration = Duration::from_millis(500);
 /// The number of gathered entries that is sent at once.
 const MAX_PACED_ENTRIES: u64 = 256;
 /// The delay before history that could not be read is tried again.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// An encoded message of checkpoints.
+#[derive(Clone)]
+struct EncodedCheckpoints {
+    bytes: Bytes,
+    checkpoint_count: u64,
+    /// The confirmed length after the last one.
+    confirmed_length: u64,
+}
+
 impl Replica {
     pub(crate) fn supply_checkpoints(&mut self) {
+        // Most subscribers need the same message, which is read and encoded once.
+        let mut messages = BTreeMap::new();
         for (link, subscriber) in self.subscriptions.get_lagging_subscribers(&self.peers) {
-            if self.snapshots.is_replay_withheld(link)
-                || !self.is_due(self.get_send_time(link, &subscriber))
-            {
+            let Some(chain) = self.storage.chain() else {
+                return;
+            };
+            let awaited_count =
+                (self.exchange).count_awaited_entries(link, |log| chain.get_log_length(log));
+            let send_time = subscriber.sent_at.saturating_add(match awaited_count {
+                0 => self.compute_pacing(chain, link, &subscriber),
+                _ => Duration::ZERO,
+            });
+            if self.snapshots.is_replay_withheld(link) || !self.is_due(send_time) {
                 continue;
             }
-            let receiver = subscriber.allows_partial_packs.then_some(link);
-            let (items, sent_at) = match self.read_checkpoint_items(subscriber.next_index, receiver)
-            {
-                Ok(items) => (items, self.now()),
-                Err(error) => {
-                    tracing::error!("cannot read checkpoints for a peer: {error}");
-                    (Vec::new(), self.now() + READ_RETRY_DELAY)
-                }
-            };
-            let next_index = subscriber.next_index + items.len() as u64;
-            if !items.is_empty() {
-                self.peers.send(link, &Message::Checkpoints(items));
-            }
-            self.subscriptions
-                .record_sent(sent_at, &mut self.peers, link, next_index);
-            let is_complete = next_index == self.get_checkpoint_count();
-            match StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths) {
-                Some(logs) if is_complete => self.exchange.forget_confirmed(link, &logs),
-                _ => self.wake_at(sent_at),
-            }
+            let is_partial =
+                subscriber.allows_partial_packs && awaited_count >= MIN_OMITTED_ENTRIES;
+            let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
+            let message = messages
+                .entry((first_index, receiver))
+                .or_insert_with(|| self.encode_checkpoints(first_index, receiver));
+            self.send_checkpoints(link, subscriber, message.clone());
         }
+    }
+
+    /// Sends `message` to `subscriber`, or schedules another attempt if it could not be read.
+    fn send_checkpoints(
+        &mut self,
+        link: LinkId,
+        mut subscriber: Subscriber,
+        message: Option<EncodedCheckpoints>,
+    ) {
+        subscriber.sent_at = self.now();
+        match message {
+            Some(message) => {
+                subscriber.next_index += message.checkpoint_count;
+                subscriber.sent_length = message.confirmed_length;
+                self.peers.send_encoded(link, Lane::Bulk, message.bytes);
+            }
+            None => subscriber.sent_at += READ_RETRY_DELAY,
+        }
+        self.subscriptions
+            .record_sent(&mut self.peers, link, subscriber);
+        let is_complete = subscriber.next_index == self.get_checkpoint_count();
+        match StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths) {
+            Some(logs) if is_complete => self.exchange.forget_confirmed(link, &logs),
+            _ => self.wake_at(subscriber.sent_at),
+        }
+    }
+
+    fn encode_checkpoints(
+        &self,
+        first_index: u64,
+        receiver: Option<LinkId>,
+    ) -> Option<EncodedCheckpoints> {
+        let items = self
+            .read_checkpoint_items(first_index, receiver)
+            .inspect_err(|error| tracing::error!("cannot read checkpoints for a peer: {error}"))
+            .ok()?;
+        Some(EncodedCheckpoints {
+            checkpoint_count: items.len() as u64,
+            confirmed_length: items.last()?.checkpoint.confirmed_length,
+            bytes: Message::Checkpoints(items).encode(),
+        })
     }
 
     /// Reads one message of checkpoints from `first_index` on. With a `receiver`, packs may omit the
@@ -91,32 +140,45 @@ impl Replica {
         Ok(items)
     }
 
-    fn get_send_time(&self, link: LinkId, subscriber: &Subscriber) -> Duration {
-        let is_camp = self
+    /// The time between two messages to a subscriber that waits for none of their entries. Behind
+    /// queued data it is unlimited, so that a slow link carries few certificates.
+    fn compute_pacing(
+        &self,
+        chain: &ChainState,
+        link: LinkId,
+        subscriber: &Subscriber,
+    ) -> Duration {
+        let entry_count = chain
+            .confirmed_length()
+            .saturating_sub(subscriber.sent_length);
+        // A new subscriber has been sent nothing, and is served at once.
+        let is_paced = subscriber.sent_length > 0 && entry_count < MAX_PACED_ENTRIES;
+        match self
             .peers
             .get(link)
-            .is_some_and(|peer| peer.kind != LinkKind::Mesh);
-        let is_paced = is_camp
-            && self.confirmation.is_confirmer()
-            && !self.exchange.is_awaiting_confirmation(link);
-        let pacing = self.storage.chain().filter(|_| is_paced).and_then(|chain| {
-            let sent = self
-                .storage
-                .history()
-                .read_header(subscriber.next_index.checked_sub(1)?);
-            let entry_count = chain.confirmed_length() - sent.ok()?.0.confirmed_length;
-            (entry_count < MAX_PACED_ENTRIES).then(|| compute_pacing(chain))
-        });
-        subscriber.sent_at + pacing.unwrap_or_default()
+            .filter(|peer| is_paced && peer.kind != LinkKind::Mesh)
+        {
+            None => Duration::ZERO,
+            Some(peer) if !peer.is_drained() => Duration::MAX,
+            Some(_) => {
+                (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING)
+            }
+        }
     }
 
     /// Encodes the pack without the logs that the peer of `link` stores, if that removes most of it.
-    fn encode_partial_pack(&self, link: LinkId, record: &HistoryRecord) -> Option<bytes::Bytes> {
+    fn encode_partial_pack(&self, link: LinkId, record: &HistoryRecord) -> Option<Bytes> {
         let is_known = |log, length| self.exchange.get_known_length(link, &log) >= length;
-        let mut updates = record.checkpoint.logs.iter();
-        if record.pack.len() < MIN_PARTIAL_PACK_BYTES || !updates.any(|u| is_known(u.log, u.length))
-        {
+        let updates = &record.checkpoint.logs;
+        let known_count = updates
+            .iter()
+            .filter(|update| is_known(update.log, update.length))
+            .count();
+        if record.pack.len() < MIN_PARTIAL_PACK_BYTES || known_count == 0 {
             return None;
+        }
+        if known_count == updates.len() {
+            return Some(pack::encode(&[]).bytes);
         }
         let count_bytes = |slices: &[kumo_log::Slice]| -> usize {
             slices.iter().map(|slice| slice.entries.byte_count()).sum()
@@ -126,10 +188,6 @@ impl Replica {
         slices.retain(|slice| !is_known(slice.log, slice.end()));
         (count_bytes(&slices) <= full_byte_count / 2).then(|| pack::encode(&slices).bytes)
     }
-}
-
-fn compute_pacing(chain: &ChainState) -> Duration {
-    (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING)
 }
 
 fn estimate_header_bytes(record: &HistoryRecord) -> usize {

@@ -3,7 +3,7 @@
 use std::{
     io::{self, IoSlice},
     net::{IpAddr, Ipv4Addr, SocketAddr},
-    pin::Pin,
+    pin::{Pin, pin},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -12,9 +12,10 @@ use std::{
     time::Duration,
 };
 
+use bytes::{Buf, BytesMut};
 use kumo_sync::topology::Address;
 use tokio::{
-    io::{AsyncRead, AsyncWrite, ReadBuf},
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::{TcpListener, TcpSocket, TcpStream, lookup_host},
     task::JoinSet,
     time::{Instant, sleep, timeout},
@@ -25,6 +26,8 @@ const LISTEN_BACKLOG: u32 = 1024;
 const SYN_RESTART_INTERVAL: Duration = Duration::from_secs(4);
 /// The most addresses of one host name that are tried, all at once.
 const MAX_RESOLVED_ADDRESSES: usize = 4;
+/// The size of a read during a bulk transfer. TLS itself asks for only 4 KiB per system call.
+const READ_AHEAD_BYTES: usize = 64 << 10;
 
 /// The bytes that passed through all sockets of a transport.
 #[derive(Debug, Default)]
@@ -38,6 +41,10 @@ pub(crate) struct ByteCounters {
 pub(crate) struct Socket {
     stream: TcpStream,
     counters: Arc<ByteCounters>,
+    /// Bytes that were read ahead. It has no allocation while the link is idle.
+    read_ahead: BytesMut,
+    /// Whether the last read filled the caller's buffer, so that more data is likely to wait.
+    is_streaming: bool,
     pub local_address: SocketAddr,
     pub remote_address: SocketAddr,
     pub opened_at: Instant,
@@ -54,9 +61,20 @@ impl Socket {
             remote_address: stream.peer_addr()?,
             stream,
             counters,
+            read_ahead: BytesMut::new(),
+            is_streaming: false,
             opened_at: now,
             last_read_at: now,
         })
+    }
+
+    fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
+        self.read_ahead.reserve(READ_AHEAD_BYTES);
+        let result = pin!(self.stream.read_buf(&mut self.read_ahead)).poll(context);
+        if result.is_pending() {
+            (self.read_ahead, self.is_streaming) = (BytesMut::new(), false);
+        }
+        result
     }
 }
 
@@ -168,7 +186,17 @@ impl AsyncRead for Socket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let previous_length = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        if self.read_ahead.is_empty() && self.is_streaming {
+            ready!(self.poll_read_ahead(context))?;
+        }
+        if self.read_ahead.is_empty() {
+            ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+            self.is_streaming = buffer.remaining() == 0;
+        } else {
+            let byte_count = self.read_ahead.len().min(buffer.remaining());
+            buffer.put_slice(&self.read_ahead[..byte_count]);
+            self.read_ahead.advance(byte_count);
+        }
         let byte_count = (buffer.filled().len() - previous_length) as u64;
         self.counters
             .received

@@ -76,6 +76,11 @@ impl Peer {
         self.queued_bulk_bytes < BULK_WINDOW_BYTES
     }
 
+    /// Whether every bulk message for the peer has left the queue.
+    pub fn is_drained(&self) -> bool {
+        self.queued_bulk_bytes == 0
+    }
+
     /// Whether a reply of bounded size may be queued, even behind a full window of other bulk data.
     pub fn has_reply_capacity(&self) -> bool {
         self.queued_bulk_bytes < MAX_QUEUED_REPLY_BYTES

@@ -24,6 +24,8 @@ pub struct Subscriber {
     pub allows_partial_packs: bool,
     /// When checkpoints were last sent.
     pub sent_at: Duration,
+    /// The confirmed length after the last of them.
+    pub sent_length: u64,
 }
 
 /// The subscriptions of one node, in both directions.
@@ -63,6 +65,7 @@ impl Subscriptions {
             next_index: first_index,
             allows_partial_packs,
             sent_at: Duration::ZERO,
+            sent_length: 0,
         };
         self.subscribers.insert(link, subscriber);
         peers.raise_checkpoint_count(link, first_index);
@@ -110,13 +113,13 @@ impl Subscriptions {
         self.subscribers.iter().filter_map(select).collect()
     }
 
-    /// Records that the checkpoints below `next_index` were sent on `link`.
-    pub fn record_sent(&mut self, now: Duration, peers: &mut Peers, link: LinkId, next_index: u64) {
+    /// Records that checkpoints were sent on `link`, which left its subscription in the state `sent`.
+    pub fn record_sent(&mut self, peers: &mut Peers, link: LinkId, sent: Subscriber) {
         if let (Some(subscriber), Some(peer)) =
             (self.subscribers.get_mut(&link), peers.get_mut(link))
         {
-            (subscriber.next_index, subscriber.sent_at) = (next_index, now);
-            peer.reported_count = peer.reported_count.max(next_index);
+            *subscriber = sent;
+            peer.reported_count = peer.reported_count.max(sent.next_index);
         }
     }
 

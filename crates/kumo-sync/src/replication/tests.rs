@@ -215,6 +215,21 @@ fn route_to_a_lost_majority_ends_in_a_cycle_of_links() {
 }
 
 #[test]
+fn peer_awaits_only_its_own_entries_once_they_are_confirmed() {
+    let mut network = Network::new(3, &[(1, 0), (2, 0)]);
+    network.nodes[0].has_majority = true;
+    network.nodes[1].logs.0.insert(LOG, 1000);
+    network.run_until_idle();
+    let exchange = &network.nodes[0].exchange;
+    let count_awaited = |link, length| exchange.count_awaited_entries(LinkId(link), |_| length);
+    assert_eq!(
+        [0, 300, 5000].map(|length| count_awaited(1, length)),
+        [0, 300, 1000]
+    );
+    assert_eq!(count_awaited(2, 1000), 0);
+}
+
+#[test]
 fn refused_batches_are_requested_again() {
     let mut network = Network::new(2, &[(1, 0)]);
     network.nodes[1].logs.0.insert(LOG, 250);

@@ -90,10 +90,16 @@ impl Liveness {
             return self.last_sent_at + ACTIVE_PING_DELAY;
         }
         let heartbeat_time = self.last_sent_at + self.interval;
-        match self.is_active && self.pinged_at.is_none() {
-            true => heartbeat_time.min(self.last_heard_at + ACTIVE_PING_DELAY),
-            false => heartbeat_time,
-        }
+        // An end that keeps sending attaches the ping to its data, which wakes the peer only once.
+        let active_time = self
+            .get_active_ping_time()
+            .map(|time| time.max(self.last_sent_at + ACTIVE_PING_DELAY));
+        heartbeat_time.min(active_time.unwrap_or(Duration::MAX))
+    }
+
+    /// From when data that is sent takes a ping with it, because the peer has been silent.
+    pub fn get_active_ping_time(&self) -> Option<Duration> {
+        (self.is_active && self.pinged_at.is_none()).then(|| self.last_heard_at + ACTIVE_PING_DELAY)
     }
 
     /// When the peer has failed if no byte arrives until then.
@@ -126,6 +132,17 @@ mod tests {
         liveness.record_round_trip(30 * SECOND, SECOND / 2, false);
         liveness.record_ping(SECOND);
         assert_eq!(liveness.get_failure_time(), 12 * SECOND);
+    }
+
+    #[test]
+    fn sender_attaches_its_ping_to_data_or_sends_it_after_a_pause() {
+        let mut liveness = Liveness::new(3 * SECOND, Duration::ZERO);
+        liveness.record_message();
+        liveness.record_sent(SECOND / 2);
+        assert_eq!(liveness.get_active_ping_time(), Some(ACTIVE_PING_DELAY));
+        assert_eq!(liveness.get_ping_time(true), SECOND / 2 + ACTIVE_PING_DELAY);
+        liveness.record_ping(SECOND);
+        assert_eq!(liveness.get_active_ping_time(), None);
     }
 
     #[test]

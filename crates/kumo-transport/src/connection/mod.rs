@@ -410,6 +410,10 @@ impl Connection {
         }
         let now = self.started_at.elapsed();
         self.liveness.record_sent(now);
+        self.is_ping_needed |= self
+            .liveness
+            .get_active_ping_time()
+            .is_some_and(|time| time <= now);
         if std::mem::take(&mut self.is_ping_needed) {
             let interval_ms = self.liveness.interval.as_millis() as u16;
             Frame::Ping { interval_ms }.encode(&mut self.output);

@@ -121,6 +121,16 @@ impl Progress {
             .zip(self.backlog_counts.iter().copied())
     }
 
+    /// Returns the most entries of the truck in one checkpoint.
+    pub(super) fn compute_largest_checkpoint(&self) -> u64 {
+        let previous_counts = [&0].into_iter().chain(&self.backlog_counts);
+        let pairs = self.backlog_counts.iter().zip(previous_counts);
+        pairs
+            .map(|(count, previous_count)| count - previous_count)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Returns the longest time without a checkpoint between `start` and `end`, in seconds.
     pub(super) fn compute_longest_pause(&self, start: Instant, end: Instant) -> f64 {
         let times = self

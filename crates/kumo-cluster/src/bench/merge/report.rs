@@ -33,6 +33,7 @@ pub(super) struct MergeReport {
     hub_seconds_max: f64,
     longest_confirmation_pause_seconds: f64,
     checkpoint_count: usize,
+    largest_checkpoint_operations: u64,
     #[serde(flatten)]
     costs: Costs,
     #[serde(flatten)]
@@ -217,6 +218,7 @@ impl Benchmark {
                 .list_checkpoints()
                 .filter(|(time, _)| (measurement.heal_time..end).contains(time))
                 .count(),
+            largest_checkpoint_operations: measurement.progress.compute_largest_checkpoint(),
             costs: self.summarize_costs(setup, measurement, &hubs),
             latencies: measurement.summarize_latencies(end),
             truck_link: self.summarize_truck_link(measurement),
@@ -354,8 +356,10 @@ impl fmt::Display for MergeReport {
             (
                 "Checkpoints",
                 format!(
-                    "{}, longest pause {:.2} s",
-                    self.checkpoint_count, self.longest_confirmation_pause_seconds
+                    "{}, with up to {} of the operations, longest pause {:.2} s",
+                    self.checkpoint_count,
+                    self.largest_checkpoint_operations,
+                    self.longest_confirmation_pause_seconds
                 ),
             ),
             (

@@ -97,7 +97,7 @@ impl EntryExchange {
         let Some(state) = session.get_log(head.log) else {
             return;
         };
-        state.known_length = state.known_length.max(head.length);
+        state.record_stored(&(head.length.saturating_sub(1)..head.length));
         if !is_stored && head.length > state.offer.end {
             let range = LogRange {
                 log: head.log,

@@ -133,11 +133,23 @@ impl EntryExchange {
         }
     }
 
-    /// Whether the peer of `link` is known to have an entry that it has not seen confirmed.
-    pub fn is_awaiting_confirmation(&self, link: LinkId) -> bool {
-        self.sessions
+    /// The entries that are confirmed here, and that the peer of `link` stores without knowing that. A
+    /// log's first push counts as one entry.
+    pub fn count_awaited_entries(
+        &self,
+        link: LinkId,
+        get_confirmed_length: impl Fn(&LogId) -> u64,
+    ) -> u64 {
+        let logs = self
+            .sessions
             .get(&link)
-            .is_some_and(|session| !session.logs.is_empty())
+            .into_iter()
+            .flat_map(|session| &session.logs);
+        logs.filter_map(|(log, state)| {
+            let end = get_confirmed_length(log).min(state.known_length);
+            end.checked_sub(state.first_awaited_index?)
+        })
+        .fold(0, u64::saturating_add)
     }
 
     /// Forgets what the peer of `link` has of logs that are now wholly confirmed.
@@ -154,7 +166,11 @@ impl EntryExchange {
         logs.retain(|log, state| {
             let is_open = local.get_first_missing(log).is_some();
             let length = state.known_length.max(state.announced_length);
-            is_open && length > local.get_available(log).start
+            let confirmed_length = local.get_available(log).start;
+            state.first_awaited_index = state
+                .first_awaited_index
+                .map(|index| index.max(confirmed_length));
+            is_open && length > confirmed_length
         });
         missing.retain(|log, _| logs.contains_key(log));
         pending.retain(|log, _| logs.contains_key(log));

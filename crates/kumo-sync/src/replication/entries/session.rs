@@ -22,6 +22,19 @@ pub(super) struct PeerLog {
     pub announced_length: u64,
     /// What the peer can supply.
     pub offer: Range<u64>,
+    /// The first entry that the peer is known to store, and has not been sent as confirmed.
+    pub first_awaited_index: Option<u64>,
+}
+
+impl PeerLog {
+    /// Records that the peer stores `indexes` as unconfirmed entries.
+    pub fn record_stored(&mut self, indexes: &Range<u64>) {
+        self.known_length = self.known_length.max(indexes.end);
+        if !indexes.is_empty() {
+            let first_index = self.first_awaited_index.unwrap_or(indexes.start);
+            self.first_awaited_index = Some(first_index.min(indexes.start));
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -60,7 +73,7 @@ impl Session {
         let Some(state) = self.get_log(range.log) else {
             return;
         };
-        state.known_length = state.known_length.max(range.indexes.end);
+        state.record_stored(&range.indexes);
         state.offer = range.indexes;
         self.missing.entry(range.log).or_insert(due_at);
         self.request_at = self.request_at.min(due_at);
@@ -68,7 +81,7 @@ impl Session {
 
     pub fn queue_range(&mut self, log: LogId, indexes: Range<u64>) {
         let state = self.logs.entry(log).or_default();
-        state.known_length = state.known_length.max(indexes.end);
+        state.record_stored(&indexes);
         state.announced_length = state.announced_length.max(indexes.end);
         let pending = self.pending.entry(log).or_insert(indexes.clone());
         *pending = pending.start.min(indexes.start)..pending.end.max(indexes.end);
