@@ -10,6 +10,9 @@ use kumo_sync::replication::{LocalLogs, Message};
 
 use crate::{Replica, Reply, RequestError, local_logs::StoredLogs};
 
+/// The entry bytes in one batch of a bundle. Larger batches compress better.
+const BATCH_BYTES: usize = 2 << 20;
+
 /// The bytes from which a page of an export takes no further record.
 const PAGE_BYTES: usize = 1 << 20;
 
@@ -57,7 +60,7 @@ impl Replica {
                         .map(|log| (log, logs.get_available(&log)))
                         .collect()
                 });
-                match logs.take_batch(pending) {
+                match logs.take_batch(pending, BATCH_BYTES) {
                     Some(batch) => Message::Batch(batch),
                     None => {
                         return Ok(Reply::Records {

@@ -8,9 +8,6 @@ use kumo_order::Graph;
 use kumo_store::Storage;
 use kumo_sync::replication::LocalLogs;
 
-/// The entry bytes of a batch that is encoded for a peer. Larger batches compress better.
-const BATCH_BYTES: usize = 2 << 20;
-
 pub(crate) struct StoredLogs<'a> {
     pub graph: &'a mut Graph,
     /// Limits this process's own logs, whose entries are sent only once they are durable.
@@ -55,8 +52,12 @@ impl LocalLogs for StoredLogs<'_> {
         (!is_closed).then(|| self.graph.get_stored_length(log))
     }
 
-    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>) -> Option<Bytes> {
-        let batch = self.graph.next_batch(pending, BATCH_BYTES);
+    fn take_batch(
+        &mut self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+    ) -> Option<Bytes> {
+        let batch = self.graph.next_batch(pending, max_bytes);
         batch
             .inspect_err(|error| tracing::error!("cannot read entries for a peer: {error}"))
             .ok()?

@@ -40,6 +40,8 @@ struct RequestedRun {
     slot: LogSlot,
     indexes: Range<u64>,
     byte_count: usize,
+    /// The index of the stored run in its batch.
+    run_index: u32,
 }
 
 /// Each log's next requested entry and the end of its request, by the batch of that entry.
@@ -49,14 +51,15 @@ impl Graph {
     /// Encodes the earliest-arrived runs of `pending`, and removes them from it.
     ///
     /// Entries that are confirmed or not stored are removed too. No run is added once the entries have
-    /// `max_bytes`, but a large batch that is mostly requested is returned as it is. A run cannot be
+    /// `max_bytes`, but a batch of up to twice that size that is mostly requested is returned as it is.
+    /// A larger one is divided by the timestamps of its runs. A run cannot be
     /// trimmed at its end, so it may exceed its range.
     pub fn next_batch(
         &mut self,
         pending: &mut BTreeMap<LogId, Range<u64>>,
         max_bytes: usize,
     ) -> Result<Option<Bytes>, LoadError> {
-        let (selection, reused_batch) = self.select_runs(pending, max_bytes);
+        let (selection, reused_batch) = self.select_runs(pending, max_bytes)?;
         if selection.is_empty() {
             return Ok(None);
         }
@@ -78,18 +81,24 @@ impl Graph {
         &self,
         pending: &mut BTreeMap<LogId, Range<u64>>,
         max_bytes: usize,
-    ) -> (Selection, Option<Arc<StoredBatch>>) {
+    ) -> Result<(Selection, Option<Arc<StoredBatch>>), LoadError> {
         let max_bytes = max_bytes.clamp(1, MAX_BATCH_BYTES - MAX_RUN_BYTES);
         let mut queue = self.build_request_queue(pending);
         let mut selection = Selection::new();
         let (mut byte_count, mut entry_count) = (0, 0);
-        while let Some((batch, runs)) = self.pop_requested_batch(&mut queue) {
+        while let Some((batch, mut runs)) = self.pop_requested_batch(&mut queue) {
             let count_entries = |run: &RequestedRun| run.indexes.end - run.indexes.start;
             let requested_count: u64 = runs.iter().map(count_entries).sum();
-            let is_reused = batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
+            let requested_bytes: usize = runs.iter().map(|run| run.byte_count).sum();
+            let is_divided = runs.len() > 1 && requested_bytes > 2 * max_bytes;
+            let is_reused = !is_divided
+                && batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
                 && requested_count * 4 >= batch.entry_count * 3;
             if is_reused && !selection.is_empty() {
                 break;
+            }
+            if !is_reused && runs.len() > 1 && byte_count + requested_bytes > max_bytes {
+                runs = sort_by_time(&batch, runs)?;
             }
             for run in runs {
                 // Merging leaves one run per log, and two more per full merged run.
@@ -97,7 +106,7 @@ impl Graph {
                     || entry_count + count_entries(&run) > MAX_BATCH_ENTRIES as u64
                     || selection.len() >= MAX_BATCH_RUNS * 3 / 4;
                 if is_full && !is_reused {
-                    return (selection, None);
+                    return Ok((selection, None));
                 }
                 byte_count += run.byte_count;
                 entry_count += count_entries(&run);
@@ -105,10 +114,10 @@ impl Graph {
                 selected.or_insert((run.slot, run.indexes.clone())).1.end = run.indexes.end;
             }
             if is_reused {
-                return (selection, Some(batch));
+                return Ok((selection, Some(batch)));
             }
         }
-        (selection, None)
+        Ok((selection, None))
     }
 
     /// Restricts `pending` to unconfirmed stored entries, and queues it.
@@ -148,6 +157,7 @@ impl Graph {
                 slot,
                 indexes: start..run_end,
                 byte_count: run.byte_count as usize,
+                run_index: run.run_index,
             });
             if run_end < end {
                 let next_batch_id = tail.get_run(run_end).1.batch.id;
@@ -177,6 +187,34 @@ impl Graph {
         }
         Ok(bytes)
     }
+}
+
+/// Sorts `runs` of `batch`, which are grouped by log, by when each began, and keeps the order of each log.
+///
+/// A block has the runs of one log after those of another. In that order, no entry of a prefix could be
+/// held before the last log arrived. Wrong clocks only bring that delay back.
+fn sort_by_time(
+    batch: &StoredBatch,
+    runs: Vec<RequestedRun>,
+) -> Result<Vec<RequestedRun>, LoadError> {
+    let mut timed_runs: Vec<(i64, RequestedRun)> = Vec::with_capacity(runs.len());
+    for run in runs {
+        let timestamp_ms = batch
+            .load_run(run.run_index)?
+            .slice
+            .entries
+            .get(0)
+            .timestamp_ms;
+        let previous = timed_runs
+            .last()
+            .filter(|(_, previous)| previous.log == run.log);
+        timed_runs.push((
+            previous.map_or(timestamp_ms, |(time, _)| timestamp_ms.max(*time)),
+            run,
+        ));
+    }
+    timed_runs.sort_by_key(|(time, _)| *time);
+    Ok(timed_runs.into_iter().map(|(_, run)| run).collect())
 }
 
 /// Appends consecutive `runs` of one log to `output`, joined under as few signatures as limits allow.

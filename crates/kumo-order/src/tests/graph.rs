@@ -285,6 +285,31 @@ fn large_batch_is_relayed_as_it_arrived_and_small_runs_are_merged() {
     );
 }
 
+#[test]
+fn large_block_is_sent_in_parts_that_the_receiver_can_mostly_hold() {
+    let mut fleet = Fleet::new(3, 1);
+    for round in 0..8 {
+        for (writer, reader) in [(1, 2), (2, 1)] {
+            fleet.write(writer, &[round; 1000]);
+            fleet.send_all(writer, reader);
+        }
+    }
+    fleet.nodes[1].spill(|_| {});
+    let mut pending = BTreeMap::from([1, 2].map(|index| (fleet.nodes[index].log(), 0..u64::MAX)));
+    let mut batch_count = 0;
+    while let Some(bytes) = fleet.nodes[1]
+        .graph
+        .next_batch(&mut pending, 30_000)
+        .unwrap()
+    {
+        fleet.nodes[0].insert(Batch::decode(bytes).unwrap());
+        assert!(fleet.nodes[0].graph.counts().staged <= 1000);
+        batch_count += 1;
+    }
+    assert!(batch_count >= 4, "batch_count is {batch_count}");
+    assert_eq!(fleet.nodes[0].graph.counts().held, 16_000);
+}
+
 /// A recursive traversal overflows a test thread's stack at this depth.
 #[test]
 fn chain_of_170_000_anchors_is_ordered_and_confirmed() {

@@ -29,7 +29,7 @@ impl LocalLogs for Lengths {
         Some(self.get_available(log).end)
     }
 
-    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>) -> Option<Bytes> {
+    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>, _: usize) -> Option<Bytes> {
         let (log, indexes) = pending.pop_first()?;
         let end = indexes.end.min(indexes.start + 100);
         pending.extend((end < indexes.end).then_some((log, end..indexes.end)));

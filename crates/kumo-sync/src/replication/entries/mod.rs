@@ -29,8 +29,13 @@ pub trait LocalLogs {
     fn get_anchored_length(&self, log: &LogId) -> u64;
     /// The index of the first entry of `log` that is not stored, unless the log takes no more.
     fn get_first_missing(&self, log: &LogId) -> Option<u64>;
-    /// Encodes the next batch of `pending`, and removes what it covers or what cannot be sent.
-    fn take_batch(&mut self, pending: &mut BTreeMap<LogId, Range<u64>>) -> Option<Bytes>;
+    /// Encodes the next batch of `pending`, with about `max_bytes` of entries at most. Removes what it
+    /// covers or what cannot be sent.
+    fn take_batch(
+        &mut self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+    ) -> Option<Bytes>;
 }
 
 /// The state of the entry exchange with every peer.

@@ -17,6 +17,14 @@ const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
 /// The longest time for which a stream of entries is gathered on a link that leads away from the
 /// confirmers. Every receiver pays one signature check per log and push.
 const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
+/// The entry bytes of a batch between confirmers or away from them. Larger batches compress better.
+const BATCH_BYTES: usize = 3 << 20;
+/// The entry bytes of a batch towards the confirmers. It becomes a checkpoint, which every camp must
+/// download before it learns of a later confirmation.
+const UPLOAD_BATCH_BYTES: usize = 1 << 20;
+/// The first batch on a link to a confirmer. Each further one is twice as large, so a link that works for
+/// only seconds at a time completes some.
+const FIRST_UPLINK_BATCH_BYTES: usize = 128 << 10;
 
 impl EntryExchange {
     /// Queues the entries that a member asked for.
@@ -139,10 +147,12 @@ impl EntryExchange {
             return;
         };
         while !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity) {
-            match local.take_batch(&mut session.pending) {
+            let max_bytes = compute_batch_bytes(peers, link, session.full_batch_count);
+            match local.take_batch(&mut session.pending, max_bytes) {
                 Some(batch) => peers.send(link, &Message::Batch(batch)),
                 None => session.pending.clear(),
             }
+            session.full_batch_count += u64::from(!session.pending.is_empty());
         }
         if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
             let describe = |log| LogRange {
@@ -152,6 +162,16 @@ impl EntryExchange {
             let ranges = logs.into_iter().map(describe).collect();
             peers.send(link, &Message::WantCompleted { sequence, ranges });
         }
+    }
+}
+
+fn compute_batch_bytes(peers: &Peers, link: LinkId, full_batch_count: u64) -> usize {
+    if !peers.is_upward(link) {
+        return BATCH_BYTES;
+    }
+    match peers.local_status().quorum_distance {
+        Some(1) => (FIRST_UPLINK_BATCH_BYTES << full_batch_count.min(8)).min(UPLOAD_BATCH_BYTES),
+        _ => UPLOAD_BATCH_BYTES,
     }
 }
 

@@ -53,6 +53,8 @@ pub(super) struct Session {
     pub announce_at: Duration,
     /// Entries to send.
     pub pending: BTreeMap<LogId, Range<u64>>,
+    /// The batches that were sent and left more entries pending.
+    pub full_batch_count: u64,
     /// The peer's newest `Want`, and the logs of those not yet completed.
     pub open_want: Option<(u64, BTreeSet<LogId>)>,
     /// Logs to ask the peer for, and when.
