@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use kumo_log::LogId;
 
-use self::{fetching::Request, session::Session};
+use self::{fetching::Request, sending::UplinkBatchSize, session::Session};
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
 
@@ -45,6 +45,7 @@ pub struct EntryExchange {
     requests: BTreeMap<LogId, Request>,
     /// Whether this node is a confirmer, which sends its camps whole anchored segments only.
     is_confirmer: bool,
+    uplink_batch_size: UplinkBatchSize,
 }
 
 impl EntryExchange {
@@ -60,7 +61,13 @@ impl EntryExchange {
 
     /// Forgets a closed link. What was requested there is requested elsewhere.
     pub fn remove_link(&mut self, link: LinkId) {
-        self.sessions.remove(&link);
+        if self
+            .sessions
+            .remove(&link)
+            .is_some_and(|session| session.has_uploaded)
+        {
+            self.uplink_batch_size.record_lost_link();
+        }
         self.requests.retain(|_, request| request.link != link);
         self.recheck_offers();
     }

@@ -22,9 +22,30 @@ const BATCH_BYTES: usize = 3 << 20;
 /// The entry bytes of a batch towards the confirmers. It becomes a checkpoint, which every camp must
 /// download before it learns of a later confirmation.
 const UPLOAD_BATCH_BYTES: usize = 1 << 20;
-/// The first batch on a link to a confirmer. Each further one is twice as large, so a link that works for
-/// only seconds at a time completes some.
-const FIRST_UPLINK_BATCH_BYTES: usize = 128 << 10;
+/// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
+/// leads to another confirmer, so a link that works for seconds at a time needs small ones.
+const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
+
+/// The entry bytes of the next batch on a link to a confirmer.
+#[derive(Debug)]
+pub(super) struct UplinkBatchSize(usize);
+
+impl Default for UplinkBatchSize {
+    /// It starts smaller, so that the windows of the camps' links grow with the checkpoints.
+    fn default() -> Self {
+        Self(UPLOAD_BATCH_BYTES / 2)
+    }
+}
+
+impl UplinkBatchSize {
+    pub fn record_lost_link(&mut self) {
+        self.0 = MIN_UPLINK_BATCH_BYTES;
+    }
+
+    fn record_full_batch(&mut self) {
+        self.0 = (self.0 + self.0 / 4).min(UPLOAD_BATCH_BYTES);
+    }
+}
 
 impl EntryExchange {
     /// Queues the entries that a member asked for.
@@ -147,12 +168,21 @@ impl EntryExchange {
             return;
         };
         while !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity) {
-            let max_bytes = compute_batch_bytes(peers, link, session.full_batch_count);
+            let is_uplink =
+                peers.route() == Some(link) && peers.local_status().quorum_distance == Some(1);
+            let max_bytes = match peers.is_upward(link) {
+                true if is_uplink => self.uplink_batch_size.0,
+                true => UPLOAD_BATCH_BYTES,
+                false => BATCH_BYTES,
+            };
             match local.take_batch(&mut session.pending, max_bytes) {
                 Some(batch) => peers.send(link, &Message::Batch(batch)),
                 None => session.pending.clear(),
             }
-            session.full_batch_count += u64::from(!session.pending.is_empty());
+            if is_uplink && !session.pending.is_empty() {
+                session.has_uploaded = true;
+                self.uplink_batch_size.record_full_batch();
+            }
         }
         if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
             let describe = |log| LogRange {
@@ -162,16 +192,6 @@ impl EntryExchange {
             let ranges = logs.into_iter().map(describe).collect();
             peers.send(link, &Message::WantCompleted { sequence, ranges });
         }
-    }
-}
-
-fn compute_batch_bytes(peers: &Peers, link: LinkId, full_batch_count: u64) -> usize {
-    if !peers.is_upward(link) {
-        return BATCH_BYTES;
-    }
-    match peers.local_status().quorum_distance {
-        Some(1) => (FIRST_UPLINK_BATCH_BYTES << full_batch_count.min(8)).min(UPLOAD_BATCH_BYTES),
-        _ => UPLOAD_BATCH_BYTES,
     }
 }
 

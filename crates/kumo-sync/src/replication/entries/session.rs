@@ -53,8 +53,8 @@ pub(super) struct Session {
     pub announce_at: Duration,
     /// Entries to send.
     pub pending: BTreeMap<LogId, Range<u64>>,
-    /// The batches that were sent and left more entries pending.
-    pub full_batch_count: u64,
+    /// Whether this node has sent a backlog of several batches to a confirmer on this link.
+    pub has_uploaded: bool,
     /// The peer's newest `Want`, and the logs of those not yet completed.
     pub open_want: Option<(u64, BTreeSet<LogId>)>,
     /// Logs to ask the peer for, and when.
