@@ -26,6 +26,7 @@ enum Command {
 }
 
 fn main() -> Result<()> {
+    mimalloc::option_set(mimalloc::sys::mi_option_remap_threshold, 256);
     match Command::parse() {
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),

@@ -18,7 +18,7 @@ use super::ingestion::PageIngestion;
 use super::pages::{Pages, get_generation_start};
 use super::{Ingestion, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError};
 
-const DEFAULT_PAGE_BYTES: usize = 4096;
+const DEFAULT_PAGE_BYTES: usize = 8192;
 /// The operating system caches the files, and the view engine keeps hot rows.
 const CACHE_BYTES: u64 = 256 << 10;
 const TABLE_BYTES: u64 = 8 << 20;
