@@ -84,7 +84,8 @@ stand at any time. No violation was found.
 These searches restrict each candidate to one other confirmer, make syncs immediate and deliver no certificate announcements.
 Without the restrictions, one election and one write already had 203,851 states, because real code keeps retransmission state that
 a model would omit. The unrestricted system, with crashes between sync, marker and send, is covered only by random walks (3 million states, once). Epoch
-changes and 5 confirmers are covered only by the seeded fault runs: 1,500 seeds for each of four cluster shapes passed once. The two
-large searches and those seeds ran before the last two fixes above.
+changes and 5 confirmers are covered only by the seeded fault runs: 1,500 seeds for each of four cluster shapes passed once. Those
+seeds ran before the last two fixes above. The searches and walks were repeated on 896c096, with `Resign` and the pre-vote's chain size:
+8,353,801 and 92,105,329 states, and no violation, in 10 minutes on 4 cores.
 
 With one write no two chains can conflict, so the checker also requires that a leader adopts whatever a lower ballot certifies.

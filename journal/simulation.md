@@ -72,6 +72,7 @@ guard the bugs marked with an asterisk.
 | 5037271* | Damaged history never repaired on a device | Its relay had lost the same file and took it for pruned, although no snapshot existed. A device now refetches whatever no snapshot replaces. |
 | 5084952* | The same | It kept the damage because a removed peer had the range, and never asked that peer. One function now answers both questions. |
 | scripted* | **Lost checkpoints certified over** (beyond the fault model) | A wiped hub took the zero count that a peer reports to non-members for its catch-up target. That status now says `catching up`. A wiped founder also forgot its wipe at the next reboot. |
+| 6400432*, 6405837 | A new database waiting for `trust-disk` | Exposed by that fix: a founder that lost power before its first sync looked wiped, and the false target had released it. It now syncs its genesis record at its first start. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

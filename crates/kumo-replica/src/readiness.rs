@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_confirm::ChainSize;
-use kumo_store::Storage;
+use kumo_store::{Storage, StoreError};
 use kumo_sync::replication::Access;
 use kumo_view::ViewKind;
 
@@ -81,6 +81,14 @@ impl Readiness {
 }
 
 impl Replica {
+    /// Makes a new confirmer's genesis record durable, or a power loss would look like a wipe.
+    pub(crate) fn sync_founder_genesis(&mut self) -> Result<(), StoreError> {
+        if self.readiness.is_founder && self.is_confirmer_key(&self.key) {
+            self.storage.sync_now()?;
+        }
+        Ok(())
+    }
+
     pub(crate) fn advance_readiness(&mut self) {
         if self.readiness.is_readable {
             return;

@@ -126,6 +126,7 @@ impl Replica {
             Some(genesis) => replica.install_genesis(genesis)?,
             None => replica.handle_chain_change(),
         }
+        replica.sync_founder_genesis()?;
         replica.advance(time);
         Ok(replica)
     }

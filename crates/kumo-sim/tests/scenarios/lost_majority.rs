@@ -114,3 +114,16 @@ fn rebooted_hubs_with_intact_disks_confirm_although_no_device_is_reachable() -> 
     }
     Ok(())
 }
+
+#[test]
+fn a_founder_that_loses_power_at_its_first_start_does_not_count_as_wiped() -> TestResult {
+    for seed in 0..8 {
+        let mut cluster = Cluster::start(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        restart_node(&mut cluster, 0, true)?;
+        confirm_write(&mut cluster, 0)?;
+    }
+    Ok(())
+}
