@@ -109,3 +109,17 @@ fn throughput_is_verified() {
         (&json!(true), &json!(20_000))
     );
 }
+
+#[test]
+fn bootstrap_is_verified_and_replays_only_what_follows_the_snapshot() {
+    let report = Sandbox::new().run_json(
+        "bench bootstrap --confirmers 1 --camps 1 --joiners-per-camp 3 --operations 140000 --items 2",
+    );
+    let run = &report["runs"][0];
+    assert_eq!(report["verified"], true);
+    assert!(run["history_length"].as_u64().unwrap() > 140_000);
+    assert!(
+        run["uplink_join"]["entries_applied"].as_u64().unwrap() < 140_000,
+        "{report}"
+    );
+}
