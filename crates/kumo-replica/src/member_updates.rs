@@ -4,7 +4,10 @@
 //! an update, the empty devices of one site could not choose a relay, and each would download everything.
 //! An update decides which peers are served, and nothing else: entries are judged by the chain.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kumo_chain::{ChainState, ConfirmerSet, verify_epoch_proofs};
 use kumo_log::PublicKey;
@@ -16,17 +19,30 @@ use kumo_sync::{
 
 use crate::{Output, Replica};
 
+/// After an update, the devices of a site have this long to choose their relay before any downloads a
+/// snapshot from the sender.
+const RELAY_SELECTION_DELAY: Duration = Duration::from_millis(500);
+
 #[derive(Default)]
 pub(crate) struct MemberUpdates {
     /// The newest update and the confirmers that it proves, until the chain has caught up with it.
     received: Option<(MemberUpdate, ConfirmerSet)>,
     /// The links whose first status this confirmer has answered.
     informed_links: BTreeSet<LinkId>,
+    /// When each link delivered an update.
+    receipt_times: BTreeMap<LinkId, Duration>,
 }
 
 impl MemberUpdates {
     pub fn remove_link(&mut self, link: LinkId) {
         self.informed_links.remove(&link);
+        self.receipt_times.remove(&link);
+    }
+
+    /// The earliest time at which to download a snapshot from the peer of `link`.
+    pub fn get_download_time(&self, link: LinkId) -> Duration {
+        let receipt_time = self.receipt_times.get(&link);
+        receipt_time.map_or(Duration::ZERO, |time| *time + RELAY_SELECTION_DELAY)
     }
 
     /// What the peer with `key` may do.
@@ -125,6 +141,7 @@ impl Replica {
         let Some(chain) = self.storage.chain() else {
             return;
         };
+        (self.member_updates.receipt_times).insert(link, self.time.monotonic);
         let known = match &self.member_updates.received {
             Some((known, confirmers)) => (confirmers.epoch, known.checkpoint_count),
             None => (chain.confirmers().epoch, chain.checkpoint_count()),

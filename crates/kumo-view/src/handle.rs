@@ -67,6 +67,8 @@ pub(crate) struct Inbox {
     /// Whether the worker has looked at `target`, and withholds its new unconfirmed entries.
     pub is_target_withheld: bool,
     pub has_quorum: bool,
+    pub is_hubless: bool,
+    pub is_jumping: bool,
     pub commands: VecDeque<Command>,
     is_signaled: bool,
 }
@@ -209,13 +211,30 @@ impl ViewHandle {
         });
     }
 
+    /// Says whether the node is a device with no route to a hub and no anchor. A very large batch of other writers' entries
+    /// then waits a few seconds, in case a hub is about to answer.
+    pub fn set_hubless(&self, is_hubless: bool) {
+        self.update_flag(|inbox| &mut inbox.is_hubless, is_hubless);
+    }
+
+    /// Says whether a snapshot is on its way to replace the confirmed view. Meanwhile, a large batch of other
+    /// writers' unconfirmed entries is not executed on the view that it replaces.
+    pub fn set_jumping(&self, is_jumping: bool) {
+        self.update_flag(|inbox| &mut inbox.is_jumping, is_jumping);
+    }
+
+    /// Wakes the worker only if the flag changes.
+    fn update_flag(&self, select_flag: impl Fn(&mut Inbox) -> &mut bool, value: bool) {
+        if *select_flag(&mut self.shared.inbox.lock()) != value {
+            self.shared
+                .signal_worker(|inbox| *select_flag(inbox) = value);
+        }
+    }
+
     /// Says whether a confirmer majority is reachable. While one is, a large batch of other writers'
     /// unconfirmed entries waits briefly for its checkpoint, so that it is executed only once.
     pub fn set_quorum(&self, has_quorum: bool) {
-        if self.shared.inbox.lock().has_quorum != has_quorum {
-            self.shared
-                .signal_worker(|inbox| inbox.has_quorum = has_quorum);
-        }
+        self.update_flag(|inbox| &mut inbox.has_quorum, has_quorum);
     }
 
     /// The published view, or `None` until the worker has reached its first target.

@@ -266,6 +266,9 @@ impl Replica {
             self.advance_building();
             self.advance_pruning();
         }
+        let jump_target = self.snapshots.get_jump_target(self.get_checkpoint_count());
+        let is_jumping = jump_target.is_some() || self.snapshots.installation.is_view_behind;
+        self.view.set_jumping(is_jumping);
         self.advance_uploads();
         self.advance_outcome_repair();
     }

@@ -1,14 +1,14 @@
 //! Snapshot messages, and the storage behind uploads and downloads.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
 use kumo_log::{Hash, PublicKey};
-use kumo_store::snapshot::Chunk;
+use kumo_store::{StoreError, snapshot::Chunk};
 use kumo_sync::{
-    replication::Access,
+    replication::{Access, Message, Peers},
     snapshot::{Inventory, SharedSnapshot, SnapshotMessage, Supply, send_message},
-    topology::LinkId,
+    topology::{Lane, LinkId},
 };
 
 use super::{Snapshots, get_count};
@@ -16,7 +16,7 @@ use crate::Replica;
 
 impl Snapshots {
     /// The snapshot that is being downloaded or committed in order to pass `checkpoint_count`.
-    fn get_jump_target(&self, checkpoint_count: u64) -> Option<&SharedSnapshot> {
+    pub(super) fn get_jump_target(&self, checkpoint_count: u64) -> Option<&SharedSnapshot> {
         let mut targets = self
             .downloads
             .target()
@@ -24,6 +24,32 @@ impl Snapshots {
             .chain(&self.pending)
             .chain(self.get_intact());
         targets.find(|target| get_count(target) > checkpoint_count)
+    }
+
+    /// Sends the requested chunks that the links have room for. A relay's peers wait for the same ones, so
+    /// they share each message.
+    fn send_chunks(&mut self, peers: &mut Peers) {
+        let mut messages = BTreeMap::<Hash, Bytes>::new();
+        while let Some((link, hash)) = self.uploads.poll_chunk(peers, &self.stored_chunks) {
+            let read_message = || {
+                let bytes = self.store.read_compressed(&hash)?;
+                Ok::<_, StoreError>(
+                    Message::Snapshot(SnapshotMessage::Chunk { hash, bytes }).encode(),
+                )
+            };
+            match messages.get(&hash).cloned().map_or_else(read_message, Ok) {
+                Ok(message) => {
+                    messages.insert(hash, message.clone());
+                    peers.send_encoded(link, Lane::Bulk, message);
+                }
+                Err(error) => {
+                    tracing::warn!("cannot read a snapshot chunk: {error}");
+                    self.list_chunks();
+                    self.stored_chunks.remove(&hash);
+                    send_message(peers, link, SnapshotMessage::ChunksRefused);
+                }
+            }
+        }
     }
 
     /// The copy target, if this node has the view to build it from.
@@ -88,9 +114,10 @@ impl Replica {
             },
         };
         self.learn_snapshot(&snapshot);
+        let usable_at = self.member_updates.get_download_time(link);
         self.snapshots
             .downloads
-            .handle_offer(link, snapshot, supply);
+            .handle_offer(link, snapshot, supply, usable_at);
     }
 
     fn handle_chunk(&mut self, link: LinkId, hash: Hash, bytes: &Bytes) {
@@ -236,21 +263,7 @@ impl Replica {
             limits,
             estimate_bytes,
         );
-        while let Some((link, hash)) = snapshots
-            .uploads
-            .poll_chunk(&self.peers, &snapshots.stored_chunks)
-        {
-            let message = match snapshots.store.read_compressed(&hash) {
-                Ok(bytes) => SnapshotMessage::Chunk { hash, bytes },
-                Err(error) => {
-                    tracing::warn!("cannot read a snapshot chunk: {error}");
-                    snapshots.list_chunks();
-                    snapshots.stored_chunks.remove(&hash);
-                    SnapshotMessage::ChunksRefused
-                }
-            };
-            send_message(&mut self.peers, link, message);
-        }
+        snapshots.send_chunks(&mut self.peers);
         let expected = [available, jump_target, snapshots.pending.clone()];
         snapshots.uploads.refuse_requests(&mut self.peers, |hash| {
             let mut chunks = expected

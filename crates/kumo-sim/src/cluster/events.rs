@@ -279,7 +279,7 @@ impl Cluster {
                 self.schedule_for(node, delay, ProcessEvent::RunJob(job));
             }
             Output::Reply { id, reply } => self.handle_reply(node, id, reply)?,
-            Output::MembershipChanged(_) => {}
+            Output::MembershipChanged(members) => self.get_process(node).members = Some(members),
             Output::Readable(is_readable) => {
                 tracing::debug!("readable: {is_readable}");
                 self.get_process(node).is_readable = is_readable;
@@ -312,7 +312,7 @@ impl Cluster {
         };
         let advance_delay = to_delay(process.replica.next_deadline());
         let view_delay = match view_step {
-            Step::Busy => Some(view_delay),
+            Step::Busy => Some(view_delay + process.view_delay),
             Step::Idle { deadline } => deadline.and_then(to_delay),
         };
         let reschedule = |scheduled_at: &mut Option<Duration>, delay: Option<Duration>| {

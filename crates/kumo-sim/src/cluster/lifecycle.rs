@@ -1,5 +1,7 @@
 //! Starting and stopping processes, and the faults of their disks.
 
+use std::time::Duration;
+
 use std::collections::BTreeSet;
 
 use kumo_store::{MemoryBootMarker, MemoryFileSystem};
@@ -78,6 +80,11 @@ impl Cluster {
             .into_iter()
             .flatten()
             .try_for_each(|event| self.handle_event(node, event))
+    }
+
+    /// Slows each step of the view of the running `node` by `delay`.
+    pub fn set_view_delay(&mut self, node: NodeId, delay: Duration) {
+        self.get_process(node).view_delay = delay;
     }
 
     /// Shifts the wall clock of `node` from the true time.

@@ -17,6 +17,7 @@ use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, Keypair};
 use kumo_replica::{RequestError, Status};
 use kumo_store::Storage;
+use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -150,6 +151,11 @@ impl Cluster {
         process
             .filter(|process| process.is_readable)
             .map(|process| &process.view)
+    }
+
+    /// The members that `node` knows, if it runs and knows any.
+    pub fn get_members(&self, node: NodeId) -> Option<&MemberSet> {
+        self.nodes[node].process.as_ref()?.members.as_ref()
     }
 
     /// The storage of `node`, if it runs.

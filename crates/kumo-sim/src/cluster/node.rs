@@ -10,6 +10,7 @@ use kumo_chain::{ChainState, Genesis};
 use kumo_log::{DatabaseId, Keypair, PublicKey};
 use kumo_replica::{OpenError, Replica, ReplicaConfig, RequestId, Time};
 use kumo_store::{BootMarker, FileSystem, MemoryBootMarker, MemoryFileSystem, Storage};
+use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle, ViewStores, ViewWorker, open_view};
 
 use super::clients::PendingRequest;
@@ -55,6 +56,10 @@ pub(crate) struct Process {
     pub is_view_published: Arc<AtomicBool>,
     pub started_at: Duration,
     pub is_readable: bool,
+    /// What the replica last reported to the transport.
+    pub members: Option<MemberSet>,
+    /// An additional delay of each step of the view.
+    pub view_delay: Duration,
     /// The events that wait while the process is paused.
     pub backlog: Option<Vec<ProcessEvent>>,
     pub advance_at: Option<Duration>,
@@ -153,6 +158,8 @@ impl Node {
             is_view_published,
             started_at: now,
             is_readable: false,
+            members: None,
+            view_delay: Duration::ZERO,
             backlog: None,
             advance_at: None,
             view_step_at: None,

@@ -68,13 +68,8 @@ impl Cluster {
 
     fn choose_upstream(&self, node: NodeId, ranks: &[(u8, NodeId)]) -> Option<NodeId> {
         let is_known = |other: NodeId| {
-            let chain = self.nodes[node].get_chain();
-            chain.is_none_or(|chain| {
-                !chain
-                    .membership()
-                    .get_roles(&self.nodes[other].key)
-                    .is_empty()
-            })
+            let members = self.get_members(node);
+            members.is_none_or(|set| set.members.contains(&self.nodes[other].key))
         };
         let candidates = (0..self.nodes.len()).filter(|&other| {
             ranks[node].0 > 0
@@ -100,24 +95,15 @@ impl Cluster {
             && self.can_send(second, first)
     }
 
-    /// What `peer` is to `node`, according to the membership that `node` holds.
+    /// What `peer` is to `node`, according to the members that `node` knows.
     fn get_kind(&self, node: NodeId, peer: NodeId, upstreams: &[Option<NodeId>]) -> LinkKind {
-        let Some(chain) = self.nodes[node].get_chain() else {
+        let Some(set) = self.get_members(node) else {
             return LinkKind::Lateral;
         };
-        let is_confirmer = |node: NodeId| {
-            chain
-                .confirmers()
-                .find_index(&self.nodes[node].key)
-                .is_some()
-        };
+        let is_confirmer = |node: NodeId| set.confirmers.contains(&self.nodes[node].key);
         if is_confirmer(node) && is_confirmer(peer) {
             LinkKind::Mesh
-        } else if chain
-            .membership()
-            .get_roles(&self.nodes[peer].key)
-            .is_empty()
-        {
+        } else if !set.members.contains(&self.nodes[peer].key) {
             LinkKind::Lateral
         } else if upstreams[node] == Some(peer) && !is_confirmer(node) {
             LinkKind::Upstream

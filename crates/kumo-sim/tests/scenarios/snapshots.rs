@@ -323,3 +323,71 @@ fn a_confirmer_whose_view_diverged_reports_it_and_adopts_the_certified_snapshot(
     assert!(get_status(&cluster, 1).problems.is_empty());
     Ok(())
 }
+
+#[test]
+fn empty_devices_know_the_current_members_before_they_have_a_snapshot() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        spare_count: 3,
+        ..create_config(1)
+    })?;
+    let (removed, hub, devices) = (3, 4, [5, 6]);
+    confirm_roles(&mut cluster, 0, &[(hub, ADMIN_ROLES), (removed, &[])])?;
+    confirm_roles(&mut cluster, 0, &[(hub, CONFIRMER_ROLES)])?;
+    write_history(&mut cluster, 40)?;
+    // They are enrolled after the newest snapshot.
+    confirm_roles(
+        &mut cluster,
+        0,
+        &devices.map(|device| (device, ADMIN_ROLES)),
+    )?;
+    let expected = cluster.get_members(0).unwrap().clone();
+    let is_member = |node| {
+        expected
+            .members
+            .contains(&cluster.get_keypair(node).public_key())
+    };
+    assert_eq!(
+        [removed, hub, 5, 6].map(is_member),
+        [false, true, true, true]
+    );
+    assert_eq!(expected.confirmers.len(), 4);
+    for device in devices {
+        cluster.wipe_disk(device);
+        cluster.start_node(device)?;
+    }
+    for device in devices {
+        cluster.run_until(TIMEOUT, |cluster| {
+            cluster
+                .get_members(device)
+                .is_some_and(|set| set.is_bootstrapping)
+        })?;
+        let actual = cluster.get_members(device).unwrap();
+        assert_eq!(
+            (&actual.members, &actual.confirmers),
+            (&expected.members, &expected.confirmers)
+        );
+        assert_eq!(get_status(&cluster, device).checkpoint_count, 0);
+    }
+    finish_scenario(&mut cluster)?;
+    assert_eq!(
+        devices.map(|device| cluster.get_members(device)),
+        [Some(&expected); 2]
+    );
+    Ok(())
+}
+
+#[test]
+fn a_device_whose_view_stays_behind_the_newest_snapshot_prunes() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    cluster.set_view_delay(3, Duration::from_secs(4));
+    write_history(&mut cluster, 40)?;
+    for _ in 0..200 {
+        write_history(&mut cluster, 4)?;
+        let view_length = read_view(&cluster, 3).confirmed_length();
+        assert!(view_length < get_status(&cluster, 0).snapshot_length);
+    }
+    assert!(get_status(&cluster, 3).snapshot_length > 40 * 4);
+    assert_eq!(count_jumps(&cluster, 3), 0);
+    cluster.set_view_delay(3, Duration::ZERO);
+    finish_scenario(&mut cluster)
+}

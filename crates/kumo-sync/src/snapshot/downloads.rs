@@ -57,15 +57,21 @@ impl Downloads {
         self.drop_source(link);
     }
 
-    /// Records a verified offer.
-    pub fn handle_offer(&mut self, link: LinkId, snapshot: SharedSnapshot, supply: Supply) {
+    /// Records a verified offer, which is passed over until `retry_at`.
+    pub fn handle_offer(
+        &mut self,
+        link: LinkId,
+        snapshot: SharedSnapshot,
+        supply: Supply,
+        retry_at: Duration,
+    ) {
         if supply != Supply::Unavailable {
             self.offers.insert(
                 link,
                 Offer {
                     snapshot,
                     supply,
-                    retry_at: Duration::ZERO,
+                    retry_at,
                 },
             );
         }

@@ -169,7 +169,12 @@ fn a_recommendation_is_followed_only_if_no_peer_replays() {
         (Peers::default(), Downloads::default(), create_snapshot(500));
     add_peer(&mut peers, HUB, LinkKind::Upstream, 0..500);
     add_peer(&mut peers, DEVICE, LinkKind::Lateral, 500..500);
-    downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Recommended);
+    downloads.handle_offer(
+        DEVICE,
+        snapshot.clone(),
+        Supply::Recommended,
+        Duration::ZERO,
+    );
     let (jump, deadline) = downloads.select_jump(Duration::ZERO, &peers, 490);
     assert_eq!(jump, None);
     assert_eq!(downloads.select_jump(deadline, &peers, 491).0, None);
@@ -185,7 +190,7 @@ fn missing_chunks_come_from_a_device_and_after_its_refusal_from_a_hub() {
         (Peers::default(), Downloads::default(), create_snapshot(500));
     for (link, kind) in [(HUB, LinkKind::Upstream), (DEVICE, LinkKind::Lateral)] {
         add_peer(&mut peers, link, kind, 0..500);
-        downloads.handle_offer(link, snapshot.clone(), Supply::Recommended);
+        downloads.handle_offer(link, snapshot.clone(), Supply::Recommended, Duration::ZERO);
     }
     let state_chunk = snapshot.manifest.state_chunks[0];
     downloads.start(snapshot, &BTreeSet::from([state_chunk]));
@@ -205,7 +210,7 @@ fn chunks_are_not_awaited_from_a_lateral_peer_that_downloads_them_itself() {
     let (mut peers, mut downloads, snapshot) =
         (Peers::default(), Downloads::default(), create_snapshot(500));
     add_peer(&mut peers, DEVICE, LinkKind::Lateral, 0..0);
-    downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Forwarded);
+    downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Forwarded, Duration::ZERO);
     downloads.start(snapshot, &BTreeSet::new());
     downloads.advance(Duration::ZERO, &mut peers, |_| false);
     assert_eq!(

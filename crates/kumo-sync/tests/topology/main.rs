@@ -311,3 +311,16 @@ fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
     println!("{handshakes_per_camp} handshakes per camp in 10 minutes");
     assert!(network.is_connected() && handshakes_per_camp <= 12);
 }
+
+#[test]
+fn bootstrapping_devices_leave_the_uplink_to_one_that_is_not() {
+    for seed in list_seeds(10) {
+        let mut network = Network::start(seed, 3, 1, 6);
+        network.set_reachability(|first, second| first.min(second) < 3);
+        (4..9).for_each(|index| network.set_bootstrapping(index, true));
+        network.run_for(MINUTE / 10);
+        network.set_reachability(|_, _| true);
+        network.run_until(30.0, |network| is_settled(network, 3, 6));
+        assert_eq!(find_relay(&network, 3..9), Some(3));
+    }
+}

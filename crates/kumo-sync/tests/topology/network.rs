@@ -170,6 +170,20 @@ impl Network {
         }
     }
 
+    /// Sets whether the running node `index` is bootstrapping.
+    pub fn set_bootstrapping(&mut self, index: usize, is_bootstrapping: bool) {
+        let members = MemberSet {
+            is_bootstrapping,
+            ..self.members.clone()
+        };
+        self.nodes[index]
+            .topology
+            .as_mut()
+            .unwrap()
+            .set_members(members);
+        self.poll(index);
+    }
+
     /// Replaces the symmetric relation that says which nodes can exchange packets.
     pub fn set_reachability(&mut self, is_reachable: impl Fn(usize, usize) -> bool + 'static) {
         self.is_reachable = Box::new(is_reachable);

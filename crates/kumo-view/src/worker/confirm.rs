@@ -52,6 +52,7 @@ impl ViewWorker {
         }
         match batch {
             Some(batch) => self.apply_checkpoints(&batch, now).map(|()| Step::Busy),
+            None if self.is_tail_postponed(now) => Ok(self.retry_later(now)),
             None => self.start_tail(now),
         }
     }

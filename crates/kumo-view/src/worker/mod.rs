@@ -161,6 +161,7 @@ impl ViewWorker {
                 self.withholding.map(|withholding| withholding.deadline),
             ),
             Some(Phase::Confirm) => self.advance_confirmed(now),
+            Some(_) if self.is_tail_postponed(now) => Ok(self.retry_later(now)),
             Some(Phase::Deferred) => self.check_deferral(now),
             Some(Phase::Apply) => self.advance_tail(now),
         }
@@ -186,6 +187,7 @@ impl ViewWorker {
                     snapshot::replace_rows(&mut self.confirmed, &import.point, import.read_rows);
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
+                    self.maintenance.installed_at = Some(now);
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
                     self.store_generation += 1;

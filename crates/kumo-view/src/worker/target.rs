@@ -10,6 +10,15 @@ use crate::published::Published;
 /// The longest that entries wait while few others are confirmed.
 const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
 
+/// With no hub, a batch of this many entries waits this long. Groups of devices usually meet where there is
+/// an uplink, whose first answer takes a few round trips and makes the work on their old view useless.
+const HUBLESS_ENTRY_COUNT: u64 = 16_384;
+const HUBLESS_WITHHOLDING: Duration = Duration::from_secs(5);
+
+/// After a jump, a large tail waits this long for the next busy batch of checkpoints, and this long in all.
+const JUMP_QUIET_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_JUMP_DELAY: Duration = Duration::from_secs(20);
+
 /// This many confirmed entries never wait for more.
 const FULL_BATCH_ENTRIES: u64 = 65_536;
 
@@ -46,13 +55,42 @@ impl ViewWorker {
             .then_some(time)
     }
 
+    /// Whether the round's large tail should wait, because a snapshot is about to replace the view below it,
+    /// or because the checkpoints after that snapshot are still confirming it.
+    pub(super) fn is_tail_postponed(&self, now: Duration) -> bool {
+        let maintenance = &self.maintenance;
+        let is_replaying = maintenance.installed_at.is_some_and(|installed_at| {
+            let active_at =
+                installed_at.max(maintenance.activity.find_batch_time().unwrap_or_default());
+            now < (active_at + JUMP_QUIET_INTERVAL).min(installed_at + MAX_JUMP_DELAY)
+        });
+        let is_catching_up = {
+            let inbox = self.shared.inbox.lock();
+            inbox.has_quorum && (inbox.is_jumping || is_replaying)
+        };
+        let Some(round) = self.round.as_ref().filter(|_| is_catching_up) else {
+            return false;
+        };
+        self.shared.get_published().is_some_and(|published| {
+            let known_length = published
+                .digest
+                .length
+                .max(round.target.chain().confirmed_length());
+            round.target.count_entries() >= known_length + self.config.withheld_entry_count
+        })
+    }
+
     /// Starts a round if there is a new target, or if withheld entries are due.
     pub(super) fn take_target(&mut self, now: Duration) {
         let mut inbox = self.shared.inbox.lock();
         let is_waiting = self
             .withholding
             .is_some_and(|withholding| now < withholding.deadline);
-        let may_withhold = inbox.has_quorum && self.round.is_none();
+        let (min_count, delay) = match inbox.is_hubless {
+            true => (HUBLESS_ENTRY_COUNT, HUBLESS_WITHHOLDING),
+            false => (self.config.withheld_entry_count, MAX_WITHHOLDING),
+        };
+        let may_withhold = inbox.is_hubless || (inbox.has_quorum && self.round.is_none());
         if inbox.is_target_withheld && is_waiting && may_withhold {
             return;
         }
@@ -65,15 +103,9 @@ impl ViewWorker {
 
         let previous = self.withholding.take();
         let base = published.as_deref().filter(|_| may_withhold);
-        if let Some((partial, withholding)) = base.and_then(|base| {
-            withhold_entries(
-                base,
-                &target,
-                previous,
-                self.config.withheld_entry_count,
-                now,
-            )
-        }) {
+        if let Some((partial, withholding)) =
+            base.and_then(|base| withhold_entries(base, &target, previous, (min_count, delay), now))
+        {
             self.withholding = Some(withholding);
             if base.is_some_and(|base| {
                 base.chain().checkpoint_count() == partial.chain().checkpoint_count()
@@ -122,19 +154,20 @@ impl ViewWorker {
     }
 }
 
-/// Returns the entries of `published` with the checkpoints of `target`, if its other entries should wait.
+/// Returns the entries of `published` with the checkpoints of `target`, if at least `min_count` others
+/// should wait for `delay`.
 fn withhold_entries(
     published: &Published,
     target: &TailSnapshot,
     previous: Option<Withholding>,
-    min_count: u64,
+    (min_count, delay): (u64, Duration),
     now: Duration,
 ) -> Option<(TailSnapshot, Withholding)> {
     let (length, confirmed_length) = (target.count_entries(), target.chain().confirmed_length());
     if length < published.digest.length.max(confirmed_length) + min_count {
         return None;
     }
-    let deadline = now + MAX_WITHHOLDING;
+    let deadline = now + delay;
     let previous = previous.filter(|previous| previous.restart_length > confirmed_length);
     let withholding = previous.unwrap_or(Withholding {
         deadline,

@@ -185,6 +185,41 @@ fn with_a_quorum_a_large_batch_waits_for_its_checkpoints_but_not_forever() {
 }
 
 #[test]
+fn with_no_hub_only_a_very_large_batch_waits_and_not_forever() {
+    let mut world = World::new(ViewConfig::default());
+    world.handle.set_hubless(true);
+    for entry_count in [16_383, 16_384] {
+        world.append_operations(2, 0, &generate_operations(entry_count));
+        world.set_target();
+        world.run_until_idle();
+        assert_eq!(world.read(ViewKind::Latest).length(), 16_383);
+    }
+    world.now += Duration::from_secs(5);
+    world.run_until_idle();
+    assert_eq!(world.read(ViewKind::Latest).length(), 32_767);
+}
+
+#[test]
+fn a_large_batch_is_not_executed_while_a_snapshot_is_on_its_way() {
+    let mut world = World::new(ViewConfig::default());
+    world.handle.set_quorum(true);
+    world.handle.set_jumping(true);
+    world.append_operations(2, 0, &generate_operations(3000));
+    world.set_target();
+    for _ in 0..5 {
+        world.now = world.run_until_idle().unwrap();
+    }
+    world.write_locally(9, &[[ADD, 7, 7]]).unwrap();
+    assert_eq!(
+        (world.read(ViewKind::Latest).length(), count_applied(&world)),
+        (1, 0)
+    );
+    world.handle.set_jumping(false);
+    world.run_until_idle();
+    assert_eq!(world.read(ViewKind::Latest).length(), 3001);
+}
+
+#[test]
 fn a_stream_of_large_checkpoints_is_applied_in_batches_unless_a_writer_waits() {
     let mut world = World::new(ViewConfig::default());
     let confirm_more = |world: &mut World| {
