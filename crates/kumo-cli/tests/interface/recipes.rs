@@ -4,6 +4,8 @@ use serde_json::{Value, json};
 
 use crate::support::{TestNode, build_receive, copy_directory, wait_until};
 
+const HUB_SITES: [&str; 3] = ["hub", "hub-1", "hub-2"];
+
 struct Fleet {
     hubs: [TestNode; 3],
     device: TestNode,
@@ -19,6 +21,14 @@ fn get_confirmed_quantity(node: &TestNode) -> Value {
 
 fn receive_rice(node: &TestNode, quantity: u64) {
     node.write_confirmed(&[build_receive("north", "rice", quantity)]);
+}
+
+/// Puts back the stopped hub's directory, on a machine that has rebooted.
+fn restore_backup(hub: &TestNode) {
+    for path in [hub.data_directory(), hub.get_path("runtime")] {
+        std::fs::remove_dir_all(path).unwrap();
+    }
+    copy_directory(&hub.get_path("backup"), &hub.data_directory());
 }
 
 impl Fleet {
@@ -43,10 +53,19 @@ impl Fleet {
 
     /// Starts hub `index` with the other hubs as its peers.
     fn start_hub(&mut self, index: usize) {
-        let site = ["hub", "hub-1", "hub-2"][index];
+        let site = HUB_SITES[index];
         let [first, second] =
             [1, 2].map(|offset| self.hubs[(index + offset) % 3].listen_address.clone());
         self.hubs[index].start(&["--site", site, "--peer", &first, "--peer", &second]);
+    }
+
+    fn back_up_hubs(&mut self) {
+        for index in 0..3 {
+            let hub = &mut self.hubs[index];
+            assert!(hub.terminate());
+            copy_directory(&hub.data_directory(), &hub.get_path("backup"));
+            self.start_hub(index);
+        }
     }
 
     fn start_device(&mut self) {
@@ -88,12 +107,7 @@ fn a_rolling_restart_keeps_every_hub_current_and_confirms_throughout() {
 fn hubs_that_are_all_restored_from_backups_lose_nothing_that_a_bundle_has() {
     let mut fleet = Fleet::start();
     receive_rice(&fleet.device, 1);
-    for index in 0..3 {
-        let hub = &mut fleet.hubs[index];
-        assert!(hub.terminate());
-        copy_directory(&hub.data_directory(), &hub.get_path("backup"));
-        fleet.start_hub(index);
-    }
+    fleet.back_up_hubs();
     receive_rice(&fleet.device, 10);
     receive_rice(&fleet.hubs[1], 100);
     fleet.wait_until_healthy();
@@ -106,11 +120,7 @@ fn hubs_that_are_all_restored_from_backups_lose_nothing_that_a_bundle_has() {
     fleet.device.kill();
     // One hub runs at a time, so that they cannot reach each other.
     for index in 0..3 {
-        let hub = &fleet.hubs[index];
-        for path in [hub.data_directory(), hub.get_path("runtime")] {
-            std::fs::remove_dir_all(path).unwrap();
-        }
-        copy_directory(&hub.get_path("backup"), &hub.data_directory());
+        restore_backup(&fleet.hubs[index]);
         fleet.start_hub(index);
         fleet.hubs[index].run_json(&["bundle", "import", bundle_path]);
         assert!(fleet.hubs[index].terminate());
@@ -130,6 +140,36 @@ fn hubs_that_are_all_restored_from_backups_lose_nothing_that_a_bundle_has() {
             hub.get_items(&format!("/v1/history?limit={length}")),
             expected_history
         );
+    }
+}
+
+#[test]
+fn hubs_that_are_all_restored_from_backups_regain_the_view_from_a_pruned_device() {
+    let mut fleet = Fleet::start();
+    fleet.back_up_hubs();
+    fleet.device.kill();
+    receive_rice(&fleet.hubs[1], 1);
+    fleet.hubs[0].write_until_snapshot();
+    fleet.start_device();
+    fleet.wait_until_healthy();
+    fleet.hubs.iter_mut().for_each(TestNode::kill);
+    assert_eq!(fleet.device.get("/v1/history?from=100").status, 410);
+
+    let expected_count = get_status(&fleet.device)["checkpoint_count"].take();
+    for (hub, site) in fleet.hubs.iter_mut().zip(HUB_SITES) {
+        restore_backup(hub);
+        hub.start(&["--site", site, "--peer", &fleet.device.listen_address]);
+        wait_until("the hub has the device's checkpoints", || {
+            get_status(hub)["checkpoint_count"] == expected_count
+        });
+        assert!(hub.terminate());
+    }
+
+    (0..3).for_each(|index| fleet.start_hub(index));
+    receive_rice(&fleet.device, 10);
+    for hub in &fleet.hubs {
+        hub.wait_for_same_view(&fleet.device);
+        assert_eq!(get_confirmed_quantity(hub), 11);
     }
 }
 

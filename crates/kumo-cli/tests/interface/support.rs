@@ -275,6 +275,20 @@ impl TestNode {
         receipts
     }
 
+    /// Confirms enough overwrites of one key that a peer which lacks them jumps to a snapshot.
+    pub fn write_until_snapshot(&self) {
+        for start in (0..70_000_u128).step_by(10_000) {
+            let build_put = |index: u128| {
+                let value = format!("{:x}", (index | 1 << 40).wrapping_pow(41));
+                json!({"type": "kv.put", "key": "k", "value": value})
+            };
+            self.write_confirmed(&Vec::from_iter((start..start + 10_000).map(build_put)));
+        }
+        wait_until("a snapshot is certified", || {
+            self.get("/v1/status").body["snapshot_length"] != 0
+        });
+    }
+
     /// The items of a list's first page.
     #[track_caller]
     pub fn get_items(&self, path: &str) -> Value {
