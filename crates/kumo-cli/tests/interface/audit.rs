@@ -1,9 +1,10 @@
 //! Stock cards and the competitors of a conflict.
 
+use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::replication::contest_last_pallet;
-use crate::support::{TestNode, build_issue, build_receive};
+use crate::support::{TestNode, build_issue, build_receive, send_request};
 
 #[test]
 fn stock_card_follows_every_kind_of_movement() {
@@ -127,4 +128,19 @@ fn history_items_have_the_documented_fields() {
         outcomes,
         json!(["applied", "rejected", "insufficient_stock"])
     );
+}
+
+#[test]
+fn running_balances_follow_the_order_and_not_a_backdated_clock() {
+    let node = TestNode::start_founder();
+    node.write_confirmed(&[build_receive("a", "rice", 5)]);
+    let request = node.build_request(Method::PUT, "/v1/clock");
+    send_request(request.json(&json!({"offset_seconds": -86_400}))).expect_ok();
+    node.write_confirmed(&[build_issue("a", "rice", 5), build_receive("a", "rice", 2)]);
+    let lines = node.get_items("/v1/stock-card?site=a&item=rice");
+    assert!(
+        lines[1]["time"].as_str() < lines[0]["time"].as_str(),
+        "{lines}"
+    );
+    assert_eq!([0, 1, 2].map(|index| &lines[index]["balance"]), [5, 0, 2]);
 }

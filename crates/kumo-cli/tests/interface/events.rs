@@ -136,3 +136,22 @@ fn python_example_follows_its_write_to_confirmation() {
         "{output:?}"
     );
 }
+
+#[test]
+fn confirmed_ranges_have_no_gap_across_a_snapshot_jump() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("tablet", &["writer"]);
+    device.kill();
+    hub.write_until_snapshot();
+    let length = hub.get("/v1/digest").expect_ok()["length"].take();
+    hub.kill();
+    device.start(&["--site", "tablet", "--peer", &hub.listen_address]);
+    device.wait_until_ready();
+    let mut events = open_events(&device, None);
+    let (_, _, start) = events.next().unwrap();
+
+    hub.start(&["--site", "hub"]);
+    follow_until_confirmed(events, start["confirmed_length"].clone(), &length);
+    assert_eq!(device.get("/v1/history?from=100").status, 410);
+    assert_eq!(device.get_items("/v1/kv"), hub.get_items("/v1/kv"));
+}

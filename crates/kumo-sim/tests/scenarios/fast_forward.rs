@@ -208,3 +208,31 @@ fn one_process_jumps_twice_in_a_row() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn overlapping_ranges_from_every_peer_are_applied_once_while_snapshots_are_built() -> TestResult {
+    let mut config = create_config(4);
+    (
+        config.network.lateral_probability,
+        config.network.fault_probability,
+    ) = (1.0, 0.3);
+    config.snapshots.settle_delay = Duration::ZERO;
+    config.snapshots.device_delay = Duration::ZERO;
+    let mut cluster = start_cluster_with(config)?;
+    let operations = vec![format_stock_operation("receive", 1); 3];
+    for round in 0..4 {
+        // The devices share their writes offline, so that each of them then offers all.
+        cluster.isolate_nodes(&[3, 4, 5, 6]);
+        run_seconds(&mut cluster, 6)?;
+        for node in 0..7 {
+            save_operations(&mut cluster, node, &operations)?;
+        }
+        run_seconds(&mut cluster, round)?;
+        cluster.heal_network();
+        run_seconds(&mut cluster, 2)?;
+    }
+    finish_scenario(&mut cluster)?;
+    assert!(get_status(&cluster, 0).snapshot_length > 0);
+    assert!((0..7).all(|node| sum_stock(&cluster, node, "north") == 4 * 7 * 3));
+    Ok(())
+}

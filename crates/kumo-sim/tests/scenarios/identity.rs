@@ -170,3 +170,17 @@ fn a_retry_after_a_crash_at_any_call_saves_the_write_once() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_retry_after_a_clock_jump_and_the_hourly_sweep_saves_nothing() -> TestResult {
+    let mut cluster = start_cluster(1, 0)?;
+    let write = save_operations(&mut cluster, 0, &[format_stock_operation("receive", 1)])?;
+    cluster.set_clock_offset(0, 20 * 365 * 86_400_000);
+    run_seconds(&mut cluster, 3700)?;
+    confirm_write(&mut cluster, 0)?;
+    restart_node(&mut cluster, 0, false)?;
+    cluster.retry_write(write)?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(sum_stock(&cluster, 0, "north"), 1);
+    Ok(())
+}

@@ -1,6 +1,8 @@
 //! Damage to synced data is never silent, and never takes intact data with it.
 
-use kumo_store::FileSystem;
+use std::sync::Arc;
+
+use kumo_store::{FileSystem, Storage, StoreError};
 
 use crate::fixture::*;
 
@@ -134,4 +136,30 @@ fn a_deleted_history_keeps_the_unconfirmed_entries_that_follow_it() {
     save_checkpoints(&mut storage, 0..4);
     assert_eq!(get_stored_length(&storage), 10);
     assert_eq!(storage.get_detached_entry_count(), 0);
+}
+
+#[test]
+fn a_file_of_a_newer_version_is_refused_and_not_repaired() {
+    let (original, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..1);
+    save_entries(&mut storage, CHECKPOINT_LENGTH..CHECKPOINT_LENGTH + 1);
+    for directory in ["wal/", "history/"] {
+        let disk = original.copy_disk();
+        let (path, _) = list_paths(&disk, directory).pop().unwrap();
+        // The version is byte 2 of the first frame's header, whose checksum follows its 16 bytes.
+        let (file, mut header) = (disk.open_file(&path).unwrap(), [0; 16]);
+        file.read_at(0, &mut header).unwrap();
+        header[2] += 1;
+        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&header, 0).to_le_bytes();
+        file.write_at(0, &[&header[..], &checksum[..4]].concat())
+            .unwrap();
+        let files = disk.list_files();
+
+        let result = Storage::open(Arc::new(disk.clone()), SMALL_CONFIG).map(drop);
+        assert!(
+            matches!(result, Err(StoreError::UnsupportedVersion { .. })),
+            "{path}: {result:?}"
+        );
+        assert_eq!(disk.list_files(), files);
+    }
 }

@@ -268,3 +268,14 @@ fn a_confirmer_announces_unanchored_entries_when_a_downward_link_joins_the_mesh(
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [5, 5]);
 }
+
+#[test]
+fn a_message_of_an_unknown_version_is_refused() {
+    let mut bytes = Message::Have(Vec::new()).encode().to_vec();
+    bytes[0] += 1;
+    let result = Message::decode(&bytes);
+    assert!(
+        matches!(result, Err(codec::DecodeError::UnsupportedVersion { .. })),
+        "{result:?}"
+    );
+}
