@@ -131,6 +131,9 @@ pub fn check_snapshot_chunk(input: &[u8]) {
     let Ok(chunk) = result else {
         return;
     };
-    assert_eq!(Chunk::decompress(&chunk.compress(), &hash).as_ref(), Ok(&chunk));
+    assert_eq!(
+        Chunk::decompress(&chunk.compress(), &hash).as_ref(),
+        Ok(&chunk)
+    );
     let _ = chunk.visit_rows(|_, _| Ok::<_, DecodeError>(()));
 }

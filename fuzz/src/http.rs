@@ -103,7 +103,10 @@ impl Server {
                 precheck: false,
                 ..WriteOptions::default()
             };
-            let saved = node.write_operations(operations.into(), options).await.unwrap();
+            let saved = node
+                .write_operations(operations.into(), options)
+                .await
+                .unwrap();
             (node, saved.first.log)
         });
         Self {

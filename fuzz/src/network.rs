@@ -287,7 +287,9 @@ impl Network {
             }
             Output::Close { link } => self.reset_link(node, link.0 as usize),
             Output::Sync(job) => self.handle_input(node, Input::Synced(job.run())),
-            Output::Job(job) | Output::Compute(job) => self.handle_input(node, Input::JobFinished(job.run())),
+            Output::Job(job) | Output::Compute(job) => {
+                self.handle_input(node, Input::JobFinished(job.run()))
+            }
             Output::Reply { reply, .. } => self.reply = Some(reply),
             _ => {}
         }
