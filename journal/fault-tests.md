@@ -20,12 +20,12 @@ The first version compared orders with `kumo_order::reference` on one thread. It
 writers a record of 1.05 million entries took 84 s to load and check. Those comparisons now run on all cores: 46 s on 8 cores, one run each.
 
 The check does not cover stolen keys, the event stream, bundles or `trust-disk`. `order_hash` is compared between nodes,
-not recomputed. On several machines, no file was corrupted; locally, no unsynced write is dropped.
+not recomputed. Locally, no unsynced write is dropped.
 
 ## Runs
 
 A local run has every node on one machine, with the seeded schedule. Unless stated, it has 9 devices, a truck of 3 or 4,
-and 600 requests per second. All builds used the `fast` profile.
+and 600 requests per second. Builds used the `fast` profile unless stated.
 
 | Commit | Run | Entries | Result |
 | --- | --- | --- | --- |
@@ -38,6 +38,7 @@ and 600 requests per second. All builds used the `fast` profile.
 | 661dc61 | The failed seeds 11 to 14, 21, 23, 24 and 104, with the same options | 145,000 to 299,000 operations | No violation. |
 | 661dc61 | 27 machines, 15 hubs, 330 devices, 1,845 s | 3,290,784 | No violation. |
 | 72fe16f | Local seeds 201 to 208, 180 s, 3 to 7 hubs | 124,000 to 167,000 operations | No violation. |
+| 6f356e4 | 27 machines, 15 hubs, 330 devices, 1,920 s, release build | 3,371,458 | No violation. The schedule paused for 7 minutes, and its third round was cut short. |
 
 The runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
 leader and as the replaced one. Its declared intervals were the scheduled times plus 3 s, compared with the actual ones.
@@ -64,7 +65,71 @@ and that the first `pruned` answer came within a second of the promotion.
 - After a power loss, devices reported a lower confirmed length than before, by up to 62,000 entries in one run: a device
   shows a checkpoint before it has synced it. The prefix is the same once it returns, so P2 holds. The limit is now in
   the guarantees.
-- Confirmation sometimes stopped on a side with 8 of 15 hubs until the heal. The check's admin keeps demoting hubs, which
-  can leave such a side with 7 of 14. This explanation was not verified from the logs: the check requires progress only
-  after the last fault.
 - The address file is not synced, and was empty after most power losses. Nodes ignore it and use their peers file.
+
+## Does a side with 8 of 15 hubs stall?
+
+The first long run suggested so. In the run on 6f356e4, every hub's status was polled each second, and every pause of
+confirmation above 4 s was compared with the roles at that time. Exactly 8 hubs were connected ten times: in five partitions,
+three one-way partitions and two pauses of the other 7.
+
+| The 8 hubs | Cases | Confirmation |
+| --- | --- | --- |
+| Were all confirmers | 7 | Never paused for more than 4 s |
+| Included the hub that the check's admin had demoted | 3 | Stopped until the heal, as it must: 7 of 14 are no majority, and the promotion needs one |
+
+So the run shows no such stall. The simulator did find a failover of up to 24 s after repeated losses of the leader, which
+looks the same ([simulation](simulation.md)); this schedule did not reach it. Every other pause was a fault that left no majority,
+and ended within 4 s after it. Devices are slower: after a one-way cut of all uplinks for 20 s, the median device showed a current
+confirmed length 11 s after the heal, and after a three-way partition one camp needed 25 s.
+
+## Review of the view store's corruption test
+
+When the view moved into `lsm-tree`, this test began to accept exactly the right rows, besides `Corrupt` or an emptied store.
+A model that wrote neither version flipped a bit at up to 400 offsets of each file of the test's store. None gave a wrong row.
+
+| File | Flips that no scan notices |
+| --- | --- |
+| Oldest table | About 40%: pages that later ingestions replaced |
+| Newest table, `current` | Only in the last bytes, which the library never reads |
+| Current list of tables | None |
+| Superseded list of tables | All |
+
+**Verdict: the exception is needed, but the test was less strict than it had to be.** It asked for one detection in 150 trials,
+accepted any error from a point read, read no absent key, and cleared the store at once. Damage in a replaced page could thus have
+surfaced unnoticed in the next compaction. Two tests replace it:
+
+- In a store with no replaced page, all damage must give `Corrupt` or an emptied store, as at first, except in a file's last 8 bytes.
+- In both stores, every read of present and absent keys must be right or `Corrupt`, also after a compaction and a restart.
+
+The store passes both unchanged. The crash test's change, from the last synced rows to the last committed ones, is stricter.
+
+## Regression seeds drift
+
+With its fix reverted, only one of nine regression seeds that were tried still failed (101363). Scripted tests were therefore
+written, and each was run with its fix reverted.
+
+| Bug | Reverted | Test that then fails |
+| --- | --- | --- |
+| Confirmed entries lost after a snapshot (110832) | d5ff1fc | `regressions.rs`. The existing test of that name in `snapshots.rs` passed. |
+| A spill sends an unsynced write (2375) | a692ba0 | `regressions.rs`. `no_entry_reaches_a_peer_before_its_fsync` passed, and so did the first new test: it takes a steady stream of writes under slow syncs. |
+| A sole confirmer waits for its own checkpoint (4011259) | 72fe16f | `regressions.rs` |
+| A late announcement shortens an offer (6645) | 16e3d34 | `kumo-sync`'s `replication/tests.rs` |
+| A link that joins the mesh (342) | 7a84e03 | The same |
+| Cached pages after a failed fsync | 7d60c0d | `kumo-store`'s `failed_sync.rs`. A seccomp filter fails `fdatasync`. It shows that the kernel is asked to drop the pages, not that it does. |
+
+Scripts for seeds 1666, 104891, 129672, 155747, 1009665 and 2000982 passed without the fix too, and were discarded. None was
+written for 101363, 1035401 and 1040052. All nine are stalls that lose no data, and only random runs guard them.
+
+## Promises outside P1 to P5
+
+The README and the documents were read against the tests.
+
+| Promise without a test | Result |
+| --- | --- |
+| After a restore of all hubs, a bundle keeps the confirmed entries | **Wrong for a pruned device.** A bundle has no snapshot, so the hub refuses it. The recipe now connects each hub to that device; `recipes.rs` runs both ways. |
+| A quantity in a CSV file is read as written | **Wrong for `120¹`**, which was imported as 1201, because NFKC turns a superscript into a digit. Found by reading; a round-trip fuzzer cannot see it. |
+| Rolling restart; rebuilding a hub from its identity | Hold. Both processes are of one build, since there is no second version yet. |
+| Unknown disk and wire versions are refused; events have no gap across a jump; a clock jump keeps an idempotency key | Hold. |
+| An idempotency key lasts 7 days | Beyond a node's newest 50,000 keys, that is by its wall clock. The expiry itself has no test. |
+| Autobase's fast-forward cases | Hold (`fast_forward.rs`). Views created in another order do not apply: there is one view. |

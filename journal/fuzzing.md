@@ -65,5 +65,5 @@ an error, and the second counts as a damaged frame.
 
 - `replica` and `storage` run only 13 to 60 inputs per second, and their coverage was still growing. They deserve hours.
 - Confirmer messages are decoded but not acted on, since confirmers are trusted.
-- Not fuzzed: HTTP requests, CSV import and the metadata of the spilled overlay.
+- Not fuzzed: the metadata of the spilled overlay, and HTTP's framing, which hyper parses.
   TLS and zstd are libraries, and zstd's C code is not instrumented.
