@@ -8,7 +8,7 @@
 use std::{cmp::Reverse, time::Duration};
 
 use kumo_log::PublicKey;
-use kumo_sync::replication::Peer;
+use kumo_sync::{replication::Peer, topology::LinkKind};
 
 use crate::Replica;
 
@@ -26,11 +26,16 @@ const REPORTED_WEIGHT_BITS: u32 = 8;
 const MIN_TAKEOVER_WEIGHT: u64 = 8192;
 /// The least time between two takeovers by one confirmer. It may reach too few others to win.
 const TAKEOVER_INTERVAL: Duration = Duration::from_secs(120);
+/// How long a confirmer that has just reached a majority expects an election. Its camps would execute
+/// the other sides' anchors in an order that is about to change, so they wait for checkpoints instead.
+const ELECTION_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct Healing {
     first_proposal: FirstProposal,
     next_takeover_at: Duration,
+    /// Since when this confirmer has been linked to a majority.
+    majority_linked_at: Option<Duration>,
 }
 
 #[derive(Debug, Default)]
@@ -69,6 +74,11 @@ impl Replica {
         if !is_leader || !self.confirmation.has_quorum(self.now()) {
             self.healing.first_proposal = FirstProposal::Pending;
         }
+        let linked_at = self.healing.majority_linked_at.unwrap_or(self.now());
+        self.healing.majority_linked_at = self.is_linked_to_majority().then_some(linked_at);
+        let pause_end = (self.healing.majority_linked_at).map(|time| time + ELECTION_WAIT);
+        self.exchange
+            .pause_camps_until(pause_end.unwrap_or_default());
         if self.is_takeover_due() {
             let now = self.now();
             tracing::info!("standing for election, since the leader lacks the heaviest anchors");
@@ -86,6 +96,7 @@ impl Replica {
         };
         if own_weight < MIN_TAKEOVER_WEIGHT
             || self.now() < self.healing.next_takeover_at
+            || self.healing.majority_linked_at.is_none()
             || !machine.is_current()
         {
             return false;
@@ -100,11 +111,15 @@ impl Replica {
                 && status.anchor_weight <= own_weight - own_weight / 32
         });
         is_leader_light && {
-            let weights = self.list_confirmer_weights();
-            let own_rank = (own_weight, Reverse(self.key));
-            weights.len() + 1 >= chain.confirmers().majority()
-                && (weights.iter()).all(|(key, weight)| (*weight, Reverse(*key)) < own_rank)
+            let mut weights = self.list_confirmer_weights().into_iter();
+            weights.all(|(key, weight)| (weight, Reverse(key)) < (own_weight, Reverse(self.key)))
         }
+    }
+
+    fn is_linked_to_majority(&self) -> bool {
+        let mesh = (self.peers.iter()).filter(|(_, peer)| peer.kind == LinkKind::Mesh);
+        let chain = self.storage.chain();
+        chain.is_some_and(|chain| mesh.count() + 1 >= chain.confirmers().majority())
     }
 
     /// The weight that each linked confirmer reports. It counts as 0 if that confirmer lacks

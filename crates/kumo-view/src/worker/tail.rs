@@ -115,7 +115,12 @@ impl ViewWorker {
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
             self.pacing.record_work(executed_count, reused_count);
-            if self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill {
+            // A spill copies much of the window, so the whole budget is only for the end of a round.
+            let budget = match order.length() - self.overlay.end() > 2 * MAX_BATCH_ENTRIES as u64 {
+                true => self.config.overlay_bytes / 8 * 5,
+                false => self.config.overlay_bytes,
+            };
+            if self.overlay.memory_bytes() > budget && may_spill {
                 self.spill_overlay(now)?;
             }
         }

@@ -46,6 +46,8 @@ pub struct EntryExchange {
     /// Whether this node is a confirmer, which sends its camps whole anchored segments only.
     is_confirmer: bool,
     uplink_batch_size: UplinkBatchSize,
+    /// Until when a confirmer sends its camps no further entries.
+    camps_paused_until: Duration,
 }
 
 impl EntryExchange {
@@ -57,6 +59,11 @@ impl EntryExchange {
                 .values_mut()
                 .for_each(|session| session.is_sharing = false);
         }
+    }
+
+    /// Has a confirmer push and announce nothing to its camps before `time`.
+    pub fn pause_camps_until(&mut self, time: Duration) {
+        self.camps_paused_until = time;
     }
 
     /// Forgets a closed link. What was requested there is requested elsewhere.

@@ -107,6 +107,9 @@ impl EntryExchange {
         if session.is_sharing && was_anchored_only && !is_anchored_only {
             session.unannounced.extend(local.list_logs());
         }
+        if is_anchored_only && session.is_sharing && now < self.camps_paused_until {
+            return self.camps_paused_until;
+        }
         let get_shared = |log: &LogId| {
             let available = local.get_available(log);
             let limit = if is_anchored_only {
