@@ -11,15 +11,16 @@ pub(super) const SHALLOW_ENTRY_COUNT: u64 = 1024;
 const APPLIES_PER_ENTRY: u64 = 3;
 /// Reusing this many entries is charged as one apply.
 const REUSES_PER_APPLY: u64 = 4;
-/// A deep reorder is isolated if the previous one started this long ago.
+/// A deep reorder is isolated if the previous one was published this long ago.
 const ISOLATION_INTERVAL: Duration = Duration::from_secs(5);
-/// The first wait for more late entries. It doubles with each reorder that had to wait.
+/// One more reorder runs at once this soon after an isolated one, since a transfer has several batches.
+const FOLLOW_UP_INTERVAL: Duration = Duration::from_millis(250);
+/// The wait for more late entries is twice the longest pause of the stream so far, and at least this.
 const MIN_QUIET_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_QUIET_INTERVAL: Duration = Duration::from_millis(1600);
-/// The interval returns to its minimum after this long without a wait.
-const BACKOFF_RESET_INTERVAL: Duration = Duration::from_secs(30);
 /// The longest wait, however many late entries keep arriving, is this plus a time per redone entry.
+/// It doubles each time that a stream reaches it, at most [`MAX_DELAY_DOUBLINGS`] times.
 const MAX_DELAY: Duration = Duration::from_secs(10);
+const MAX_DELAY_DOUBLINGS: u32 = 2;
 const MAX_DELAY_MICROS_PER_ENTRY: u64 = 3;
 
 #[derive(Default)]
@@ -30,9 +31,18 @@ pub(super) struct ReorderPacing {
     /// The applies since the last publication.
     spent: u64,
     wait: Option<Wait>,
+    stream: Option<Stream>,
+}
+
+/// Deep reorders that are less than [`ISOLATION_INTERVAL`] apart.
+#[derive(Clone, Copy)]
+struct Stream {
+    started_at: Duration,
+    /// When the last reorder was published, or `None` while it runs.
+    published_at: Option<Duration>,
+    reorder_count: u32,
     quiet_interval: Duration,
-    last_wait_end: Duration,
-    last_deep_reorder: Option<Duration>,
+    delay_doubling_count: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -59,7 +69,10 @@ impl ReorderPacing {
         }
     }
 
-    pub fn record_publication(&mut self, length: u64, unconfirmed_count: u64) {
+    pub fn record_publication(&mut self, now: Duration, length: u64, unconfirmed_count: u64) {
+        if let Some(stream) = &mut self.stream {
+            stream.published_at.get_or_insert(now);
+        }
         let max_credit = (APPLIES_PER_ENTRY - 1) * unconfirmed_count;
         self.credit = self.compute_credit(length).min(max_credit);
         (self.published_length, self.spent, self.wait) = (length, 0, None);
@@ -70,7 +83,15 @@ impl ReorderPacing {
         let new_count = length.saturating_sub(self.published_length);
         let is_due = self.is_deep_reorder_due(now, entry_count, length);
         if is_due && entry_count > SHALLOW_ENTRY_COUNT + new_count {
-            self.last_deep_reorder = Some(now);
+            let stream = self.stream.get_or_insert(Stream {
+                started_at: now,
+                published_at: None,
+                reorder_count: 0,
+                quiet_interval: MIN_QUIET_INTERVAL,
+                delay_doubling_count: 0,
+            });
+            stream.published_at = None;
+            stream.reorder_count = stream.reorder_count.saturating_add(1);
         }
         is_due
     }
@@ -78,41 +99,41 @@ impl ReorderPacing {
     fn is_deep_reorder_due(&mut self, now: Duration, entry_count: u64, length: u64) -> bool {
         // Half of the credit is kept for the reorder that ends the stream.
         let is_covered = entry_count <= SHALLOW_ENTRY_COUNT.max(self.compute_credit(length) / 2);
-        let Some(wait) = self.wait else {
-            let is_isolated = self
-                .last_deep_reorder
-                .is_none_or(|last| now >= last + ISOLATION_INTERVAL);
-            if !is_covered && !is_isolated {
-                self.start_wait(now);
-            }
-            return self.wait.is_none();
-        };
-        let max_delay = MAX_DELAY + Duration::from_micros(entry_count * MAX_DELAY_MICROS_PER_ENTRY);
-        let is_quiet = now >= wait.deadline && !wait.has_late_entries;
-        if is_covered || is_quiet || now >= wait.start + max_delay {
-            (self.wait, self.last_wait_end) = (None, now);
+        let published_at = self.stream.and_then(|stream| stream.published_at);
+        let pause = now.saturating_sub(published_at.unwrap_or(now));
+        if self.wait.is_none() && pause >= ISOLATION_INTERVAL {
+            self.stream = None;
+        }
+        let Some(stream) = self.stream.as_mut().filter(|_| !is_covered) else {
+            self.wait = None;
             return true;
-        }
-        if now >= wait.deadline {
-            self.wait = Some(Wait {
-                deadline: now + self.quiet_interval,
-                has_late_entries: false,
-                ..wait
-            });
-        }
-        false
-    }
-
-    fn start_wait(&mut self, now: Duration) {
-        self.quiet_interval = match now > self.last_wait_end + BACKOFF_RESET_INTERVAL {
-            true => MIN_QUIET_INTERVAL,
-            false => (2 * self.quiet_interval).clamp(MIN_QUIET_INTERVAL, MAX_QUIET_INTERVAL),
         };
-        self.wait = Some(Wait {
-            start: now,
-            deadline: now + self.quiet_interval,
-            has_late_entries: false,
-        });
+        let Some(wait) = &mut self.wait else {
+            if stream.reorder_count == 1 && now < stream.started_at + FOLLOW_UP_INTERVAL {
+                return true;
+            }
+            stream.quiet_interval = (2 * pause)
+                .min(ISOLATION_INTERVAL)
+                .max(stream.quiet_interval);
+            self.wait = Some(Wait {
+                start: now,
+                deadline: now + stream.quiet_interval,
+                has_late_entries: false,
+            });
+            return false;
+        };
+        let max_delay = MAX_DELAY * (1 << stream.delay_doubling_count)
+            + Duration::from_micros(entry_count * MAX_DELAY_MICROS_PER_ENTRY);
+        if now >= wait.start + max_delay {
+            stream.delay_doubling_count = MAX_DELAY_DOUBLINGS.min(stream.delay_doubling_count + 1);
+        } else if now < wait.deadline {
+            return false;
+        } else if std::mem::take(&mut wait.has_late_entries) {
+            wait.deadline = now + stream.quiet_interval;
+            return false;
+        }
+        self.wait = None;
+        true
     }
 
     fn compute_credit(&self, length: u64) -> u64 {

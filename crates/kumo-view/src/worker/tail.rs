@@ -169,7 +169,7 @@ impl ViewWorker {
                 let (length, confirmed_length) =
                     (next.digest.length, next.base.point.digest.length);
                 self.pacing
-                    .record_publication(length, length - confirmed_length);
+                    .record_publication(now, length, length - confirmed_length);
                 self.status.last_error = None;
                 self.share_status();
                 shared.publish(next, events);

@@ -97,6 +97,30 @@ fn a_stream_of_late_batches_costs_at_most_three_applies_per_entry() {
 }
 
 #[test]
+fn thirty_late_backlogs_up_to_seconds_apart_cost_at_most_three_applies_per_entry() {
+    for interval_ms in [200, 1000, 3000] {
+        let mut world = World::new(ViewConfig::default());
+        world.append_operations(2, 0, &generate_operations(10_000));
+        world.run_until_published();
+        for arrival in 0..30 {
+            world.append_operations(3, (arrival - 30) * 1000, &generate_operations(400));
+            world.deliver_runs(NEAR, 1);
+            world.set_target();
+            for _ in 0..interval_ms / 100 {
+                world.run_until_idle();
+                world.now += Duration::from_millis(100);
+            }
+        }
+        check_converged(&mut world);
+        let apply_count = count_applied(&world);
+        assert!(
+            apply_count <= 3 * 22_000,
+            "{apply_count} at {interval_ms} ms"
+        );
+    }
+}
+
+#[test]
 fn an_endless_stream_of_late_entries_is_still_published() {
     let mut world = World::new(ViewConfig::default());
     world.append_operations(2, 0, &generate_operations(20_000));
