@@ -281,7 +281,12 @@ impl Dialer {
                 {
                     time = time.max(target.last_result_at + MAX_REDUNDANT_DELAY);
                 }
-                if purpose == Purpose::Probe {
+                // A hub whose key is unknown may be in the mesh that the relay already reaches.
+                let is_hub_probe = purpose == Purpose::Hub
+                    && !plan.is_relay
+                    && target.key.is_none()
+                    && plan.route.has_hub_relay(plan.own_site);
+                if purpose == Purpose::Probe || is_hub_probe {
                     time = time.max(plan.probe_times.get_time(target));
                 }
                 (time, plan.rank_target(purpose, address, target), address)

@@ -234,7 +234,9 @@ impl Topology {
                 false => state.get_dial_result(now, &self.members),
             };
             self.targets.record_result(now, address, result);
-            if result == DialResult::Redundant && state.purpose == Some(Purpose::Probe) {
+            let is_probe = state.purpose == Some(Purpose::Probe)
+                || (state.purpose == Some(Purpose::Hub) && !self.is_relay());
+            if result == DialResult::Redundant && is_probe {
                 self.probe_budget
                     .charge_probe(now, self.compute_probe_interval());
             }

@@ -57,9 +57,10 @@ impl ProbeTimes {
 }
 
 impl Topology {
-    /// The devices that search for their relay share one relay's rate.
+    /// The devices that search for their relay share one relay's rate, and so do the hubs of a mesh.
     pub(super) fn compute_probe_interval(&self) -> Duration {
         let prober_count = match self.is_relay() {
+            true if self.is_confirmer() => self.route.mesh.len().max(1),
             true => 1,
             false => (self.targets.by_address.values())
                 .filter(|target| target.site == Some(self.node.site))

@@ -106,10 +106,14 @@ impl Route {
         self.path.len() == 2 && !matches!(self.group, Group::Hubless(_))
     }
 
-    /// Whether `key` is a confirmer of this group, and the relay of `site` is linked directly to one.
+    /// Whether the relay of `site` is a confirmer with no majority, or is linked directly to one.
+    pub fn has_hub_relay(&self, site: SiteId) -> bool {
+        !self.mesh.is_empty() && self.find_relay(site).is_some_and(|index| index <= 1)
+    }
+
+    /// Whether `key` is a confirmer of the minority that the relay of `site` reaches directly.
     pub fn is_redundant_hub(&self, key: &PublicKey, site: SiteId) -> bool {
-        self.find_relay(site).is_some_and(|index| index <= 1)
-            && self.mesh.contains(&abbreviate_key(key))
+        self.has_hub_relay(site) && self.mesh.contains(&abbreviate_key(key))
     }
 
     /// Ranks this route as the upstream of `node`, or returns `None` if it would form a loop or be

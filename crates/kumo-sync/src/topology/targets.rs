@@ -120,9 +120,7 @@ impl Targets {
         }
         let target = self.by_address.entry(address.clone()).or_default();
         if is_new {
-            let mut hasher = DefaultHasher::new();
-            (self.own_key, address).hash(&mut hasher);
-            target.shuffle_key = hasher.finish();
+            target.shuffle_key = compute_shuffle_key((self.own_key, address));
         }
         let mut replaced = None;
         match source {
@@ -210,7 +208,7 @@ impl Targets {
     /// The hubs' addresses, in the order in which a device of `site` prefers them.
     ///
     /// Hubs of the same site come first, spread by device. The others are spread by site: evenly
-    /// if the settings list the sites, and by hash otherwise.
+    /// if the settings list the sites, and by hash otherwise. The fallbacks are always spread by hash.
     pub fn list_hubs(&self, site: SiteId) -> Vec<Address> {
         let (mut local, mut remote, mut sites) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (address, target) in &self.by_address {
@@ -230,7 +228,17 @@ impl Targets {
             let first_index = number.checked_rem(hubs.len() as u64).unwrap_or(0);
             hubs.rotate_left(first_index as usize);
         }
+        // In one fixed order, all sites whose hubs have failed would move to the same next one.
+        if let Some(fallbacks) = remote.get_mut(1..) {
+            fallbacks.sort_by_cached_key(|address| compute_shuffle_key((site, address)));
+        }
         local.append(&mut remote);
         local
     }
+}
+
+fn compute_shuffle_key(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }

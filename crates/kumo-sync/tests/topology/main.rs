@@ -324,3 +324,18 @@ fn bootstrapping_devices_leave_the_uplink_to_one_that_is_not() {
         assert_eq!(find_relay(&network, 3..9), Some(3));
     }
 }
+
+#[test]
+fn camps_of_failed_hubs_spread_over_the_remaining_ones() {
+    let mut network = start_settled(0, 15, 90, 1);
+    (8..15).for_each(|hub| network.crash(hub));
+    network.run_for(MINUTE);
+    let mut camp_counts = [0; 8];
+    for camp in 15..105 {
+        camp_counts[find_hub(&network, camp..camp + 1).unwrap()] += 1;
+    }
+    assert!(
+        camp_counts.iter().all(|count| *count <= 18),
+        "{camp_counts:?}"
+    );
+}
