@@ -37,6 +37,9 @@ pub struct LongTailArgs {
     /// Operations that each truck device writes offline, in requests of 100.
     #[arg(long, default_value_t = 8_000)]
     backlog: usize,
+    /// Cut off the third hub too, so that nothing is anchored and the truck reorders the whole tail.
+    #[arg(long)]
+    no_hub: bool,
     #[command(flatten)]
     common: CommonArgs,
 }
@@ -87,6 +90,8 @@ struct Groups {
     fleet: Vec<usize>,
     /// The fleet and the hub that it reaches.
     connected: Vec<usize>,
+    /// Each other hub, as a side of its own.
+    isolated_hubs: Vec<Vec<usize>>,
     truck: Vec<usize>,
 }
 
@@ -97,8 +102,10 @@ impl LongTailArgs {
         let mut plan = ClusterPlan::new(HUB_COUNT, device_count, device_count)?;
         plan.trucks = vec![(fleet_size..device_count).collect()];
         let fleet: Vec<_> = (HUB_COUNT..HUB_COUNT + fleet_size).collect();
+        let reachable_count = usize::from(!self.no_hub);
         let groups = Groups {
-            connected: [&[0], &fleet[..]].concat(),
+            connected: (0..reachable_count).chain(fleet.clone()).collect(),
+            isolated_hubs: (reachable_count..HUB_COUNT).map(|hub| vec![hub]).collect(),
             truck: (HUB_COUNT + fleet_size..HUB_COUNT + device_count).collect(),
             fleet,
         };
@@ -109,9 +116,9 @@ impl LongTailArgs {
 
     async fn measure(&self, outage: &Outage, groups: &Groups) -> anyhow::Result<LongTailReport> {
         let cluster = &outage.cluster;
-        outage
-            .start_outage(&[vec![1], vec![2], groups.truck.clone()])
-            .await?;
+        let mut sides = groups.isolated_hubs.clone();
+        sides.push(groups.truck.clone());
+        outage.start_outage(&sides).await?;
         print_step("the truck writes its backlog");
         let backlog_count = self.backlog * groups.truck.len();
         (outage.write_operations(&groups.truck, &groups.truck, backlog_count, 100)).await?;
@@ -126,7 +133,7 @@ impl LongTailArgs {
 
         print_step("the majority returns");
         let nodes = ..groups.truck[0] + 1;
-        let digest = read_digest(cluster.get_client(0)).await?;
+        let digest = read_digest(cluster.get_client(groups.connected[0])).await?;
         reset_peak_memory(cluster);
         let (before, start) = (outage.fetch_statuses(&groups.fleet).await?, Instant::now());
         cluster.get_emulator().set_partition(&[]);
@@ -212,9 +219,12 @@ async fn measure_truck(
     cluster.get_emulator().disconnect_partitioned();
     reset_peak_memory(cluster);
     let before = outage.fetch_statuses(fleet).await?;
-    let min_length = read_digest(cluster.get_client(0)).await?.length + backlog_count;
+    let min_length = read_digest(cluster.get_client(groups.connected[0]))
+        .await?
+        .length
+        + backlog_count;
     let start = Instant::now();
-    cluster.get_emulator().set_partition(&[vec![1], vec![2]]);
+    cluster.get_emulator().set_partition(&groups.isolated_hubs);
     // The fleet's own writes add to the length, so the truck's last entry must be there too.
     outage.wait_for_length(fleet, min_length).await?;
     let wait = |client: NodeClient| {
