@@ -82,13 +82,14 @@ impl Replica {
 
     fn maintain_storage(&mut self) {
         if let Some(job) = self.storage.begin_spill() {
-            self.outputs.push_back(Output::Job(Job(Box::new(|| {
-                let result = job.run();
-                JobResult(Box::new(|replica| {
+            // At a low priority it could fall behind, and be repeated on this thread.
+            self.outputs.push_back(Output::Compute(Job::new(
+                || job.run(),
+                |replica, result| {
                     let result = replica.storage.finish_spill(result);
                     replica.handle_maintenance_result(result.map(|()| true));
-                }))
-            }))));
+                },
+            )));
         }
         let sequence = self.storage.sequence();
         let result = self.storage.maintain();
