@@ -123,3 +123,24 @@ fn bootstrap_is_verified_and_replays_only_what_follows_the_snapshot() {
         "{report}"
     );
 }
+
+#[test]
+fn a_heal_is_verified_and_the_heavier_side_keeps_its_order() {
+    let report = Sandbox::new().run_json(
+        "bench heal --sides 1,1 --shares 9,1 --operations 20000 --devices-per-side 1 --items 2",
+    );
+    assert_eq!(
+        (&report["verified"], &report["sides"][0]["is_order_kept"]),
+        (&json!(true), &json!(true))
+    );
+}
+
+#[test]
+fn the_entries_of_simulated_writers_are_verified() {
+    let report = Sandbox::new().run_json(
+        "bench tail writers --confirmers 3 --reachable-hubs 1 --devices 2 --camp-size 1 --items 2 \
+         --simulated-writers 48 --write-rate 50 --seconds 2 --search-seconds 1 --idle-seconds 1",
+    );
+    assert_eq!(report["verified"], json!(true));
+    assert!(report["entry_count"].as_u64() >= Some(48), "{report}");
+}
