@@ -27,6 +27,26 @@ In the simulator, 1,215 nodes settle within 5 s and under three handshakes each,
 | Gossip waited 250 ms to batch, so two new confirmers did not know each other when the founder died. | No delay on a new link or in a small cluster. | The test passes. |
 | Starting 1,215 processes on an overloaded machine made 62,000 connections, probably most of them probes after slow handshakes. | The first probe waits 4 ms longer per known address. | 35,000 connections, under a higher load. Still ten times the simulator's count. |
 
+## Idle traffic without a majority
+
+The goal is 100 B/s per uplink. Heartbeats take 17, and a handshake about 2 KB on both uplinks, so a camp may start
+about one per minute that finds nothing new. It made 127 in 10 simulated minutes (1,044 B/s on real processes).
+
+| Change | Simulated handshakes per camp in 10 minutes, 7 of 15 hubs |
+| --- | --- |
+| A minority's route lists its hubs, so no device dials them again. Redundant probes slow to one per 2 s per member; a site's searching devices share that rate, with a random phase. These went in together. | 127 to 5 |
+| Fallback hubs are ordered by a hash of the site (see below). | 5 to 13 |
+| The hubs of a mesh share one rate. The guess that they caused the 13 was wrong: they were still in debt from their burst. | 13 |
+| A searching device counts a hub whose key it does not know as a probe. | 13 to 5 |
+
+Slow probing is safe because either group may find the other: a small group covers every address within its bursts,
+and a large one has many probers. Two designs were not built. A bitmap of the group's members in every route would end all
+redundant probes, but each join would be broadcast at 1.5 KB per link with 12,000 members. A plaintext group tag before
+TLS would make probes cheap, but tells a non-member something.
+
+With 400 camps and 8 of 15 hubs down, the busiest hub sent 14 MB/s, the traffic of about 245 camps: each site rotated one
+list of hubs, so all sites of the failed hubs arrived at the same next one. Fallbacks are now ordered by a hash of the site.
+
 ## Left open
 
 - `kumo cluster up` with 1,215 processes took 134 s and 370 s while other work kept the load average at 100 to 280. In a
