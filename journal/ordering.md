@@ -66,9 +66,13 @@ with 171,000 anchors. One run on a 32-core AMD EPYC guest, beside another benchm
 
 A checkpoint of 32,768 entries took 36 ms to propose and 4 ms to apply, with the whole tail left and with half.
 
-**Memory is not flat: it grows by 12 bytes per entry, and misses the goal of 100 MiB.** By the sizes of the
-structures, about 7 of them are anchors (440 bytes each), and 5 the index of runs, whose B-tree leaves stay half
-full. Anchors could be loaded from block summaries on demand; that was not built.
+That is 12 bytes per entry: by the sizes of the structures, about 7 for anchors and 5 for the index of runs, whose
+persistent B-tree stayed half full. Sorted chunks of runs, and saving a whole cut a quarter as often (not timed apart),
+gave 48, 70, 91 and 112 MiB.
+
+**Memory is still not flat: it grows by 9 bytes per entry**, nearly all of it anchors. Two designs would remove that, and neither
+was built. Loading an anchor's cut from its block saves less than half, and makes every user of a cut fallible. Folding a block's
+linear anchors into one node saves nearly all, but a late anchor from another side may have its parent inside the fold.
 
 Restoring that tail took 3.2 s. Resolving each log once per block, not once per anchor, took 1 million entries
 from 263, 395 and 472 ms to 204, 314 and 328 ms (side by side on a loaded machine).
@@ -102,17 +106,31 @@ own side's tail before the heavier anchors had arrived. With 1 million entries o
 executed 2.7 times its tail again. Confirmers now report their greatest anchor weight, and a new leader waits until
 it holds as much, or until the transfer stalls for 3 s. The same run then kept the heaviest side's order, and
 re-executed 0.6 times as many entries as its tail has, all of the lighter sides, whose order changes as they arrive.
-The cost is that the first confirmation waits for one transfer of the heaviest tail. Electing a hub of the heaviest
-side would avoid that wait, but puts a performance concern into the election.
+The cost was that the first confirmation waited for one transfer of the heaviest tail: 18.5 s at 9.6 million. After 10 s of that
+the hubs reported no majority, and sent their camps the other sides' unconfirmed tails, which is where 382 to 477 MiB of RSS came from.
 
-## What remains slow
+Now the heaviest hub displaces such a leader with an ordinary election, once. The election's rules know nothing of weights.
+Proposing the heavy side's prefix from the light leader was the alternative; it needs to know which anchors are that side's
+before the heaviest one has arrived. In the second between the first mesh link and the election, hubs still pushed foreign anchors
+to their camps, and the heaviest side's devices executed 0.35 of their tail again (1.5 million, on 4 busy cores). A hub that has just
+reached a majority of links now pushes nothing for up to 5 s, and that figure is 0.00003.
 
-During a heal, a device's core thread handles a 65,536-entry block or checkpoint in one step of 45 to 58 ms of CPU:
-it decodes and verifies the block, or encodes the pack from entries that it has. Local writes wait behind these
-steps. Moving both to the job thread would fix that.
+## Blocks and the core thread
+
+During a heal, a device's core thread decoded each 65,536-entry block and encoded its pack in one step of 45 to 58 ms, and local
+writes waited (p99 105 to 162 ms). Packs are now completed on the compute threads, which also leaves the block in the cache
+for the chain hashes that the core thread checks. In a 1 kHz profile of a heal of 2 million, no device's core thread ran for more than
+4 ms at a time. Blocks are encoded there too: at the job thread's priority a spill could fall behind, and be forced on the core thread.
 
 A heap profile of three devices in a heal of 3 million entries showed 183 to 245 MiB live at the peak: 40 to 86 MiB
 of batches that awaited spilling, 50 to 100 MiB of overlay, and 22 MiB of decoded blocks. Three changes went in
 together: local batches lose their spare capacity, spilling is forced at twice the budget instead of three times,
 and the heap is trimmed while the overlay is spilled. Peak RSS was 216 to 300 MiB after them, and 228 to 358 MiB in
-two runs before, so the gain is within the noise.
+two runs before, so the gain is within the noise. A view that lags also kept spilled batches alive through its snapshot of the graph;
+a batch that is spilled unchanged is now freed there too. Its gain was not measured alone.
+
+## 12,000 writers
+
+Each anchor marked every log as grown on every link: 12,000 logs times 57 links each second. It now marks only the logs that it covers.
+A handshake still lists every log with unconfirmed entries, about 20 bytes each way per log. Omitting the past of an anchor that both
+ends hold would make it independent of the number of writers, and was not built.

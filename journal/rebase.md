@@ -56,20 +56,29 @@ The worker takes only the newest target, so a slow rebase coalesces arrivals by 
 keeps up with 100 late writes a second, at a full core.
 
 Each new entry earns 3 applies, and reusing 4 entries costs 1. A reorder deeper than 1,024 entries runs at once if it is the
-first in 5 s, or if half the credit covers it. Otherwise it waits until late entries have stopped for 100 ms (doubling to
-1.6 s), or for at most 10 s plus 3 µs per entry. Reads and writes use the last published view meanwhile.
+first in 5 s, or if half the credit covers it. Otherwise it waits until late entries have stopped for twice the stream's longest
+pause, or for at most 10 s (doubling to 40) plus 3 µs per entry. Reads and writes use the last published view meanwhile.
+
+The wait first doubled from 100 ms to 1.6 s, and a unit test with arrivals 50 ms apart passed. On real processes
+(`kumo bench tail stream`), **12 devices one second apart already cost 3.13 applies per entry**: each of the five doublings ran a
+reorder. With the wait taken from the observed pause, 30 devices cost 2.29. One more reorder is free within 250 ms of an
+isolated one, since one device's backlog arrives in several batches and would otherwise wait 100 ms for its second.
+
+A reorder of more than 524,288 entries always waits, for 0.4 µs per entry. The credit of a long tail covered one full reorder, so
+the first checkpoint of a heal, or the first batch of a truck, started one that the next made obsolete. The lighter sides
+of a heal of 2 million executed their tails twice, and a truck merge into 1.5 million loose entries executed them twice too.
 
 Two earlier rules failed the test in which the lighter side of a heal is rebased behind a stream of checkpoints:
 
 - A free allowance of 4,096 entries was added to the credit on every reorder, so it was spent again each time.
 - Spending all the credit left nothing for the reorder that ends the stream, which is forced.
 
-The bound of 3 holds for a stream. It cannot hold for arrivals that are seconds apart and must each become visible, or for
+The bound of 3 holds for a stream. It cannot hold for arrivals that are over 5 s apart and must each become visible, or for
 reorders shallower than 1,024 entries; there, changed inputs keeps the count low.
 
 ## Spilling
 
-Past 48 MiB, the window's older entries become a segment: a file with each key's value before the segment and every write
+Past its budget, the window's older entries become a segment: a file with each key's value before the segment and every write
 to it. The keys' last values go to a second view store, which reads stack on the confirmed one. A checkpoint that matches
 any prefix of a segment takes its rows from the file. An undo reverts whole segments.
 
@@ -87,6 +96,13 @@ did not change, so its difference is the machine's noise.
 
 At 9.6 million, on the paged store and the same loaded machine, one run: 27.0 s to apply and spill with at most 48 MiB in the
 window, 0.09 s to restart with 78,002 applies, and 5.9 s to confirm with none.
+
+**A merge should not spill.** A spill rewrites nearly every page of the overlay's store, since task names are random, and a
+compaction followed each one. With a 48 MiB window that was half full on average, a truck's 240,000 entries always spilled
+before they were published. Three changes went in together: a settled anchored window is spilled at 8 MiB, the budget is
+64 MiB, and compaction waits for an idle moment. A device's view thread took 0.46 s for the merge instead of 0.60 at a tail of 1.5
+million, where the store is still small, and a restart 0.45 s instead of 0.78. The larger budget raised the truck's peak RSS from 210 to 257 MiB,
+because a spill copies much of the window. A round with over 131,072 entries left therefore spills at 40 MiB (191 MiB, at a tail of 2 million).
 
 **A bug that the property test found, at seed 76.** The overlay store got only the rows whose value differed across a
 segment. A conflict that a segment created and then resolved had no row there, and appeared once a checkpoint confirmed its
