@@ -2,6 +2,9 @@
 //!
 //! Only members serve each other, and an empty device knows only those of the genesis record. Without
 //! an update, the empty devices of one site could not choose a relay, and each would download everything.
+//! The members that are linked to the confirmer come first. They usually include the rest of the device's
+//! site, so only the relay that keeps its link receives the whole list, at 32 bytes per member.
+//!
 //! An update decides which peers are served, and nothing else: entries are judged by the chain.
 
 use std::{
@@ -23,19 +26,34 @@ use crate::{Output, Replica};
 /// snapshot from the sender.
 const RELAY_SELECTION_DELAY: Duration = Duration::from_millis(500);
 
+/// The shortest time between two updates on one link.
+const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
+/// A device that keeps its link this long is told of the members that are not linked to the confirmer too.
+const FULL_UPDATE_DELAY: Duration = Duration::from_secs(3);
+
+/// Updates with this many keys are replaced by the next one, instead of joined with it.
+const MAX_UPDATED_KEYS: usize = 65_536;
+
+/// What a confirmer has told one device.
+struct Recipient {
+    sent_keys: BTreeSet<PublicKey>,
+    update_at: Duration,
+    full_update_at: Duration,
+}
+
 #[derive(Default)]
 pub(crate) struct MemberUpdates {
-    /// The newest update and the confirmers that it proves, until the chain has caught up with it.
+    /// The sum of the updates and the confirmers that they prove, until the chain has caught up with them.
     received: Option<(MemberUpdate, ConfirmerSet)>,
-    /// The links whose first status this confirmer has answered.
-    informed_links: BTreeSet<LinkId>,
-    /// When each link delivered an update.
+    /// For each link that has had a status, unless it needs no further update.
+    recipients: BTreeMap<LinkId, Option<Recipient>>,
+    /// When each link delivered its first update.
     receipt_times: BTreeMap<LinkId, Duration>,
 }
 
 impl MemberUpdates {
     pub fn remove_link(&mut self, link: LinkId) {
-        self.informed_links.remove(&link);
+        self.recipients.remove(&link);
         self.receipt_times.remove(&link);
     }
 
@@ -88,65 +106,110 @@ impl Replica {
     }
 
     pub(crate) fn send_member_updates(&mut self) {
-        let Some(chain) = self.storage.chain() else {
-            return;
-        };
         if !self.is_confirmer_key(&self.key) {
             return;
         }
-        let mut updates = Vec::new();
+        let (now, mut pending) = (self.now(), Vec::new());
         for (link, peer) in self.peers.iter() {
             if peer.access == Access::Member
                 && peer.status.is_some_and(|status| !status.needs_genesis)
-                && self.member_updates.informed_links.insert(link)
-                && peer.checkpoint_count() < chain.last_effect_count()
-                && !self.is_confirmer_key(&peer.key)
-                && let Some(update) = self.build_member_update(chain, peer.checkpoint_count())
             {
-                updates.push((link, update));
+                let recipient = self
+                    .member_updates
+                    .recipients
+                    .entry(link)
+                    .or_insert_with(|| {
+                        Some(Recipient {
+                            sent_keys: BTreeSet::new(),
+                            update_at: now,
+                            full_update_at: now + FULL_UPDATE_DELAY,
+                        })
+                    });
+                pending.extend(recipient.take().map(|recipient| (link, recipient)));
             }
         }
-        for (link, update) in updates {
+        for (link, recipient) in pending {
+            let recipient = match self.is_due(recipient.update_at) {
+                true => self.send_member_update(link, recipient),
+                false => Some(recipient),
+            };
+            self.member_updates.recipients.insert(link, recipient);
+        }
+    }
+
+    /// Sends what is due on `link`. Returns `recipient` if more may follow.
+    fn send_member_update(&mut self, link: LinkId, mut recipient: Recipient) -> Option<Recipient> {
+        let (chain, peer) = (self.storage.chain()?, self.peers.get(link)?);
+        if peer.checkpoint_count() >= chain.last_effect_count() || self.is_confirmer_key(&peer.key)
+        {
+            return None;
+        }
+        let (membership, is_full) = (chain.membership(), self.now() >= recipient.full_update_at);
+        let mut keys: BTreeSet<_> = match is_full {
+            true => membership.all_members().map(|member| member.key).collect(),
+            false => self.peers.iter().map(|(_, peer)| peer.key).collect(),
+        };
+        keys.extend(&chain.confirmers().keys);
+        let all_members = membership
+            .all_members()
+            .filter(|_| recipient.sent_keys.is_empty());
+        keys.extend(
+            all_members
+                .filter(|member| member.roles.is_empty())
+                .map(|member| member.key),
+        );
+        // A peer reports no checkpoint count to a confirmer that it does not know yet, so it may know any
+        // removed key as a member.
+        let was_member = |key: &_| {
+            !membership
+                .get_roles_at(key, peer.checkpoint_count())
+                .is_empty()
+        };
+        let (mut added, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        for key in keys
+            .into_iter()
+            .filter(|key| recipient.sent_keys.insert(*key))
+        {
+            match Access::of(Some(membership), &key) {
+                Access::Member if !was_member(&key) => added.insert(key),
+                Access::Removed => removed.insert(key),
+                _ => false,
+            };
+        }
+        if !added.is_empty() || !removed.is_empty() {
+            let update = MemberUpdate {
+                checkpoint_count: chain.last_effect_count(),
+                epoch_proofs: self.collect_epoch_proofs(chain)?,
+                added,
+                removed,
+            };
             send_message(&mut self.peers, link, SnapshotMessage::Members(update));
         }
+        recipient.update_at = self.now() + UPDATE_INTERVAL;
+        self.wake_at(recipient.update_at);
+        (!is_full).then_some(recipient)
     }
 
-    fn build_member_update(&self, chain: &ChainState, peer_count: u64) -> Option<MemberUpdate> {
-        let membership = chain.membership();
-        let (mut added, mut removed) = (BTreeSet::new(), BTreeSet::new());
-        for member in membership.all_members() {
-            // A peer reports no checkpoint count to a confirmer that it does not know yet, so it may
-            // know any key as a member.
-            if member.roles.is_empty() {
-                removed.insert(member.key);
-            } else if membership.get_roles_at(&member.key, peer_count).is_empty() {
-                added.insert(member.key);
-            }
-        }
-        Some(MemberUpdate {
-            checkpoint_count: chain.last_effect_count(),
-            epoch_proofs: self.collect_epoch_proofs(chain)?,
-            added,
-            removed,
-        })
-    }
-
-    /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and it is the newest.
+    /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and no newer one is known.
     pub(crate) fn handle_member_update(
         &mut self,
         link: LinkId,
         sender: PublicKey,
-        update: MemberUpdate,
+        mut update: MemberUpdate,
     ) {
         let Some(chain) = self.storage.chain() else {
             return;
         };
-        (self.member_updates.receipt_times).insert(link, self.time.monotonic);
-        let known = match &self.member_updates.received {
+        let updates = &mut self.member_updates;
+        updates
+            .receipt_times
+            .entry(link)
+            .or_insert(self.time.monotonic);
+        let known = match &updates.received {
             Some((known, confirmers)) => (confirmers.epoch, known.checkpoint_count),
-            None => (chain.confirmers().epoch, chain.checkpoint_count()),
+            None => (chain.confirmers().epoch, chain.checkpoint_count() + 1),
         };
-        if (update.epoch_proofs.len() as u64, update.checkpoint_count) <= known {
+        if (update.epoch_proofs.len() as u64, update.checkpoint_count) < known {
             return;
         }
         match verify_epoch_proofs(chain.genesis(), chain.database(), &update.epoch_proofs) {
@@ -157,7 +220,20 @@ impl Replica {
             // Only its own chain makes a node a confirmer.
             Ok(confirmers) if confirmers.find_index(&self.key).is_some() => {}
             Ok(confirmers) => {
-                self.member_updates.received = Some((update, confirmers));
+                // A former confirmer's key may be stolen, so what an earlier epoch said is dropped.
+                let earlier = updates.received.take();
+                if let Some((earlier, _)) = earlier.filter(|(earlier, set)| {
+                    set.epoch == confirmers.epoch
+                        && earlier.added.len() + earlier.removed.len() < MAX_UPDATED_KEYS
+                }) {
+                    update
+                        .removed
+                        .extend(earlier.removed.difference(&update.added));
+                    update
+                        .added
+                        .extend(earlier.added.difference(&update.removed));
+                }
+                updates.received = Some((update, confirmers));
                 self.report_members();
             }
         }

@@ -25,7 +25,7 @@ use self::{
     candidates::Candidates, certification::Certification, installation::Installation,
     outcomes::OutcomeRepair,
 };
-use crate::{Job, JobResult, Output, Replica, durability::Waiter};
+use crate::{Job, Output, Replica, durability::Waiter};
 
 /// The delay before a step that storage refused is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -279,10 +279,7 @@ impl Replica {
         work: impl FnOnce() -> T + Send + 'static,
         finish: impl FnOnce(&mut Self, T) + Send + 'static,
     ) {
-        self.outputs.push_back(Output::Job(Job(Box::new(move || {
-            let result = work();
-            JobResult(Box::new(move |replica| finish(replica, result)))
-        }))));
+        self.outputs.push_back(Output::Job(Job::new(work, finish)));
     }
 
     /// As `start_job`, for work on the chunk files of `pending`, or of a snapshot not yet certified.
@@ -294,7 +291,7 @@ impl Replica {
     ) {
         (self.snapshots.is_job_running, self.snapshots.pending) = (true, pending);
         let store = self.snapshots.store.clone();
-        self.start_job(
+        let job = Job::new(
             move || work(store),
             |replica, result| {
                 (replica.snapshots.is_job_running, replica.snapshots.pending) = (false, None);
@@ -304,6 +301,18 @@ impl Replica {
                 }
             },
         );
+        // Work that a peer or a jump waits for does not run at the lowest priority.
+        let snapshots = &self.snapshots;
+        let is_awaited = snapshots
+            .uploads
+            .has_unstored_request(&snapshots.stored_chunks)
+            || snapshots
+                .get_jump_target(self.get_checkpoint_count())
+                .is_some();
+        self.outputs.push_back(match is_awaited {
+            true => Output::Compute(job),
+            false => Output::Job(job),
+        });
     }
 
     fn postpone_snapshots(&mut self, error: &dyn std::fmt::Display) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_replica::{ConfirmerState, ReplayLimits, SnapshotConfig};
-use kumo_sim::{Cluster, ClusterConfig, Defect, NodeId, Property, Violation};
+use kumo_sim::{Cluster, ClusterConfig, Defect, NetworkConfig, NodeId, Property, Violation};
 
 use crate::support::*;
 
@@ -328,6 +328,10 @@ fn a_confirmer_whose_view_diverged_reports_it_and_adopts_the_certified_snapshot(
 fn empty_devices_know_the_current_members_before_they_have_a_snapshot() -> TestResult {
     let mut cluster = start_cluster_with(ClusterConfig {
         spare_count: 3,
+        network: NetworkConfig {
+            lateral_probability: 1.0,
+            ..create_config(1).network
+        },
         ..create_config(1)
     })?;
     let (removed, hub, devices) = (3, 4, [5, 6]);
@@ -355,17 +359,21 @@ fn empty_devices_know_the_current_members_before_they_have_a_snapshot() -> TestR
         cluster.wipe_disk(device);
         cluster.start_node(device)?;
     }
+    cluster.run_until(TIMEOUT, |cluster| {
+        devices
+            .iter()
+            .all(|device| cluster.get_members(*device).is_some())
+    })?;
+    // The full disks keep the devices from storing a snapshot.
+    devices
+        .iter()
+        .for_each(|device| cluster.set_free_bytes(*device, Some(100)));
+    run_seconds(&mut cluster, 5)?;
     for device in devices {
-        cluster.run_until(TIMEOUT, |cluster| {
-            cluster
-                .get_members(device)
-                .is_some_and(|set| set.is_bootstrapping)
-        })?;
         let actual = cluster.get_members(device).unwrap();
-        assert_eq!(
-            (&actual.members, &actual.confirmers),
-            (&expected.members, &expected.confirmers)
-        );
+        assert_eq!(actual.confirmers, expected.confirmers);
+        assert_eq!(actual.members, expected.members);
+        assert!(actual.is_bootstrapping);
         assert_eq!(get_status(&cluster, device).checkpoint_count, 0);
     }
     finish_scenario(&mut cluster)?;

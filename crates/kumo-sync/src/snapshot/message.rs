@@ -50,11 +50,11 @@ pub enum SnapshotMessage {
         /// The signature of `outcomes`.
         signature: Signature,
     },
-    /// From a confirmer to a device that lacks membership changes, once per link.
+    /// From a confirmer to a device that lacks membership changes.
     Members(MemberUpdate),
 }
 
-/// How the current members differ from those in the receiver's last checkpoint.
+/// Differences between the current members and those in the receiver's last checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberUpdate {
     /// The checkpoint count from which the members are these.
