@@ -161,6 +161,13 @@ impl Dialer {
         }
     }
 
+    /// Ends any delay of `purpose`.
+    pub fn resume_purpose(&mut self, purpose: Purpose) {
+        if let Some(schedule) = self.schedules.get_mut(&purpose) {
+            schedule.next_dial_at = Duration::ZERO;
+        }
+    }
+
     /// Cancels the dials that `plan` excludes and starts those that are due. Returns the time at
     /// which the next one is due.
     pub fn update(

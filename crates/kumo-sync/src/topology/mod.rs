@@ -133,6 +133,11 @@ impl Topology {
             self.members = members;
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
+            if self.members.is_bootstrapping {
+                // The new members are empty devices that have just started, perhaps of this site.
+                self.targets.forget_results(DialResult::Failed);
+                self.dialer.resume_purpose(Purpose::Site);
+            }
             self.hubs = None;
             for link in self.links.list_ids() {
                 self.learn_route_addresses(link);

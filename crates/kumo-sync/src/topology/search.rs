@@ -101,11 +101,13 @@ impl Topology {
         self.schedule_update_at(self.search.next_delegation_at);
     }
 
-    /// Slows the dials of a node that is not enrolled, or that is fetching the membership.
+    /// Slows the dials of a node that is not enrolled, or that is fetching the membership. One that is
+    /// bootstrapping must find its site's relay before it downloads.
     pub(super) fn delay_dials_after_unrecognized(&mut self, now: Duration, link: LinkId) {
         if let Some(purpose) = self.links.get(link).and_then(|link| link.purpose)
             && !matches!(purpose, Purpose::Mesh | Purpose::Hub)
             && !self.is_mutual(link)
+            && !self.members.is_bootstrapping
         {
             self.dialer.delay_purpose(purpose, now + UNRECOGNIZED_DELAY);
         }
