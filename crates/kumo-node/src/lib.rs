@@ -60,6 +60,6 @@ pub use identity::{Identity, create_genesis, generate_keypair, generate_random_b
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{Idempotency, RequestError, Status};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
-pub use runtime::{Allocator, configure_allocator};
+pub use runtime::{Allocator, configure_allocator, release_thread_memory};
 pub use settings::{DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS, Settings};
 pub use {kumo_chain as chain, kumo_log as log, kumo_view as view};

@@ -171,6 +171,7 @@ pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime>
     builder
         .worker_threads(thread_count)
         .max_blocking_threads(2 * thread_count)
+        .on_thread_park(kumo_node::release_thread_memory)
         .thread_name("kumo-network");
     builder
         .enable_all()

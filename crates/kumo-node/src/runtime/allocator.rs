@@ -3,7 +3,10 @@
 //! With glibc's allocator, the core thread waited up to a second for locks that the descheduled view thread
 //! held, and an idle device kept 100 MiB. See `journal/truck-merge.md`.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use crossbeam_channel::Receiver;
 
 /// A step of the view that takes this long is likely to have used large buffers.
 const LARGE_STEP: Duration = Duration::from_millis(5);
@@ -12,7 +15,8 @@ const TRIM_DELAY: Duration = Duration::from_secs(1);
 /// A long tail keeps the view busy for minutes, and fragments the heap meanwhile.
 const BUSY_TRIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the memory that other threads free.
-const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(30);
+const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(3);
+const THREAD_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
 /// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
 const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
 
@@ -28,7 +32,29 @@ pub fn configure_allocator() {
     );
 }
 
-/// Decides when to release the free pages inside the heap.
+/// Gives up the calling thread's empty pages, at most once a second. A node's own threads do that before they
+/// wait; it is meant for the `on_thread_park` hook of the tokio runtime that the node runs on.
+pub fn release_thread_memory() {
+    thread_local!(static RELEASED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
+    let now = Instant::now();
+    if RELEASED_AT
+        .get()
+        .is_none_or(|time| now >= time + THREAD_RELEASE_INTERVAL)
+    {
+        RELEASED_AT.set(Some(now));
+        mimalloc::collect(false);
+    }
+}
+
+/// Returns the next of `jobs`. Before a long wait, it gives up the calling thread's empty pages.
+pub(super) fn receive_job<J>(jobs: &Receiver<J>) -> Option<J> {
+    jobs.recv_timeout(THREAD_RELEASE_INTERVAL).ok().or_else(|| {
+        mimalloc::collect(false);
+        jobs.recv().ok()
+    })
+}
+
+/// Decides when the view thread returns the free pages of all threads to the operating system.
 pub(super) struct TrimSchedule {
     deadline: Duration,
     trimmed_at: Duration,

@@ -3,9 +3,9 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::Sender;
 use kumo_log::PublicKey;
 use kumo_replica::{Input, Job, Output, Replica, RequestId};
 use kumo_store::SyncJob;
@@ -41,6 +41,7 @@ impl Core {
     pub fn run(mut self) -> Replica {
         let mut local_work = Vec::new();
         loop {
+            super::release_thread_memory();
             let timeout = self
                 .replica
                 .next_deadline()

@@ -29,7 +29,7 @@ use kumo_view::ViewHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::allocator::{Allocator, configure_allocator};
+pub use self::allocator::{Allocator, configure_allocator, release_thread_memory};
 use self::clock::Clock;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;

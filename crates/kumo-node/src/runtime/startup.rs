@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use kumo_replica::{Input, Job, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
@@ -16,6 +16,7 @@ use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::allocator::{TrimSchedule, receive_job};
 use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePool;
 use super::core_thread::Core;
@@ -203,11 +204,11 @@ fn start_threads(
     let threads = &mut runtime.resources.lock().threads;
     let shared = &runtime.shared;
 
-    let (sync_sender, sync_jobs) = mpsc::channel::<SyncJob>();
+    let (sync_sender, sync_jobs) = crossbeam_channel::unbounded::<SyncJob>();
     let run_syncs = serve_jobs(shared, sync_jobs, |job| Input::Synced(job.run()));
     let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Interactive, run_syncs)?;
 
-    let (job_sender, jobs) = mpsc::channel::<Job>();
+    let (job_sender, jobs) = crossbeam_channel::unbounded::<Job>();
     let run_jobs = serve_jobs(shared, jobs, |job| Input::JobFinished(job.run()));
     threads.push(spawn_thread(
         shared,
@@ -252,19 +253,19 @@ fn start_threads(
 /// Returns a thread body that runs each job, and passes its result to the core thread.
 fn serve_jobs<J: Send>(
     shared: &Arc<Shared>,
-    jobs: mpsc::Receiver<J>,
+    jobs: crossbeam_channel::Receiver<J>,
     run_job: fn(J) -> Input,
 ) -> impl FnOnce() + Send + use<J> {
     let shared = Arc::clone(shared);
     move || {
-        for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
+        for job in std::iter::from_fn(|| receive_job(&jobs)).take_while(|_| !shared.is_stopped()) {
             shared.inbox.push_local(LocalWork::Input(run_job(job)));
         }
     }
 }
 
 fn run_view(shared: &Shared, mut worker: ViewWorker) -> ViewWorker {
-    let mut trim_schedule = super::allocator::TrimSchedule::new(shared.clock.read_monotonic());
+    let mut trim_schedule = TrimSchedule::new(shared.clock.read_monotonic());
     while !shared.is_stopped() {
         let start = shared.clock.read_monotonic();
         let step = worker.step(start);
