@@ -80,7 +80,7 @@ three one-way partitions and two pauses of the other 7.
 
 So the run shows no such stall. The simulator did find a failover of up to 24 s after repeated losses of the leader, which
 looks the same ([simulation](simulation.md)); this schedule did not reach it. Every other pause was a fault that left no majority,
-and ended within 4 s after it. Devices are slower: after a one-way cut of all uplinks for 20 s, the median device showed a current
+and ended within 4 s after it. Devices are slower: after one of two one-way cuts of all uplinks for 20 s, the median device showed a current
 confirmed length 11 s after the heal, and after a three-way partition one camp needed 25 s.
 
 ## Review of the view store's corruption test
@@ -111,7 +111,7 @@ written, and each was run with its fix reverted.
 
 | Bug | Reverted | Test that then fails |
 | --- | --- | --- |
-| Confirmed entries lost after a snapshot (110832) | d5ff1fc | `regressions.rs`. The existing test of that name in `snapshots.rs` passed. |
+| Confirmed entries lost after a snapshot (110832) | d5ff1fc | `regressions.rs`. The older test of a power loss in `snapshots.rs` passed. |
 | A spill sends an unsynced write (2375) | a692ba0 | `regressions.rs`. `no_entry_reaches_a_peer_before_its_fsync` passed, and so did the first new test: it takes a steady stream of writes under slow syncs. |
 | A sole confirmer waits for its own checkpoint (4011259) | 72fe16f | `regressions.rs` |
 | A late announcement shortens an offer (6645) | 16e3d34 | `kumo-sync`'s `replication/tests.rs` |
