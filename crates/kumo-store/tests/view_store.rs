@@ -169,6 +169,33 @@ fn disk_store_matches_model_and_reopens() {
     }
 }
 
+/// A table's filter has a second partition only above about 3,000 pages.
+#[test]
+fn every_row_is_found_in_tables_with_several_filter_and_index_partitions() {
+    let (directory, mut rows) = (tempdir().unwrap(), Rows::new());
+    for round in 0..3_u8 {
+        let mut store = open_store(directory.path());
+        let keys = (0..12_000_u32).step_by(usize::from(round) + 1);
+        let changes = keys.map(|key| (key.to_be_bytes().to_vec(), Some(vec![round; PAGE_BYTES])));
+        ingest_changes(
+            &mut store,
+            &mut rows,
+            IngestionMode::Update,
+            &changes.collect(),
+        );
+        loop {
+            let snapshot = store.snapshot();
+            for (key, expected) in &rows {
+                assert_eq!(snapshot.get(key).unwrap().as_ref(), Some(expected));
+            }
+            assert_eq!(read_all(&*snapshot).unwrap(), rows);
+            if !store.compact().unwrap() {
+                break;
+            }
+        }
+    }
+}
+
 #[test]
 fn invalid_keys_and_dropped_ingestions_change_nothing() {
     let directory = tempdir().unwrap();
