@@ -181,7 +181,11 @@ impl Window {
             self.period_end = now + (4 * base).max(Duration::from_secs(2));
             self.is_rate_known = true;
         }
-        let rate = ping.in_flight_count as f64 / round_trip.as_secs_f64();
+        // With no queue on the way there, the path has room. Half of the pong's wait is then ignored, or
+        // the window would grow by far less than twice per round trip.
+        let has_room = round_trip - return_delay < base * 5 / 4;
+        let duration = round_trip - return_delay / 2 * u32::from(has_room);
+        let rate = ping.in_flight_count as f64 / duration.as_secs_f64();
         self.max_rates[0] = self.max_rates[0].max(rate);
         Some(round_trip)
     }
