@@ -41,8 +41,8 @@ pub struct Endpoint {
     pub site: String,
     /// Where the node listens. For a local node, also the source IP address of its connections.
     pub listen_address: SocketAddr,
-    /// Where the emulator accepts connections for the node.
-    pub proxy_address: SocketAddr,
+    /// Where the emulator accepts connections for the node, if it can be dialed.
+    pub proxy_address: Option<SocketAddr>,
     /// False for a node on another host, which only receives connections through this emulator.
     pub is_local: bool,
 }
@@ -79,12 +79,12 @@ impl Emulator {
         };
         let _context = handle.enter();
         for (target, endpoint) in network.nodes.iter().enumerate() {
-            let listener = network.bind_listener(target).with_context(|| {
-                format!(
-                    "the link emulator cannot listen on {}",
-                    endpoint.proxy_address
-                )
-            })?;
+            let Some(address) = endpoint.proxy_address else {
+                continue;
+            };
+            let listener = network
+                .bind_listener(target, address)
+                .with_context(|| format!("the link emulator cannot listen on {address}"))?;
             handle.spawn(accept_connections(network.clone(), listener, target));
         }
         Ok(emulator)
@@ -212,13 +212,13 @@ impl Network {
 
     /// The receive window is announced before `accept`, so a hub's listener needs the buffer size
     /// of the slowest uplink.
-    fn bind_listener(&self, target: usize) -> std::io::Result<TcpListener> {
+    fn bind_listener(&self, target: usize, address: SocketAddr) -> std::io::Result<TcpListener> {
         let is_hub = !self.uplinks.contains_key(&self.nodes[target].site);
         let sources = (0..self.nodes.len()).filter(|_| is_hub);
         let sizes =
             sources.filter_map(|source| self.build_route(source, target).compute_buffer_size());
         let socket = connection::create_socket(sizes.min())?;
-        socket.bind(self.nodes[target].proxy_address)?;
+        socket.bind(address)?;
         socket.listen(LISTEN_BACKLOG)
     }
 
@@ -319,8 +319,8 @@ async fn accept_connections(network: Arc<Network>, listener: TcpListener, target
             }
             Err(error) => {
                 eprintln!(
-                    "link emulator: accept on {} failed: {error}",
-                    network.nodes[target].proxy_address
+                    "link emulator: accept for {} failed: {error}",
+                    network.nodes[target].listen_address
                 );
                 sleep(ACCEPT_RETRY_INTERVAL).await;
             }

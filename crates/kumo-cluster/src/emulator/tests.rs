@@ -21,7 +21,7 @@ impl Fixture {
         let create_endpoint = |(index, site): (usize, &str)| Endpoint {
             site: site.to_owned(),
             listen_address: subnet.get_listen_address(index),
-            proxy_address: subnet.get_proxy_address(index),
+            proxy_address: Some(subnet.get_proxy_address(index)),
             is_local: true,
         };
         let endpoints = ["hub-00", "camp-00", "camp-00"]

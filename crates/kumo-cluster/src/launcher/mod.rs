@@ -124,12 +124,11 @@ impl Cluster {
         let nodes: Vec<Node> = addresses.into_iter().enumerate().map(create_node).collect();
         let endpoints = nodes
             .iter()
-            .enumerate()
             .filter(|_| placement.uses_emulator())
-            .map(|(index, node)| Endpoint {
+            .map(|node| Endpoint {
                 site: node.site.clone(),
                 listen_address: node.addresses.listen,
-                proxy_address: subnet.get_proxy_address(index),
+                proxy_address: node.addresses.dial,
                 is_local: node.is_local(),
             });
         let cluster = Cluster {

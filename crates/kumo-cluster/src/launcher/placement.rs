@@ -113,10 +113,12 @@ impl Placement {
                 )
             })?;
             next_address.set_port(next_port);
+            // A truck reaches the camps through the hubs only, which also spares its emulator their sockets.
+            let is_hidden = own_host.is_none() && node >= plan.confirmer_count;
             *addresses = Addresses {
                 listen,
                 api: SocketAddr::new(listen.ip(), listen.port() + 1),
-                dial: addresses.dial.or(Some(listen)),
+                dial: addresses.dial.or(Some(listen)).filter(|_| !is_hidden),
                 is_local: own_host == Some(host),
                 is_confined: false,
             };

@@ -63,7 +63,7 @@ pub(super) struct Target {
     pub attempt_count: u32,
     pub last_result: Option<DialResult>,
     pub last_result_at: Duration,
-    /// A pseudorandom number that differs between nodes.
+    /// The order of probes: 0 for a node on the LAN, or a pseudorandom number that differs between nodes.
     pub shuffle_key: u64,
     is_configured: bool,
     is_hub_hint: bool,
@@ -121,6 +121,13 @@ impl Targets {
         let target = self.by_address.entry(address.clone()).or_default();
         if is_new {
             target.shuffle_key = compute_shuffle_key((self.own_key, address));
+        }
+        if matches!(source, AddressSource::Discovered { .. }) {
+            // A node that announces itself on the LAN is probed before any that may be anywhere.
+            target.shuffle_key = 0;
+            if target.last_result == Some(DialResult::Failed) {
+                target.attempt_count = 0;
+            }
         }
         let mut replaced = None;
         match source {

@@ -259,6 +259,25 @@ fn two_isolated_camps_find_each_other_among_all_addresses() {
 }
 
 #[test]
+fn two_isolated_pairs_that_meet_on_a_lan_connect_within_seconds() {
+    const PAIRS: [[usize; 2]; 2] = [[20, 21], [1200, 1201]];
+    let mut network = start_settled(1, 15, 40, 30);
+    let get_side = |index: usize| PAIRS.iter().position(|pair| pair.contains(&index));
+    network.set_reachability(move |first, second| get_side(first) == get_side(second));
+    network.run_for(MINUTE / 2);
+    network.set_reachability(move |first, second| {
+        get_side(first).is_some() == get_side(second).is_some()
+    });
+    for first in PAIRS[0] {
+        for second in PAIRS[1] {
+            network.announce(first, second);
+            network.announce(second, first);
+        }
+    }
+    network.run_until(4.0, Network::is_connected);
+}
+
+#[test]
 fn ten_second_round_trip_connects() {
     let mut network = Network::start(0, 15, 2, 60);
     network.uplink_round_trip = Duration::from_secs(10);

@@ -160,6 +160,15 @@ impl Network {
         }
     }
 
+    /// Delivers the LAN announcement of the node `sender` to the node `receiver`.
+    pub fn announce(&mut self, sender: usize, receiver: usize) {
+        let site = SiteId::from_name(&self.nodes[sender].site);
+        if let Some(topology) = &mut self.nodes[receiver].topology {
+            topology.add_address(&get_address(sender), AddressSource::Discovered { site });
+            self.poll(receiver);
+        }
+    }
+
     pub fn set_members(&mut self, members: MemberSet) {
         self.members = members;
         for index in 0..self.nodes.len() {
