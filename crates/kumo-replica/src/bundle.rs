@@ -8,7 +8,9 @@ use kumo_log::{
 };
 use kumo_sync::replication::{LocalLogs, Message};
 
-use crate::{Replica, Reply, RequestError, local_logs::StoredLogs};
+use crate::{
+    Replica, Reply, RequestError, checkpoint_supply::MESSAGE_BYTES, local_logs::StoredLogs,
+};
 
 /// The entry bytes in one batch of a bundle. Larger batches compress better.
 const BATCH_BYTES: usize = 2 << 20;
@@ -46,7 +48,7 @@ impl Replica {
         });
         while records.iter().map(bytes::Bytes::len).sum::<usize>() < PAGE_BYTES {
             let message = if cursor.next_index < chain.checkpoint_count() {
-                let items = self.read_checkpoint_items(cursor.next_index, None)?;
+                let items = self.read_checkpoint_items(cursor.next_index, None, MESSAGE_BYTES)?;
                 cursor.next_index += items.len() as u64;
                 Message::Checkpoints(items)
             } else {

@@ -7,14 +7,14 @@ use kumo_chain::ChainState;
 use kumo_log::pack;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{CheckpointItem, Message, Subscriber},
+    replication::{CheckpointItem, Message, Peer, Subscriber},
     topology::{Lane, LinkId, LinkKind},
 };
 
 use crate::{Replica, local_logs::StoredLogs};
 
 /// The bytes from which a message takes no further checkpoint.
-const MESSAGE_BYTES: usize = 192 << 10;
+pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
 /// The fewest entries that a subscriber must store for packs to be decoded in search of them.
@@ -57,9 +57,14 @@ impl Replica {
             let is_partial =
                 subscriber.allows_partial_packs && awaited_count >= MIN_OMITTED_ENTRIES;
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
+            let max_bytes = self
+                .peers
+                .get(link)
+                .map_or(0, Peer::get_bulk_limit)
+                .min(MESSAGE_BYTES);
             let message = messages
-                .entry((first_index, receiver))
-                .or_insert_with(|| self.encode_checkpoints(first_index, receiver));
+                .entry((first_index, receiver, max_bytes))
+                .or_insert_with(|| self.encode_checkpoints(first_index, receiver, max_bytes));
             self.send_checkpoints(link, subscriber, message.clone());
         }
     }
@@ -93,9 +98,10 @@ impl Replica {
         &self,
         first_index: u64,
         receiver: Option<LinkId>,
+        max_bytes: usize,
     ) -> Option<EncodedCheckpoints> {
         let items = self
-            .read_checkpoint_items(first_index, receiver)
+            .read_checkpoint_items(first_index, receiver, max_bytes)
             .inspect_err(|error| tracing::error!("cannot read checkpoints for a peer: {error}"))
             .ok()?;
         Some(EncodedCheckpoints {
@@ -105,12 +111,13 @@ impl Replica {
         })
     }
 
-    /// Reads one message of checkpoints from `first_index` on. With a `receiver`, packs may omit the
-    /// entries that it stores.
+    /// Reads one message of checkpoints from `first_index` on, until it has `max_bytes`. With a
+    /// `receiver`, packs may omit the entries that it stores.
     pub(crate) fn read_checkpoint_items(
         &self,
         first_index: u64,
         receiver: Option<LinkId>,
+        max_bytes: usize,
     ) -> Result<Vec<CheckpointItem>, StoreError> {
         let (mut items, mut byte_count) = (Vec::<CheckpointItem>::new(), 0);
         let mut last_certified = None;
@@ -133,7 +140,7 @@ impl Replica {
                 pack: partial_pack.unwrap_or(record.pack),
                 certificate: record.certificate,
             });
-            if byte_count >= MESSAGE_BYTES {
+            if byte_count >= max_bytes {
                 break;
             }
         }

@@ -5,6 +5,7 @@
 //! trips that precede a membership change. They decide what to send; the caller reads and stores the
 //! data.
 
+mod bulk_queue;
 mod entries;
 mod message;
 mod peers;

@@ -9,11 +9,9 @@ use bytes::Bytes;
 use kumo_chain::{Genesis, Membership};
 use kumo_log::PublicKey;
 
-use super::{Message, Status};
+use super::{Message, Status, bulk_queue::BulkQueue};
 use crate::topology::{Lane, LinkId, LinkKind};
 
-/// The bulk bytes that may wait on one link before no more are produced for it.
-const BULK_WINDOW_BYTES: usize = 1 << 20;
 /// The bulk bytes on one link from which replies are dropped, and must be requested again.
 const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 /// A longer route counts as none, which ends a routing loop.
@@ -62,7 +60,7 @@ pub struct Peer {
     pub(super) is_subscribed: bool,
     sent_status: Option<Status>,
     next_status_at: Duration,
-    queued_bulk_bytes: usize,
+    bulk_queue: BulkQueue,
 }
 
 impl Peer {
@@ -73,17 +71,22 @@ impl Peer {
 
     /// Whether more bulk data may be queued for the peer.
     pub fn has_bulk_capacity(&self) -> bool {
-        self.queued_bulk_bytes < BULK_WINDOW_BYTES
+        self.bulk_queue.byte_count < self.bulk_queue.limit_bytes
+    }
+
+    /// The bulk bytes that may be queued for the peer: what its link sends in a few seconds at most.
+    pub fn get_bulk_limit(&self) -> usize {
+        self.bulk_queue.limit_bytes
     }
 
     /// Whether every bulk message for the peer has left the queue.
     pub fn is_drained(&self) -> bool {
-        self.queued_bulk_bytes == 0
+        self.bulk_queue.byte_count == 0
     }
 
     /// Whether a reply of bounded size may be queued, even behind a full window of other bulk data.
     pub fn has_reply_capacity(&self) -> bool {
-        self.queued_bulk_bytes < MAX_QUEUED_REPLY_BYTES
+        self.bulk_queue.byte_count < MAX_QUEUED_REPLY_BYTES
     }
 
     fn quorum_distance(&self) -> Option<u8> {
@@ -111,6 +114,8 @@ pub struct Peers {
     local: Status,
     route: Option<LinkId>,
     outbox: VecDeque<Transmit>,
+    /// The time of the last [`Self::advance`].
+    advanced_at: Duration,
 }
 
 impl Peers {
@@ -133,7 +138,7 @@ impl Peers {
             is_subscribed: false,
             sent_status: None,
             next_status_at: now,
-            queued_bulk_bytes: 0,
+            bulk_queue: BulkQueue::default(),
         });
         peer.kind = kind;
     }
@@ -256,7 +261,7 @@ impl Peers {
     /// Records that `byte_count` bytes of bulk messages have left the queue of `link`.
     pub fn handle_drained(&mut self, link: LinkId, byte_count: usize) {
         if let Some(peer) = self.peers.get_mut(&link) {
-            peer.queued_bulk_bytes = peer.queued_bulk_bytes.saturating_sub(byte_count);
+            peer.bulk_queue.record_drained(byte_count);
         }
     }
 
@@ -269,7 +274,7 @@ impl Peers {
     pub fn send_encoded(&mut self, link: LinkId, lane: Lane, bytes: Bytes) {
         if let Some(peer) = self.peers.get_mut(&link) {
             if lane == Lane::Bulk {
-                peer.queued_bulk_bytes += bytes.len();
+                peer.bulk_queue.record_queued(self.advanced_at, bytes.len());
             }
             self.outbox.push_back(Transmit { link, lane, bytes });
         }
@@ -283,10 +288,12 @@ impl Peers {
     /// Chooses the route and reports changes to the peers. `local` has a `quorum_distance` only if this
     /// node is a confirmer with a majority. Returns when to call again.
     pub fn advance(&mut self, now: Duration, local: Status) -> Duration {
+        self.advanced_at = now;
         self.select_route(local);
         let mut deadline = Duration::MAX;
         let mut reports = Vec::new();
         for (&link, peer) in &mut self.peers {
+            peer.bulk_queue.update_limit(now);
             let status = match peer.access {
                 // The route is told of no quorum, so that two nodes never route through each other.
                 Access::Member if self.route == Some(link) => Status {
