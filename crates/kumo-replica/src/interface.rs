@@ -116,7 +116,7 @@ pub enum Output {
 }
 
 /// Long work that needs no access to the replica until it is done.
-pub struct Job(pub(crate) Box<dyn FnOnce() -> JobResult + Send>);
+pub struct Job(Box<dyn FnOnce() -> JobResult + Send>);
 
 impl Job {
     /// Creates a job that runs `work`, and whose result passes the value to `finish`.

@@ -44,6 +44,7 @@ pub use interface::{
 };
 pub use kumo_sync::snapshot::ReplayLimits;
 pub use member_updates::collect_members;
+pub use message_jobs::MessageJob;
 pub use replica::Replica;
 pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};

@@ -11,10 +11,29 @@ use kumo_sync::{
     topology::LinkId,
 };
 
-use crate::{Job, Replica, checkpoint_intake::complete_pack, entry_intake::verify_batch};
+use crate::{
+    Job, JobResult, Replica, checkpoint_intake::complete_pack, entry_intake::verify_batch,
+};
 
 /// Checking the signature of a run takes about as long as decoding and hashing this many entries.
 const ENTRIES_PER_SIGNATURE: u64 = 200;
+
+/// The job of a large message, by what waits for it.
+#[derive(Debug)]
+pub enum MessageJob {
+    /// Confirmation or other nodes wait for it.
+    Urgent(Job),
+    /// Only this node's view waits for it.
+    ForView(Job),
+}
+
+impl MessageJob {
+    /// Does the work.
+    pub fn run(self) -> JobResult {
+        let (Self::Urgent(job) | Self::ForView(job)) = self;
+        job.run()
+    }
+}
 
 impl Replica {
     /// Returns a job if the message `bytes` from `link` takes long to handle. Passing its result to
@@ -22,12 +41,21 @@ impl Replica {
     /// [`Input::Message`](crate::Input::Message), in the order of the link's bulk messages.
     ///
     /// `is_next` says whether the earlier ones have been handled. Only batches get a job before that.
-    pub fn prepare_message(&self, link: LinkId, bytes: &[u8], is_next: bool) -> Option<Job> {
+    pub fn prepare_message(&self, link: LinkId, bytes: &[u8], is_next: bool) -> Option<MessageJob> {
         let access = self.peers.get(link)?.access;
         match Message::decode(bytes).ok()? {
-            Message::Batch(bytes) if access == Access::Member => self.prepare_batch(link, bytes),
+            Message::Batch(bytes) if access == Access::Member => {
+                self.prepare_batch(link, bytes).map(MessageJob::Urgent)
+            }
             Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
-                self.prepare_checkpoints(link, items)
+                let job = self.prepare_checkpoints(link, items)?;
+                let mut links = self.peers.iter().map(|(link, _)| link);
+                let is_urgent = self.confirmation.is_confirmer()
+                    || links.any(|link| self.subscriptions.has_subscriber(link));
+                Some(match is_urgent {
+                    true => MessageJob::Urgent(job),
+                    false => MessageJob::ForView(job),
+                })
             }
             _ => None,
         }

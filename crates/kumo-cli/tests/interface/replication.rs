@@ -236,3 +236,31 @@ fn a_wiped_hub_with_no_peer_starts_again_on_the_operators_word() {
     hub.write_confirmed(&[build_receive("north", "rice", 2)]);
     assert_eq!(hub.get_items("/v1/stock")[0]["quantity"], 2);
 }
+
+/// The batches and packs are large enough for jobs, on the hub and on the device.
+#[test]
+fn large_backlog_is_confirmed_in_the_order_written() {
+    const BATCH_SIZE: u64 = 10_000;
+    let mut hub = TestNode::start_founder();
+    let device = hub.start_member("tablet", &["writer"]);
+    hub.kill();
+    for batch_index in 0..8 {
+        let build_operation = |offset| {
+            let count = batch_index * BATCH_SIZE + offset;
+            let condition = match count {
+                0 => json!({"key": "count", "absent": true}),
+                _ => json!({"key": "count", "equals": count}),
+            };
+            let mutation = json!({"key": "count", "add": 1});
+            json!({"type": "kv.transact", "conditions": [condition], "mutations": [mutation]})
+        };
+        let operations: Vec<_> = (0..BATCH_SIZE).map(build_operation).collect();
+        device
+            .post_lines("", crate::support::format_lines(&operations))
+            .expect_ok();
+    }
+    hub.start(&["--site", "hub"]);
+    device.wait_for_same_view(&hub);
+    let row = hub.get("/v1/kv/count?view=confirmed").expect_ok();
+    assert_eq!(row["value"], 8 * BATCH_SIZE);
+}

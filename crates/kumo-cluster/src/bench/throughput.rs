@@ -9,6 +9,9 @@ use serde::Serialize;
 use tokio::time::Instant;
 
 use super::statistics::Samples;
+use super::threads::{
+    ThreadUsages, compute_mean_increases, format_thread_usages, read_thread_usages,
+};
 use super::{run_on_new_cluster, wait_until_quiet};
 use crate::client::{NodeClient, Status};
 use crate::emulator::LinkArgs;
@@ -63,6 +66,9 @@ struct ThroughputReport {
     operations_per_second: f64,
     cpu_microseconds_per_operation_per_hub: f64,
     cpu_microseconds_per_operation_per_device: f64,
+    /// The mean CPU time of each thread of a hub.
+    threads_per_hub: ThreadUsages,
+    threads_per_device: ThreadUsages,
 }
 
 impl ThroughputArgs {
@@ -80,13 +86,15 @@ impl ThroughputArgs {
         let report = run_on_new_cluster(config, self.timeout_seconds, measure)?;
         let text = format!(
             "{:.0} operations per second confirmed on {} hubs ({} in {:.2} s), verified.\n\
-             CPU per operation: {:.2} µs per hub, {:.2} µs per device",
+             CPU per operation: {:.2} µs per hub, {:.2} µs per device\n  hub     {}\n  device  {}",
             report.operations_per_second,
             report.confirmer_count,
             report.operations,
             report.seconds,
             report.cpu_microseconds_per_operation_per_hub,
             report.cpu_microseconds_per_operation_per_device,
+            format_thread_usages(&report.threads_per_hub),
+            format_thread_usages(&report.threads_per_device),
         );
         print_result(is_json, &report, &text)
     }
@@ -110,6 +118,7 @@ impl ThroughputArgs {
         wait_until_quiet(cluster).await?;
         cluster.get_emulator().set_shaping(true);
         let before = cluster.fetch_statuses(cluster.list_nodes()).await?;
+        let threads_before = read_all_threads(cluster);
 
         print_step(format_args!("writing {} operations", self.operations));
         let start = Instant::now();
@@ -124,6 +133,7 @@ impl ThroughputArgs {
             .wait_for_confirmed_length(cluster.list_hubs(), lengths.into_iter().max().unwrap_or(0))
             .await?;
         let seconds = start.elapsed().as_secs_f64();
+        let threads_after = read_all_threads(cluster);
         let after = cluster.fetch_statuses(cluster.list_nodes()).await?;
 
         print_step("verifying every saved operation, all digests, and a plain replay");
@@ -133,6 +143,7 @@ impl ThroughputArgs {
             compute_mean_cpu_seconds(&before[nodes.clone()], &after[nodes]) * 1e6
                 / self.operations.max(1) as f64
         };
+        let threads: Vec<_> = threads_before.iter().zip(&threads_after).collect();
         Ok(ThroughputReport {
             verified: true,
             confirmer_count: self.confirmers,
@@ -142,6 +153,8 @@ impl ThroughputArgs {
             operations_per_second: self.operations as f64 / seconds,
             cpu_microseconds_per_operation_per_hub: compute_cpu(cluster.list_hubs()),
             cpu_microseconds_per_operation_per_device: compute_cpu(cluster.list_devices()),
+            threads_per_hub: compute_mean_increases(&threads[cluster.list_hubs()]),
+            threads_per_device: compute_mean_increases(&threads[cluster.list_devices()]),
         })
     }
 }
@@ -168,6 +181,12 @@ async fn write_windowed(
         Some(id) => Ok(client.wait_for_confirmation(id).await?.confirmed_length),
         None => Ok(0),
     }
+}
+
+fn read_all_threads(cluster: &Cluster) -> Vec<ThreadUsages> {
+    let pids = cluster.list_nodes().map(|node| cluster.get_pid(node));
+    pids.map(|pid| pid.map(read_thread_usages).unwrap_or_default())
+        .collect()
 }
 
 fn compute_mean_cpu_seconds(before: &[Status], after: &[Status]) -> f64 {

@@ -4,10 +4,10 @@
 
 use std::collections::{HashMap, VecDeque};
 
-use kumo_replica::{JobResult, Replica};
+use kumo_replica::{JobResult, MessageJob, Replica};
 use kumo_transport::{Event, LinkId};
 
-use super::compute_pool::ComputePool;
+use super::compute_pool::ComputePools;
 use super::inbox::LocalWork;
 
 /// The messages at the front of a link's queue that may have a job. It bounds the decoded entries.
@@ -56,7 +56,7 @@ impl BulkQueues {
         &mut self,
         link: LinkId,
         replica: &Replica,
-        pool: &mut ComputePool,
+        pools: &mut ComputePools,
     ) -> Option<(Event, Option<JobResult>)> {
         let queue = self.queues.get_mut(&link)?;
         for (index, queued) in queue.iter_mut().take(MAX_PREPARED_PER_LINK).enumerate() {
@@ -73,6 +73,10 @@ impl BulkQueues {
             if let Some(job) = replica.prepare_message(link, bytes, index == 0) {
                 let sequence = queued.sequence;
                 queued.state = State::Running;
+                let pool = match job {
+                    MessageJob::Urgent(_) => &mut pools.urgent,
+                    MessageJob::ForView(_) => &mut pools.view,
+                };
                 pool.submit_work(move || LocalWork::PreparedMessage {
                     link,
                     sequence,

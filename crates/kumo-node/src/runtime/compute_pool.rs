@@ -1,4 +1,4 @@
-//! The threads that do the replica's urgent computations in parallel.
+//! The threads that do the replica's large computations.
 
 use std::iter;
 use std::sync::Arc;
@@ -13,9 +13,40 @@ use super::{Priority, Shared, spawn_thread};
 
 /// The core thread inserts and orders entries about this many times faster than one thread verifies and
 /// packs them.
-const MAX_THREAD_COUNT: usize = 4;
+const MAX_URGENT_THREAD_COUNT: usize = 4;
 
 type Work = Box<dyn FnOnce() -> LocalWork + Send>;
+
+/// A pool for each priority. On a shared machine, the devices that complete packs would otherwise delay
+/// the hubs that confirm the next ones.
+pub(super) struct ComputePools {
+    /// For work that confirmation or other nodes wait for.
+    pub urgent: ComputePool,
+    /// For work that only the view waits for.
+    pub view: ComputePool,
+}
+
+impl ComputePools {
+    pub fn new(shared: &Arc<Shared>) -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let urgent_count = core_count.min(MAX_URGENT_THREAD_COUNT);
+        Self {
+            urgent: ComputePool::new(shared, Priority::Normal, urgent_count),
+            view: ComputePool::new(shared, Priority::View, 1),
+        }
+    }
+
+    /// Waits for the work that is running. The node must have been stopped.
+    pub fn join_threads(self) {
+        for pool in [self.urgent, self.view] {
+            drop(pool.sender);
+            // A panic has already been recorded as the node's failure.
+            pool.threads
+                .into_iter()
+                .for_each(|thread| drop(thread.join()));
+        }
+    }
+}
 
 /// Starts a thread only when every other is busy, so a node without large messages has none.
 pub(super) struct ComputePool {
@@ -24,20 +55,21 @@ pub(super) struct ComputePool {
     receiver: Receiver<Work>,
     unfinished_count: Arc<AtomicUsize>,
     threads: Vec<JoinHandle<()>>,
+    priority: Priority,
     max_thread_count: usize,
 }
 
 impl ComputePool {
-    pub fn new(shared: &Arc<Shared>) -> Self {
+    fn new(shared: &Arc<Shared>, priority: Priority, max_thread_count: usize) -> Self {
         let (sender, receiver) = crossbeam_channel::unbounded();
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             shared: Arc::clone(shared),
             sender,
             receiver,
             unfinished_count: Arc::default(),
             threads: Vec::new(),
-            max_thread_count: core_count.min(MAX_THREAD_COUNT),
+            priority,
+            max_thread_count,
         }
     }
 
@@ -55,15 +87,6 @@ impl ComputePool {
         let _ = self.sender.send(Box::new(work));
     }
 
-    /// Waits for the work that is running. The node must have been stopped.
-    pub fn join_threads(self) {
-        drop(self.sender);
-        // A panic has already been recorded as the node's failure.
-        self.threads
-            .into_iter()
-            .for_each(|thread| drop(thread.join()));
-    }
-
     fn start_thread(&mut self) {
         let (shared, receiver) = (Arc::clone(&self.shared), self.receiver.clone());
         let unfinished_count = Arc::clone(&self.unfinished_count);
@@ -76,7 +99,7 @@ impl ComputePool {
                 shared.inbox.push_local(result);
             }
         };
-        match spawn_thread(&self.shared, "kumo-compute", Priority::Compute, run_work) {
+        match spawn_thread(&self.shared, "kumo-compute", self.priority, run_work) {
             Ok(thread) => self.threads.push(thread),
             Err(error) => tracing::warn!(%error, "continuing with fewer compute threads"),
         }

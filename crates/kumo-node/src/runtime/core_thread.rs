@@ -13,7 +13,7 @@ use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport};
 
 use super::Shared;
 use super::bulk_queue::BulkQueues;
-use super::compute_pool::ComputePool;
+use super::compute_pool::ComputePools;
 use super::inbox::{LocalWork, ReplySender};
 
 /// Peer events are handled in bursts of about this long, between calls of [`Replica::advance`].
@@ -25,7 +25,7 @@ pub(super) struct Core {
     pub transport: Transport,
     pub sync_sender: Sender<SyncJob>,
     pub job_sender: Sender<Job>,
-    pub compute_pool: ComputePool,
+    pub compute_pools: ComputePools,
     pub bulk_queues: BulkQueues,
     /// This node's key, if another process on this machine runs with the same one.
     pub duplicate_key: Option<PublicKey>,
@@ -47,7 +47,7 @@ impl Core {
                 .next_deadline()
                 .saturating_sub(self.shared.clock.read_monotonic());
             if !self.shared.inbox.take_local_work(timeout, &mut local_work) {
-                self.compute_pool.join_threads();
+                self.compute_pools.join_threads();
                 return self.replica;
             }
             let start = Instant::now();
@@ -102,7 +102,7 @@ impl Core {
     fn handle_queued_events(&mut self, link: LinkId) {
         while let Some((event, result)) =
             self.bulk_queues
-                .pop_event(link, &self.replica, &mut self.compute_pool)
+                .pop_event(link, &self.replica, &mut self.compute_pools)
         {
             match result {
                 Some(result) => self.handle_input(Input::JobFinished(result)),
@@ -183,7 +183,8 @@ impl Core {
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
                 Output::Compute(job) => self
-                    .compute_pool
+                    .compute_pools
+                    .urgent
                     .submit_work(|| LocalWork::Input(Input::JobFinished(job.run()))),
                 Output::Reply { id, reply } => {
                     if let Some(reply_sender) = self.reply_senders.remove(&id.0) {

@@ -5,7 +5,7 @@
 //! | the caller's tokio runtime | sockets, and the [`Node`](crate::Node) methods |
 //! | `kumo-core` | the replica: ordering, replication, confirmation, local writes |
 //! | `kumo-sync` | `fdatasync`, so that the core never waits for the disk |
-//! | `kumo-compute` | verifies large batches and encodes large packs; up to four, started on demand |
+//! | `kumo-compute` | verifies large batches and encodes large packs; started on demand |
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
 

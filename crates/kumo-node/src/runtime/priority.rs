@@ -3,10 +3,8 @@
 /// What waits for a thread.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Priority {
-    /// Local requests, and each of its steps is short.
-    Interactive,
-    /// Confirmation, and its steps take many milliseconds.
-    Compute,
+    /// Local requests, or confirmation.
+    Normal,
     /// Reads of other writers' entries. `SCHED_IDLE` would cut the latency of local requests further,
     /// but a busy process on the same cores would then starve the view.
     View,
@@ -19,13 +17,12 @@ impl Priority {
     /// only latency.
     pub fn apply_to_current_thread(self) {
         let niceness = match self {
-            Self::Interactive => return,
-            Self::Compute => 0,
+            Self::Normal => return,
             Self::View => 10,
             Self::Background => 19,
         };
         if cfg!(target_os = "linux") {
-            set_batch_policy(rustix::process::nice(niceness).unwrap_or(niceness));
+            extend_time_slice(rustix::process::nice(niceness).unwrap_or(niceness));
         }
     }
 }
@@ -33,7 +30,7 @@ impl Priority {
 /// Gives the thread a longer time slice than the default, which is at most 3 ms. From Linux 6.12 on, a
 /// thread with a shorter slice preempts it on waking instead of waiting for the slice to end.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-fn set_batch_policy(niceness: i32) {
+fn extend_time_slice(niceness: i32) {
     const TIME_SLICE_NANOSECONDS: u64 = 4_000_000;
     let attributes = libc::sched_attr {
         size: size_of::<libc::sched_attr>() as u32,
@@ -53,4 +50,4 @@ fn set_batch_policy(niceness: i32) {
 }
 
 #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
-fn set_batch_policy(_niceness: i32) {}
+fn extend_time_slice(_niceness: i32) {}

@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use super::allocator::{TrimSchedule, receive_job};
 use super::bulk_queue::BulkQueues;
-use super::compute_pool::ComputePool;
+use super::compute_pool::ComputePools;
 use super::core_thread::Core;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
@@ -206,7 +206,7 @@ fn start_threads(
 
     let (sync_sender, sync_jobs) = crossbeam_channel::unbounded::<SyncJob>();
     let run_syncs = serve_jobs(shared, sync_jobs, |job| Input::Synced(job.run()));
-    let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Interactive, run_syncs)?;
+    let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Normal, run_syncs)?;
 
     let (job_sender, jobs) = crossbeam_channel::unbounded::<Job>();
     let run_jobs = serve_jobs(shared, jobs, |job| Input::JobFinished(job.run()));
@@ -223,7 +223,7 @@ fn start_threads(
         transport: runtime.transport.clone(),
         sync_sender,
         job_sender,
-        compute_pool: ComputePool::new(shared),
+        compute_pools: ComputePools::new(shared),
         bulk_queues: BulkQueues::default(),
         duplicate_key,
         peers: HashMap::new(),
@@ -231,7 +231,7 @@ fn start_threads(
         request_count: 0,
     };
     core.dispatch_outputs();
-    let core_thread = spawn_thread(shared, "kumo-core", Priority::Interactive, move || {
+    let core_thread = spawn_thread(shared, "kumo-core", Priority::Normal, move || {
         let replica = core.run();
         // The final sync must not overlap one that is still running.
         let _ = sync_thread.join();
