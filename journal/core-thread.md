@@ -1,0 +1,92 @@
+# The core thread: what it waits for, and what moved off it
+
+"Idle" is a 32-core EPYC guest with a release build. "Loaded" is 6 cores of a shared machine with the `fast` profile, where
+only CPU times and large differences mean anything.
+
+## What a local write waited for
+
+The write p99 was 1,316 ms with 1,215 processes on 32 cores. 203 processes on 6 cores have the same density. Timers around each
+step of a write, with the thread's CPU time and run-queue delay from `/proc/thread-self/schedstat`, split the wait. `perf` on
+`futex` and `sched_switch` named the locks.
+
+| Cause | Evidence, loaded | Fix |
+| --- | --- | --- |
+| glibc's arena locks, held by the descheduled view thread | With the view at `SCHED_IDLE`, the slowest 5% of slow messages took 490 ms with 0.2 ms of CPU and 0.3 ms of run-queue delay. 584 of the core's 595 lock waits were in `malloc`. | mimalloc, whose frees from another thread take no lock |
+| Run-queue delay | A write has about eight wake-ups, and each waited for a view thread's slice to end. | A longer slice for background threads, so that the others preempt them |
+| Closing removed files | The core slept 355 times in `blkdev_issue_discard`. | Removed WAL segments are closed in a job. Not timed alone. Pruned history is still closed on the core thread. |
+| The shared disk | The slowest 5% of syncs took 38 to 50 ms, of which 2 to 5 ms was run-queue delay. | None |
+
+**Wrong guess:** the view's write lock. At most 11 of the 595 waits were on any `parking_lot` lock, so it is unchanged.
+
+Scheduling options with mimalloc, idle. Four clusters of 203 processes ran at once, each on 6 cores, **on one disk**. Cells have
+runs 1 and 3 in milliseconds. In run 2 all four had a write p99 of 3.5 to 3.7 s while their reads were unaffected, which points
+to a stall of that disk.
+
+| View thread | Write p50 | Write p99 | Read p99 | Merge, s |
+| --- | --- | --- | --- | --- |
+| Nice 10, default slice | 11.3, 13.4 | 66, 86 | 11, 18 | 10.2, 8.2 |
+| **Nice 10, 4 ms slice** | 5.0, 7.2 | 51, 75 | 15, 16 | 10.3, 8.4 |
+| Nice 19, 4 ms slice | 3.0, 2.6 | 46, 65 | 15, 9.6 | 10.3, 7.8 |
+| `SCHED_IDLE` | 2.6, 2.4 | 50, 65 | 6.6, 4.9 | 11.9, 9.3 |
+
+The two lower priorities win the median, and lose in robustness: next to one busy process of the same scheduling group, the view
+would get 1.4% or 0.3% of a core instead of 10%, and an unprivileged thread cannot raise its priority again. No option moves the
+write p99, which is the disk's. A 0.1 ms slice for the core and network threads instead had about the same median as the long slice on the
+loaded machine, and three to four times as many steps over 3 ms.
+
+In those runs a device's core thread took 0.016 to 0.025 s for the whole merge, against 0.17 s at the start (loaded, 15 hubs,
+33 s). Its cost is per message, and with 15 hubs over a third of it is the certificate. The gain is therefore mostly from pacing
+checkpoints on every link ([replication](replication.md)), and from having 2 signatures per certificate in that run instead of 8.
+Caching the confirmers' decompressed keys (13% of a check) and keeping the marker open (3% of the thread) were not built.
+
+## Verifying and packing in jobs
+
+A hub's core thread verified, ordered and packed in turn. Three kinds of work on 4,096 entries or more are now jobs:
+
+- Decoding and verifying a batch. The driver keeps each link's bulk messages in order and holds their receive permits meanwhile,
+  so the replica needs no queue and no new limit.
+- Encoding a pack. The leader drafts up to four checkpoints ahead and sets `parent` and `pack_hash` when the earlier packs are
+  done. Followers encode up to four proposals at once.
+- Completing a partial pack, which blocked a truck device's writes for about 50 ms per checkpoint.
+
+The simulator lowers the threshold to one entry in half of its processes. `Replica::set_min_job_entries` with a large value gives the
+single-threaded design, which is the "off" column.
+
+| Three runs each | Off | Jobs, first version |
+| --- | --- | --- |
+| Idle, 34 processes on 16 cores: backlog confirmed, s | 0.48, 0.57, 0.52 | 0.74, 0.53, 0.55 |
+| The device that stayed has merged, s | 0.66, 0.98, 0.72 | 0.98, 1.21, 0.91 |
+| A hub's core thread, CPU s | 0.34, 0.33, 0.36 | 0.31, 0.21, 0.18 |
+| Idle, `bench throughput --operations 2500000`, thousands per second | 306, 334, 324 | 297, 288, 280 |
+
+**The first version was no faster.** The estimate had been 100 ms less, but the upload itself takes 0.25 to 0.4 s, and 30 truck devices
+completed packs at the hubs' priority on the same cores. The second version runs that work at the view's priority unless the node has
+subscribers, and gives the hubs' jobs the default slice.
+
+| Three runs each, alternately | Off | Jobs, second version |
+| --- | --- | --- |
+| Loaded, 34 processes: backlog confirmed, s | 1.45, 1.48, 1.90 | 0.97, 0.71, 1.96 |
+
+Smaller checkpoints would shorten the pipeline's tail, in which the leader and then the followers each encode the last 65,536 entries.
+They were not tried, because they cost bytes on every uplink.
+
+## Sustained throughput
+
+All 23 processes of `kumo bench throughput` apply every operation, so 500,000 per second on 32 cores leaves 64 µs of CPU per operation
+in total, and 2 µs on any one thread.
+
+| Stage | Where | Floor from the prototypes, µs | Times | Total, µs |
+| --- | --- | --- | --- | --- |
+| Generate, parse, evaluate, sign, encode, format receipts | The writer and the benchmark | About 5, measured | 1 | 5 |
+| Decode and verify | Hubs | 0.11 + 0.15 | 15 | 3.9 |
+| Order and pack | Hubs | 0.05 + 0.2 | 15 | 3.8 |
+| Confirm and store | Hubs | 0.02 | 15 | 0.3 |
+| Decode, order, apply, read and commit rows | Every view | 1.05 | 23 | 24 |
+| Sum | | | | 37 |
+
+The first profile (loaded, 41,000 per second) had 136 µs: views 57, snapshot builds 38, core threads 28, network 6.5, the benchmark 5.
+Running jobs at nice 19, and then incremental and rarer builds ([snapshots](snapshots.md)), removed the second item. What remains is the view thread, at about 2 µs per
+operation, more than a quarter of it looking rows up: it is the largest share, and by itself at the limit for one thread.
+
+**Wrong guess:** that hubs need a larger view cache. 256 MiB of cache and 128 MiB of unflushed rows, against 16 each, cut the view
+threads' CPU time by 8% and left the rate at 228,000 against 227,000 (loaded, 5 hubs, one run each). Hubs keep the default.
