@@ -213,6 +213,14 @@ impl PageReader {
         self.key.clear();
     }
 
+    /// Skips the rows before `key` in a page that was just opened, without reconstructing their keys.
+    pub fn seek(&mut self, key: Vec<u8>) -> Result<(), ViewStoreError> {
+        let offset = self.page.len() - seek_row(&self.page, &key, 0)?.rows.len();
+        // `key` sorts between the next row and its predecessor, so it has their shared prefix.
+        (self.key, self.value) = (key, offset..offset);
+        Ok(())
+    }
+
     /// Moves to the next row, and returns whether there is one.
     #[inline]
     pub fn advance(&mut self) -> Result<bool, ViewStoreError> {

@@ -179,7 +179,7 @@ struct PageCursor {
     pages: Pages,
     next_index: usize,
     reader: PageReader,
-    /// Absent once a row has reached it.
+    /// Absent once the first page is open. Every later page sorts after it.
     start: Option<Vec<u8>>,
     end: Option<Vec<u8>>,
 }
@@ -189,11 +189,7 @@ impl RowCursor for PageCursor {
         let is_in_range = |key: &[u8]| self.end.as_deref().is_none_or(|end| key < end);
         loop {
             if self.reader.advance()? {
-                self.start
-                    .take_if(|start| self.reader.row().0 >= &start[..]);
-                if self.start.is_none() {
-                    return Ok(Some(self.reader.row()).filter(|(key, _)| is_in_range(key)));
-                }
+                return Ok(Some(self.reader.row()).filter(|(key, _)| is_in_range(key)));
             } else if self
                 .pages
                 .boundaries
@@ -202,6 +198,9 @@ impl RowCursor for PageCursor {
             {
                 self.reader.open(self.pages.read_page(self.next_index)?);
                 self.next_index += 1;
+                if let Some(start) = self.start.take() {
+                    self.reader.seek(start)?;
+                }
             } else {
                 return Ok(None);
             }
