@@ -22,6 +22,21 @@ of CPU time and `/bin/true` 1.7 ms, so it is largely process start.
 Not done: an index of tasks by site. The filter scans 100,000 tasks in 5 ms, and an index would add a row write to task
 operations on every peer of a merge.
 
+## One item at every site
+
+With those two fixed, HTTP adds a round trip and the CLI a process start, and the largest cost that is ours is in the library: this read
+opens two ranges per site. It took 1.7 to 3 ms on a flushed view and 9 to 12 ms on one with many unflushed layers, as after a merge
+(loaded machine, `fast` profile). Medians in milliseconds of three alternating runs there:
+
+| Cumulative change | 10,000 rows | 200,000 rows |
+| --- | --- | --- |
+| None | 0.21, 0.20, 0.32 | 4.8, 4.5, 4.8 |
+| Seek within the first page, without rebuilding keys | 0.22, 0.27, 0.28 | 4.4, 2.4, 4.5 |
+| Do not search each layer for the range's end | 0.17, 0.15, 0.18 | 4.3, 4.3, 3.2 |
+
+The first change was a wrong guess, and gains nothing measurable on these views: the profile, taken afterwards, was binary searches in the
+layers. The rest needs one cursor that seeks forward, which `Rows` does not offer.
+
 ## Where a read runs
 
 Reads use the published view and never enter the core thread. Small ones run on the network thread, and scans and large

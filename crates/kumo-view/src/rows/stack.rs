@@ -180,18 +180,23 @@ impl Rows for RowStack {
         if end.is_some_and(|end| end <= start) {
             return Ok(());
         }
+        let is_in_range = |cursor: &Cursor<'_>| end.is_none() || cursor.peek_key() < end;
         let mut queue = CursorQueue::default();
         for (age, level) in self.levels.iter().rev().enumerate() {
-            queue.insert(age, Cursor::open(level, start, end)?);
+            let cursor = Cursor::open(level, start, end)?;
+            if is_in_range(&cursor) {
+                queue.insert(age, cursor);
+            }
         }
-        while let Some((age, mut cursor)) = queue.0.pop() {
+        while let Some((age, mut cursor)) = queue.0.pop_if(|(_, cursor)| is_in_range(cursor)) {
             let key = cursor.peek_key();
             while let Some((age, mut older)) = queue.0.pop_if(|(_, other)| other.peek_key() == key)
             {
                 older.advance()?;
                 queue.insert(age, older);
             }
-            let limit = queue.0.last().and_then(|(_, next)| next.peek_key());
+            let next = queue.0.last().filter(|(_, next)| is_in_range(next));
+            let limit = next.and_then(|(_, next)| next.peek_key()).or(end);
             if cursor.visit_rows_before(limit, visit)?.is_break() {
                 break;
             }
@@ -241,8 +246,8 @@ impl<'a> Cursor<'a> {
     fn open(level: &'a Level, start: &[u8], end: Option<&[u8]>) -> Result<Self, ViewError> {
         match level {
             Level::Memory(layer) => {
-                let find_index = |key| layer.search(key).unwrap_or_else(|index| index);
-                let indexes = find_index(start)..end.map_or(layer.row_count(), find_index);
+                // The caller stops at `end`, since searching for it would double a short scan's cost.
+                let indexes = layer.search(start).unwrap_or_else(|index| index)..layer.row_count();
                 Ok(Self::Memory { layer, indexes })
             }
             Level::Store {
