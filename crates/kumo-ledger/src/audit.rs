@@ -122,42 +122,23 @@ impl StockCard {
                     );
                 }
             }
-            Operation::AcceptHandoff(name, accepted_quantity) => {
-                if let Some(OpenHandoff {
-                    from,
-                    to,
-                    lot,
-                    quantity,
-                }) = self.handoffs.remove(*name)
-                {
-                    let stock = StockKey {
-                        site: &to,
-                        item: &self.item.clone(),
-                        lot: &lot,
-                    };
-                    self.record_change(
-                        "handoff.accept",
-                        stock,
-                        Some(&from),
-                        accepted_quantity.unwrap_or(quantity) as i64,
-                    );
-                }
-            }
-            Operation::CancelHandoff(name) => {
-                if let Some(OpenHandoff {
-                    from,
-                    to,
-                    lot,
-                    quantity,
-                }) = self.handoffs.remove(*name)
-                {
-                    let stock = StockKey {
-                        site: &from,
-                        item: &self.item.clone(),
-                        lot: &lot,
-                    };
-                    self.record_change("handoff.cancel", stock, Some(&to), quantity as i64);
-                }
+            Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
+                let Some(handoff) = self.handoffs.remove(*name) else {
+                    return;
+                };
+                let (kind, site, other_site, quantity) = match operation {
+                    Operation::AcceptHandoff(_, quantity) => {
+                        ("handoff.accept", &handoff.to, &handoff.from, *quantity)
+                    }
+                    _ => ("handoff.cancel", &handoff.from, &handoff.to, None),
+                };
+                let stock = StockKey {
+                    site,
+                    item: &self.item.clone(),
+                    lot: &handoff.lot,
+                };
+                let quantity = quantity.unwrap_or(handoff.quantity);
+                self.record_change(kind, stock, Some(other_site), quantity as i64);
             }
             _ => {}
         }

@@ -132,7 +132,10 @@ impl ViewWorker {
         let compaction_time = (needs_compaction && self.tracker.is_some())
             .then_some(settle_time.max(retry_time).max(self.tail_settles_at));
         if compaction_time.is_some_and(|time| now >= time) {
-            self.run_write(now, Self::compact_stores)?;
+            if self.run_write(now, Self::compact_stores)? {
+                // The published view keeps the replaced tables on disk.
+                self.restart_round();
+            }
             return Ok(Step::Busy);
         }
         let cache_time = Some(settle_time).filter(|time| has_large_cache && now < *time);

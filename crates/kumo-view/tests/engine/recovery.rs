@@ -56,6 +56,20 @@ fn a_restart_replays_only_the_unflushed_checkpoints() {
 }
 
 #[test]
+fn an_idle_view_keeps_no_table_that_compaction_replaced() {
+    let mut world = create_flushed_world();
+    let operations: Vec<_> = (0..200).map(|account| [ADD, account, 1]).collect();
+    world.append_operations(2, 0, &operations);
+    world.confirm_everything();
+    world.run_until_published();
+    while let Some(deadline) = world.run_until_idle() {
+        world.now = deadline;
+    }
+    let tables = std::fs::read_dir(world.directory.path().join("confirmed/tables"));
+    assert_eq!(tables.unwrap().count(), 1);
+}
+
+#[test]
 fn a_flush_waits_for_the_history_to_be_durable() {
     let mut world = create_flushed_world();
     world.append_operations(2, 0, &[[TAKE, 1, 1]]);
