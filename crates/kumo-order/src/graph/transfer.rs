@@ -86,7 +86,12 @@ impl Graph {
         let mut queue = self.build_request_queue(pending);
         let mut selection = Selection::new();
         let (mut byte_count, mut entry_count) = (0, 0);
+        let mut has_spilled_batch = false;
         while let Some((batch, mut runs)) = self.pop_requested_batch(&mut queue) {
+            // A run keeps its decoded block in memory, and a sparse log has one in every block.
+            if batch.is_spilled() && std::mem::replace(&mut has_spilled_batch, true) {
+                break;
+            }
             let count_entries = |run: &RequestedRun| run.indexes.end - run.indexes.start;
             let requested_count: u64 = runs.iter().map(count_entries).sum();
             let requested_bytes: usize = runs.iter().map(|run| run.byte_count).sum();

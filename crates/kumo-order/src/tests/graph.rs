@@ -310,6 +310,19 @@ fn large_block_is_sent_in_parts_that_the_receiver_can_mostly_hold() {
     assert_eq!(fleet.nodes[0].graph.counts().held, 16_000);
 }
 
+#[test]
+fn sparse_log_is_sent_one_block_at_a_time() {
+    let mut fleet = Fleet::new(2, 1);
+    for round in 0..5 {
+        fleet.write(1, &[round]);
+        fleet.nodes[1].spill(|_| {});
+    }
+    let mut pending = BTreeMap::from([(fleet.nodes[1].log(), 0..u64::MAX)]);
+    let graph = &mut fleet.nodes[1].graph;
+    let batches = std::iter::from_fn(|| graph.next_batch(&mut pending, 1 << 20).unwrap());
+    assert_eq!(batches.count(), 5);
+}
+
 /// A recursive traversal overflows a test thread's stack at this depth.
 #[test]
 fn chain_of_170_000_anchors_is_ordered_and_confirmed() {

@@ -207,7 +207,9 @@ impl EntryExchange {
         for link in links {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
-            self.send_batches(peers, link, local);
+            if self.send_next_batch(peers, link, local) {
+                deadline = deadline.min(now);
+            }
             deadline = deadline.min(self.request_missing(now, peers, link, local));
         }
         deadline

@@ -161,16 +161,20 @@ impl EntryExchange {
         Duration::MAX
     }
 
-    pub(super) fn send_batches(
+    /// Sends at most one batch, since encoding it delays local writes. Returns whether another is due.
+    pub(super) fn send_next_batch(
         &mut self,
         peers: &mut Peers,
         link: LinkId,
         local: &mut impl LocalLogs,
-    ) {
+    ) -> bool {
         let Some(session) = self.sessions.get_mut(&link) else {
-            return;
+            return false;
         };
-        while !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity) {
+        let is_batch_due = |session: &Session, peers: &Peers| {
+            !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity)
+        };
+        if is_batch_due(session, peers) {
             let is_uplink =
                 peers.route() == Some(link) && peers.local_status().quorum_distance == Some(1);
             let max_bytes = match peers.is_upward(link) {
@@ -195,6 +199,7 @@ impl EntryExchange {
             let ranges = logs.into_iter().map(describe).collect();
             peers.send(link, &Message::WantCompleted { sequence, ranges });
         }
+        is_batch_due(session, peers)
     }
 }
 
