@@ -270,6 +270,39 @@ fn a_confirmer_announces_unanchored_entries_when_a_downward_link_joins_the_mesh(
 }
 
 #[test]
+fn a_confirmer_fetches_a_long_tail_from_the_mesh_and_from_a_camp_only_if_none_offers_it() {
+    for (mesh_length, expected_link) in [(1 << 20, LinkId(2)), (0, LinkId(1))] {
+        let mut network = Network::new(3, &[(1, 0)]);
+        let hub = &mut network.nodes[0];
+        hub.exchange.set_confirmer(true);
+        let key = PublicKey([2; 32]);
+        (hub.peers).insert(
+            Duration::ZERO,
+            LinkId(2),
+            key,
+            LinkKind::Mesh,
+            Access::Member,
+        );
+        for (link, length) in [(LinkId(1), 1 << 20), (LinkId(2), mesh_length)] {
+            let (log, indexes) = (LOG, 0..length);
+            hub.handle_message(
+                Duration::ZERO,
+                link,
+                Message::Have(vec![LogRange { log, indexes }]),
+            );
+        }
+        for seconds in 0..3 {
+            (hub.exchange).advance(Duration::from_secs(seconds), &mut hub.peers, &mut hub.logs);
+        }
+        let requests = std::iter::from_fn(|| hub.peers.poll_transmit()).filter(|transmit| {
+            matches!(Message::decode(&transmit.bytes), Ok(Message::Want { .. }))
+        });
+        let links: Vec<_> = requests.map(|transmit| transmit.link).collect();
+        assert_eq!(links, [expected_link]);
+    }
+}
+
+#[test]
 fn a_message_of_an_unknown_version_is_refused() {
     let mut bytes = Message::Have(Vec::new()).encode().to_vec();
     bytes[0] += 1;

@@ -14,6 +14,9 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The first and the longest delay before entries that did not arrive are requested again.
 const RETRY_DELAYS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(30);
+/// How long a confirmer waits for another's offer before it fetches this many entries from a camp.
+const LONG_TAIL_DELAY: Duration = Duration::from_secs(2);
+const LONG_TAIL_ENTRY_COUNT: u64 = 1 << 19;
 
 /// An outstanding `Want` for one log.
 #[derive(Clone, Copy, Debug)]
@@ -120,6 +123,30 @@ impl EntryExchange {
         peers.send(link, &Message::Want { sequence, ranges });
     }
 
+    /// When a confirmer may ask a new link from a camp for a long tail. After a partition, the camp's
+    /// hub usually offers the same tail a moment later, over a much faster link.
+    fn find_long_tail_time(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        link: LinkId,
+        local: &impl LocalLogs,
+    ) -> Option<Duration> {
+        let (peer, session) = (peers.get(link)?, self.sessions.get(&link)?);
+        let time = peer.opened_at + LONG_TAIL_DELAY;
+        if !self.is_confirmer || peer.kind == LinkKind::Mesh || now >= time {
+            return None;
+        }
+        let count_missing = |log| {
+            let offer = &session.logs.get(log)?.offer;
+            offer
+                .end
+                .checked_sub(local.get_first_missing(log)?.max(offer.start))
+        };
+        let counts = session.missing.keys().filter_map(count_missing);
+        (counts.fold(0, u64::saturating_add) >= LONG_TAIL_ENTRY_COUNT).then_some(time)
+    }
+
     /// Asks the peer of `link` for the offered entries that no other peer is delivering.
     pub(super) fn request_missing(
         &mut self,
@@ -140,6 +167,9 @@ impl EntryExchange {
         }
         if now < request_at {
             return request_at;
+        }
+        if let Some(time) = self.find_long_tail_time(now, peers, link, local) {
+            return time;
         }
         let Some(mut session) = self.sessions.remove(&link) else {
             return Duration::MAX;
