@@ -129,6 +129,21 @@ and the heap is trimmed while the overlay is spilled. Peak RSS was 216 to 300 Mi
 two runs before, so the gain is within the noise. A view that lags also kept spilled batches alive through its snapshot of the graph;
 a batch that is spilled unchanged is now freed there too. Its gain was not measured alone.
 
+### Two faults that only the full size showed
+
+With 9.6 million entries, a device that stayed reached 612 MiB during the truck's return and stalled a write for 2.4 s, and writes in a
+heal took 500 ms at p99. The first guesses were fsync behind the other nodes' writes, and receipts that order a segment under the
+write lock. Timers around the core thread's steps, in smaller runs, showed fsync below 100 ms on the devices that stayed, receipts up to 180 ms, and **sending
+entries** up to 700 ms:
+
+- A peer may ask one node for some logs and another node for the rest. A batch ended only at its size limit, so one of a sparse log,
+  such as a hub's anchors, decoded every block of the tail, and each run kept its block in memory. A batch now reads one block, and a
+  link gets one batch per step.
+- A hub waits 300 ms before it takes up an offer from the mesh, but took a camp's at once. After a partition, a device that had
+  reached another side's hub therefore uploaded its side's whole tail. A hub now waits 2 s before it fetches over 524,288 entries from a camp.
+
+Receipts under the write lock remain, and so does holding, in one step, staged entries that were spilled before their dependencies came.
+
 ## 12,000 writers
 
 Each anchor marked every log as grown on every link: 12,000 logs times 57 links each second. It now marks only the logs that it covers.
