@@ -71,6 +71,8 @@ Reading the library's source showed three things that its documentation does not
   store holds the tables of one version instead. That uses items outside the documented API, hence the exact version pin.
 - An abandoned ingestion leaves its files until the next start, so a full disk would stay full. The store deletes them.
 
+Pages are now 8 KiB and not compressed; [the truck merge](truck-merge.md) has the measurements.
+
 ## Rejected
 
 - **Memory mapping.** Mapped pages count as resident memory, against a goal of 20 MiB idle, and an I/O error would become
@@ -81,5 +83,5 @@ Reading the library's source showed three things that its documentation does not
 
 ## Limits
 
-Page boundaries and table indexes stay in memory: about 100 bytes per page. A commit writes 4 KiB for each page that it
+Page boundaries and table indexes stay in memory: about 100 bytes per page. A commit writes 8 KiB for each page that it
 touches, so scattered changes to a view of many gigabytes are written with a high amplification.
