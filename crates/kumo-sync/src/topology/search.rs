@@ -8,7 +8,8 @@ use super::{
     link_table::Link,
 };
 
-/// How long a new relay that has links waits for the rest of its site to dial it.
+/// How long a new relay that has links waits for the rest of its site to dial it, unless it is
+/// bootstrapping.
 const SITE_DELAY: Duration = Duration::from_secs(1);
 /// How long a device with no hub waits for a relay of its site before it dials a hub itself.
 const HUB_DELAY: Duration = Duration::from_millis(150);
@@ -158,7 +159,7 @@ impl Topology {
         }
         if self.is_relay() {
             let has_links = self.links.iter().any(|(link, _)| self.is_mutual(link));
-            let delay = if has_links {
+            let delay = if has_links && !self.members.is_bootstrapping {
                 SITE_DELAY
             } else {
                 Duration::ZERO
