@@ -73,6 +73,7 @@ guard the bugs marked with an asterisk.
 | 5084952* | The same | It kept the damage because a removed peer had the range, and never asked that peer. One function now answers both questions. |
 | scripted* | **Lost checkpoints certified over** (beyond the fault model) | A wiped hub took the zero count that a peer reports to non-members for its catch-up target. That status now says `catching up`. A wiped founder also forgot its wipe at the next reboot. |
 | 6400432*, 6405837 | A new database waiting for `trust-disk` | Exposed by that fix: a founder that lost power before its first sync looked wiped, and the false target had released it. It now syncs its genesis record at its first start. |
+| 6904648* | **Synced checkpoints lost on a new node** | A power loss tore the history's first chain state, so recovery started from the WAL's genesis record, and then discarded that with the torn tail. The next start had neither. The record was restored only for an empty chain; now always. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

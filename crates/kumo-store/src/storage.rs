@@ -80,6 +80,7 @@ impl Storage {
         let genesis = scan.find_value(GENESIS_KEY);
         let genesis = genesis.and_then(|bytes| codec::decode("genesis", bytes).ok());
         let genesis_state = genesis.and_then(|genesis| ChainState::new(genesis).ok());
+        let had_genesis_record = genesis_state.is_some();
         let limits = SegmentLimits {
             byte_count: config.history_segment_bytes,
             checkpoint_count: config.history_segment_checkpoints,
@@ -117,7 +118,9 @@ impl Storage {
             durable,
             stop_cause: None,
         };
-        storage.restore_genesis_record()?;
+        if had_genesis_record || durable.checkpoint_count == 0 {
+            storage.restore_genesis_record()?;
+        }
         Ok(storage)
     }
 
@@ -410,6 +413,7 @@ impl Storage {
     }
 
     /// Writes the genesis record again if recovery used it and then discarded it with a torn tail.
+    /// The history may have no other intact chain state to start from.
     fn restore_genesis_record(&mut self) -> Result<(), StoreError> {
         let Some(chain) = self
             .chain()
@@ -417,10 +421,11 @@ impl Storage {
         else {
             return Ok(());
         };
-        if chain.checkpoint_count() > 0 || self.report.has_lost_state() {
+        self.put_record(GENESIS_KEY, codec::encode(chain.genesis()))?;
+        // A sync would erase the evidence of damage before the caller has acted on it.
+        if self.report.has_lost_state() {
             return Ok(());
         }
-        self.put_record(GENESIS_KEY, codec::encode(chain.genesis()))?;
         self.sync_now()
     }
 

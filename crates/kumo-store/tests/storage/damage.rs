@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kumo_store::{FileSystem, Storage, StoreError};
+use kumo_store::{FileSystem, MemoryFileSystem, Storage, StoreError};
 
 use crate::fixture::*;
 
@@ -161,5 +161,25 @@ fn a_file_of_a_newer_version_is_refused_and_not_repaired() {
             "{path}: {result:?}"
         );
         assert_eq!(disk.list_files(), files);
+    }
+}
+
+#[test]
+fn checkpoints_that_were_recovered_from_a_genesis_record_in_a_torn_tail_stay_durable() {
+    let disk = MemoryFileSystem::new();
+    let mut storage = open_storage(&disk);
+    storage.put_record(b"k", vec![0]).unwrap();
+    let (wal_path, wal_length) = list_paths(&disk, "wal/").remove(0);
+    storage.install_genesis(FIXTURE.genesis.clone()).unwrap();
+    let (history_path, history_length) = list_paths(&disk, "history/").remove(0);
+    storage.commit_checkpoints(get_records(0..2)).unwrap();
+    // Nothing is synced. A power loss tears the write before the genesis record, and the chain state.
+    assert!(disk.flip_bit(&wal_path, wal_length * 8 - 1));
+    assert!(disk.flip_bit(&history_path, history_length * 8 - 1));
+    for _ in 0..2 {
+        let mut storage = open_storage(&disk);
+        assert_eq!(storage.chain(), Some(&FIXTURE.chains[2]));
+        assert!(!storage.recovery_report().has_lost_state());
+        storage.sync_now().unwrap();
     }
 }
