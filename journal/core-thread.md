@@ -66,6 +66,16 @@ subscribers, and gives the hubs' jobs the default slice.
 | Three runs each, alternately | Off | Jobs, second version |
 | --- | --- | --- |
 | Loaded, 34 processes: backlog confirmed, s | 1.45, 1.48, 1.90 | 0.97, 0.71, 1.96 |
+| Idle, 34 processes on 16 cores: backlog confirmed, s | 0.80, 0.79 | 0.53, 0.68 |
+| The device that stayed has merged, s | 0.97, 1.09 | 0.73, 0.78 |
+| Idle, throughput, thousands per second | 357, 346, 373 | 326, 333, 347 |
+| A hub's core thread there, µs per operation | 1.19, 1.18, 1.12 | 0.39, 0.37, 0.36 |
+
+One idle merge of each design printed no result within that script's 32 s limit, which is about the length of a run; the cause was not
+checked. The "off" times differ between the two sessions by as much as the designs do, so the merge's gain is uncertain.
+
+Jobs stay on. They cost 4 to 9% of the throughput where 23 processes share the cores, but on a hub with cores of its own the core thread is
+the limit, and they cut its work to a third. They also keep votes and local writes from waiting behind a pack.
 
 Smaller checkpoints would shorten the pipeline's tail, in which the leader and then the followers each encode the last 65,536 entries.
 They were not tried, because they cost bytes on every uplink.
@@ -85,8 +95,9 @@ in total, and 2 µs on any one thread.
 | Sum | | | | 37 |
 
 The first profile (loaded, 41,000 per second) had 136 µs: views 57, snapshot builds 38, core threads 28, network 6.5, the benchmark 5.
-Running jobs at nice 19, and then incremental and rarer builds ([snapshots](snapshots.md)), removed the second item. What remains is the view thread, at about 2 µs per
-operation, more than a quarter of it looking rows up: it is the largest share, and by itself at the limit for one thread.
+Running jobs at nice 19, and then incremental and rarer builds ([snapshots](snapshots.md)), removed the second item. Idle, the nodes now take 63 µs and reach 333,000 per second. Views
+take 33 µs of that (1.3 per hub and 1.7 per device, more than a quarter of it looking rows up), and verifying and packing 13 against a floor of 7.
+The goal needs both to shrink, or all 32 cores busy: the writers' window keeps 21 busy.
 
 **Wrong guess:** that hubs need a larger view cache. 256 MiB of cache and 128 MiB of unflushed rows, against 16 each, cut the view
 threads' CPU time by 8% and left the rate at 228,000 against 227,000 (loaded, 5 hubs, one run each). Hubs keep the default.

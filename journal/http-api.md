@@ -35,7 +35,8 @@ opens two ranges per site. It took 1.7 to 3 ms on a flushed view and 9 to 12 ms 
 | Do not search each layer for the range's end | 0.17, 0.15, 0.18 | 4.3, 4.3, 3.2 |
 
 The first change was a wrong guess, and gains nothing measurable on these views: the profile, taken afterwards, was binary searches in the
-layers. The rest needs one cursor that seeks forward, which `Rows` does not offer.
+layers. Idle, on 1,000,000 rows, the read now takes 2.5 to 5.8 ms, against 1.3 before this round's changes to
+the view engine, so it is still a regression directly after a load. The rest needs one cursor that seeks forward, which `Rows` does not offer.
 
 ## Where a read runs
 
