@@ -39,6 +39,7 @@ and 600 requests per second. Builds used the `fast` profile unless stated.
 | 661dc61 | 27 machines, 15 hubs, 330 devices, 1,845 s | 3,290,784 | No violation. |
 | 72fe16f | Local seeds 201 to 208, 180 s, 3 to 7 hubs | 124,000 to 167,000 operations | No violation. |
 | 6f356e4 | 27 machines, 15 hubs, 330 devices, 1,920 s, release build | 3,371,458 | No violation. The schedule paused for 7 minutes, and its third round was cut short. |
+| d39ab88 and two commits near it | Local seeds 301 to 303, 311 to 314 and 321 to 324, 240 to 420 s, 3 to 7 hubs, release builds | up to 351,000 | No violation. |
 
 The runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
 leader and as the replaced one. Its declared intervals were the scheduled times plus 3 s, compared with the actual ones.

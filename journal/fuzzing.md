@@ -34,6 +34,16 @@ assertion. They are now a decoding error, and its run is the one after that fix.
 | `replica` | 14,237, and 15,509 in five more processes | 19,559 |
 | `storage` | 8,212 | 17,578 |
 
+At 99fb8d9, `http` and `csv` were added, and the two slow targets ran longer, each from its seeds, at a load average of about 100.
+None found anything. `http` calls the router of a real node, so it also renders whatever an input wrote.
+
+| Target | Processes and time | Executions | Covered edges |
+| --- | --- | --- | --- |
+| `http` | 2, 10 minutes | 1,229,092 | 27,653 |
+| `csv` | 1, 10 minutes | 479,883 | 2,843 |
+| `replica` | 2, 40 minutes | 175,156 | 21,314 |
+| `storage` | 2, 40 minutes | 114,812 | 18,475 |
+
 ## Bugs found
 
 Their inputs are in `fuzz/regressions`.
