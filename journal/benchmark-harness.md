@@ -78,6 +78,24 @@ truck itself, behind its own emulator, and real delay and loss apply between tha
   each, the merge took 53.8 s without loss and 47.3 s with 1%: the model's effect is below the variation
   between runs, so it does not replace real TCP for this question.
 
+- **Wrong guess:** delay can be added to the links of a running cluster. The first such run took 71 s, with the slowest camps 25 s
+  behind the median. Some of their TCP connections still had the pacing rate of the setup, 1.4 to 2 Gbit/s, and 2,000 to 4,000
+  retransmissions. With the connections closed once after the change, the merge took 48 s and the camps were within 3 s.
+- The truck could dial the camps with no delay, and so began its upload a second too early. It now knows only the hubs.
+
+## A backlog of four days
+
+The truck wrote its backlog in 25 s, which gave timestamps milliseconds apart and 0.76 heads per entry: 7.3 bytes per operation.
+
+| Option | Result |
+| --- | --- |
+| Write one entry at a time per sync group, and wait until all have it | Exact, but 96,000 steps of several milliseconds. Not built. |
+| Sign the entries in the benchmark and import them | Exact and fast, but no device would have written them. Not built. |
+| **Set the device's clock before each write, and limit the rate** | Real timestamps, and 1.2 to 1.7 heads where the field would have about 1.6. 9 bytes per operation on `lan`, 11 on `field`. The setup takes 57 s or more. |
+
+The small configuration also started before the setup's rows were flushed, because half a second without CPU use counted as idle,
+and a device syncs its history up to 5 s later. Idle now means 7 s.
+
 ## Other observations
 
 - On a truck link of 20 kbit/s and 2 s, 2,000 operations merged in 67.6 s. Most of the 152 KB that the

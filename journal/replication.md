@@ -54,3 +54,67 @@ bytes per operation from 10.4 to 7.3. Real backlogs, with a write every 43 s, ge
   writes in flight per sync group and waited for fsync.
 - A 3 s gap before the first confirmation looked like a stalled transfer. It was the benchmark's observer: it read the
   hubs' views, whose low-priority threads were starved by other work on the machine.
+
+## Why confirmations stalled during a merge
+
+Write to confirmed in other camps had a p99 of 3.6 to 5.7 s during a merge on `field`, against 0.9 s outside one. The first
+guess was the size of upload batches, 2 MiB of entries. Each row is one run of 97 processes with `--backlog-batch 4`, eight
+clusters at once on 32 cores:
+
+| First batch; largest | p99, s | Worst write per 3 s, after the first checkpoint | Upload, MB | Largest checkpoint |
+| --- | --- | --- | --- | --- |
+| 2 MiB; 2 MiB | 3.6 | 1.7 to 2.7 s | 1.77 | 65,536 |
+| 256 KiB; 2 MiB | 4.3 | 1.6 to 2.6 s | 1.83 | 65,536 |
+| 256 KiB; 1 MiB | 3.9 | 1.4 to 1.6 s | 1.88 | 65,536 |
+| 256 KiB; 512 KiB | 3.8 | 1.2 to 1.5 s | 1.95 | 65,536 |
+
+The size set the latency in the steady state, but not the p99, and the last column gave the cause. A sync group of 12 has
+spilled its oldest 65,536 entries into a block, and a block was relayed whole whatever the limit: 8 s of upload with nothing
+confirmed, then a checkpoint that took every camp 3 s. Cutting the block in its stored order would not help, since it has one
+log after another and no entry can be held before the last log arrives. It is now cut by the timestamps of its runs. With
+1 MiB batches, the p99 is 1.7 s and the first confirmation comes after 4 s instead of 10. It costs about 6% more bytes.
+Blocks still travel whole between hubs and towards camps, where encoding them again would cost a hub 4 s per 9.6 million entries
+and receiver (estimated).
+
+## Batches on a link that drops
+
+With 4 s online and 8 s offline, each connection leads to another hub, so a partial message is not resumed and the batch in
+flight is lost. One run each of 1.7 to 1.9 MB, on a loaded machine:
+
+| Batch size | Whole backlog confirmed |
+| --- | --- |
+| 2 MiB, and whole blocks | 375 s |
+| From 128 KiB, doubling, on every new link | 165,000 of 240,000 operations after about 400 s |
+| From 128 KiB after a lost link, growing by a quarter (chosen) | 326 s, with a backlog that had 12% more bytes |
+
+Doubling was worse than nothing, probably because the third batch just missed the end of each connection, and it was more than
+half of the bytes. The gain of the last row is small. The real cost is 1.8 s of handshakes and request in every 4 s. Not tried: returning
+to the same hub, which would resume the batch, and sending before the hub's request.
+
+## The queue of a slow link
+
+On 20 kbit/s, a truck never finished. Its hub had queued 1 MiB of checkpoints, which is seven minutes, and then recommended a
+snapshot. The chunks waited behind that queue, so the download timed out and started again every 35 s. The limit now follows the
+time that a full queue takes to drain, from 16 KiB to 1 MiB, and a message of checkpoints is no larger than the limit.
+
+## Fewer messages per device
+
+A hub gathered small checkpoints only for a camp with no unconfirmed write, and a relay passed every message on at once. Now every
+link gathers them, and sends early only if the receiver stores one of their entries. A relay reads and encodes a message once for
+all its devices, and no longer decodes a large pack to find that a device has one entry of it. The gain of each part was not
+measured alone, and with the old interval of 0.4 ms per member the sum gained nothing at 95 processes, where checkpoints are
+further apart than that. The interval is now 2 ms per member, at most 0.5 s. Core and network thread of a fleet device on `field`:
+
+| Run | CPU per second of the merge | Runs per second |
+| --- | --- | --- |
+| Before, 95 processes, loaded machine | 6.9 ms | 42 |
+| After, 97 processes, idle machine | 6.6 to 8.7 ms | 47 |
+| After, 1,215 processes on 63 machines | about 3 ms | about 15 |
+
+The small fleets are no test of it: 60 devices share the benchmark's 128 requests per second, and each write is awaited by a
+relay. No run of the old code at 1,215 processes has figures per thread. The cost is that another device's write can arrive up to 0.5 s
+later on each link. An interval that grows during any stream, whatever the fleet's size, was rejected, because it would slow
+small clusters that have CPU to spare.
+
+Not built: verifying only the last certificate of several queued messages (the core thread has normal priority, so it rarely has
+a queue), and omitting a small checkpoint's parent and pack hash, which are 64 of its 190 bytes.

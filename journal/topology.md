@@ -54,6 +54,7 @@ list of hubs, so all sites of the failed hubs arrived at the same next one. Fall
   dials. Dials now slow down while earlier ones are unanswered, most of all before a node is enrolled. The effect of
   that at this scale is not measured.
 - Two pairs of devices from different camps, cut off among 1,215 addresses, took 29 s in one run and over 90 s in
-  another. Nothing says where to look, and faster probing costs every camp bytes in a real outage.
+  another. Nothing says where to look, and faster probing costs every camp bytes in a real outage. In the field such devices
+  share a LAN, and an address that mDNS announces is now probed first: under 4 s in the simulator. Without mDNS it is unchanged.
 - When an uplink returns, the first hub to answer wins, so camps are uneven (0 to 7 per hub) until they move to their
   preferred hubs five minutes later. Moving at once would interrupt the merge.

@@ -62,11 +62,16 @@ p50 618 ms, p99 2.5 s, with 1% loss and no proxy), so it is probably faster at t
 - After a loss, TCP delivers held data in a burst. Seeing one doubles the window for eight round trips.
 - The download still takes twice its floor during an upload, as with TCP alone. The probable cause is that TCP's own
   acknowledgments queue behind the upload. Pacing the upload below the link's rate was not tried.
+- While the other direction is saturated, the window grew by only 1.4 times per round trip, because the pong's wait counted
+  against the rate: 1.65 MB took 11 s on a 250 KB/s link. Half of that wait is now ignored while the way there has no queue.
+  Ignoring all of it would overestimate the rate twofold. The gain was computed, not measured alone.
 - With a lifetime minimum as the base round trip, a path that becomes longer would keep the smallest window. Raising
   the base from unloaded samples fixes that, but it mistook the queue of a 20 kbit/s link for distance, so it stops at 1 s.
 
 ## Failure detection
 
+- A node that only sends pinged its peer 750 ms after it last heard from it, which woke both. The ping now travels with the
+  next data.
 - A receiver that stops reading for backpressure cannot answer pings, and the sender closed the link. Such a receiver
   now sends a heartbeat every 750 ms.
 - The timeout followed the slowest recent pong, so a stall could raise it to 62 s. A sample now counts up to twice the
