@@ -95,7 +95,9 @@ to the same hub, which would resume the batch, and sending before the hub's requ
 
 On 20 kbit/s, a truck never finished. Its hub had queued 1 MiB of checkpoints, which is seven minutes, and then recommended a
 snapshot. The chunks waited behind that queue, so the download timed out and started again every 35 s. The limit now follows the
-time that a full queue takes to drain, from 16 KiB to 1 MiB, and a message of checkpoints is no larger than the limit.
+time that a full queue takes to drain, from 16 KiB to 1 MiB, and a message of checkpoints is no larger than the limit. The next run had no such
+restarts, but no jump either: the truck replayed, and fell behind, since the fleet's writes need twice the link's rate. Not tried: a
+smaller margin for a jump on a slow link, and one pack for a whole message of small checkpoints.
 
 ## Fewer messages per device
 
