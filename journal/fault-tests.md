@@ -105,6 +105,16 @@ surfaced unnoticed in the next compaction. Two tests replace it:
 
 The store passes both unchanged. The crash test's change, from the last synced rows to the last committed ones, is stricter.
 
+## Review of other changes to fault tests, up to 6247aba
+
+| Change | Verdict |
+| --- | --- |
+| `seeds.rs` | Three more seeds; nothing removed. |
+| The simulator requires progress during faults | Stricter. The earlier progress check keeps its condition and timeout. |
+| Half of the simulated processes use jobs for tiny batches and packs | More coverage. One gap: a job for a received message runs at once there, so only real processes change the replica between such a job and its result. |
+| The simulator's links follow the members that a replica reports, not its chain | Closer to the transport. |
+| The test of empty devices that learn the members waits 5 s with full disks | The same assertions. It follows a product change, which sends the whole list after 3 s. |
+
 ## Regression seeds drift
 
 With its fix reverted, only one of nine regression seeds that were tried still failed (101363). Scripted tests were therefore

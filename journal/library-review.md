@@ -40,3 +40,19 @@ sync pending, which is why no simulation found it.
 | Snapshot | Each chunk is read back and synced, then the directory, then the manifest as a blob. |
 | Data directory | `init` syncs it and its parent, and each start syncs it again. If `init` also created the parent's ancestors, they are not synced. |
 | Address file, boot marker | No sync. Both are checksummed, and may be lost. |
+
+## Changes from 6f356e4 to 6247aba
+
+The diff was read for new uses of these libraries, again by a model that wrote none of it. There was no mismatch. The uses of
+`rustls` and `ed25519-dalek` are unchanged: jobs on other threads call the same verification, and a member update reuses the
+check of a snapshot's epoch proofs.
+
+| Change | In the source |
+| --- | --- |
+| `lsm-tree`: partitioned filters and indexes | Ingestion and compaction both apply the setting. A partition is read through the checksummed block reader, and its error is returned. No test had a second filter partition; `view_store.rs` now has. |
+| `lsm-tree`: no LZ4 | The checksum covers the stored bytes either way. |
+| `lsm-tree`: a level-0 threshold of 1 | It changes only the levels' scores and target sizes. |
+| `zstd`: other levels, no default features | A chunk's hash covers its uncompressed columns, so the level cannot split peers. The decoders of legacy formats are gone. Joining key columns allocates at most their decompressed size. |
+| A removed WAL segment is closed on another thread | Its removal, and the order of syncs, are unchanged. |
+| `prefetch-index`, `sched_setattr` | A prefetch never dereferences its address. The call's failure costs only latency. |
+| `mimalloc` | Only its Rust wrappers were read, not the allocator. |
