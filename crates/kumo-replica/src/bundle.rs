@@ -8,6 +8,7 @@ use kumo_log::{
 };
 use kumo_sync::replication::{LocalLogs, Message};
 
+use crate::checkpoint_limits::check_message_limits;
 use crate::{
     Replica, Reply, RequestError, checkpoint_supply::MESSAGE_BYTES, local_logs::StoredLogs,
 };
@@ -93,6 +94,7 @@ impl Replica {
                 Ok(self.install_genesis(genesis)?)
             }
             Message::Checkpoints(items) => {
+                check_message_limits(&items).map_err(to_invalid_record)?;
                 self.readiness.record_import();
                 self.receive_checkpoints(None, items)
                     .map_err(to_invalid_record)

@@ -7,7 +7,10 @@ use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_log::{DecodeError, SignedHead, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
-use kumo_sync::{replication::CheckpointItem, topology::LinkId};
+use kumo_sync::{
+    replication::{Access, CheckpointItem},
+    topology::LinkId,
+};
 
 use crate::Replica;
 
@@ -105,9 +108,16 @@ impl Replica {
             .streams
             .remove(&source)
             .unwrap_or_default();
+        // A non-member may relay certified checkpoints, but not make this node encode packs.
+        let is_unknown = |link| {
+            self.peers
+                .get(link)
+                .is_some_and(|peer| peer.access == Access::Unknown)
+        };
+        let allows_partial_packs = !source.is_some_and(is_unknown);
         let result = items
             .into_iter()
-            .try_for_each(|item| self.receive_item(&mut stream, item));
+            .try_for_each(|item| self.receive_item(&mut stream, item, allows_partial_packs));
         let byte_count = |record: &HistoryRecord| {
             record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len() + 1024
         };
@@ -183,6 +193,7 @@ impl Replica {
         &mut self,
         stream: &mut Stream,
         item: CheckpointItem,
+        allows_partial_packs: bool,
     ) -> Result<(), IntakeError> {
         let CheckpointItem {
             checkpoint,
@@ -191,9 +202,11 @@ impl Replica {
             certificate,
         } = item;
         let (index, checkpoint_count) = (checkpoint.index, self.get_checkpoint_count());
-        stream
-            .uncertified
-            .retain(|record| (checkpoint_count..index).contains(&record.checkpoint.index));
+        let uncertified = &mut stream.uncertified;
+        uncertified.truncate(uncertified.partition_point(|record| record.checkpoint.index < index));
+        uncertified.drain(
+            ..uncertified.partition_point(|record| record.checkpoint.index < checkpoint_count),
+        );
         if index > checkpoint_count + stream.uncertified.len() as u64 {
             return Err(IntakeError::Gap {
                 index,
@@ -204,7 +217,9 @@ impl Replica {
         if index < checkpoint_count {
             return Ok(());
         }
-        let pack = if is_partial {
+        let pack = if is_partial && !allows_partial_packs {
+            return Err(IntakeError::Incomplete(index));
+        } else if is_partial {
             let tail = self
                 .storage
                 .graph()

@@ -11,7 +11,7 @@ use kumo_sync::{
     topology::{Lane, LinkId, LinkKind},
 };
 
-use crate::{Replica, local_logs::StoredLogs};
+use crate::{Replica, checkpoint_limits::MessageCost, local_logs::StoredLogs};
 
 /// The bytes from which a message takes no further checkpoint.
 pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
@@ -120,7 +120,7 @@ impl Replica {
         max_bytes: usize,
     ) -> Result<Vec<CheckpointItem>, StoreError> {
         let (mut items, mut byte_count) = (Vec::<CheckpointItem>::new(), 0);
-        let mut last_certified = None;
+        let (mut last_certified, mut cost) = (None, MessageCost::default());
         for index in first_index..self.get_checkpoint_count() {
             let record = self.storage.history().read_record(index)?;
             byte_count += record.pack.len() + estimate_header_bytes(&record);
@@ -134,13 +134,15 @@ impl Replica {
                     item.certificate = None;
                 }
             }
-            items.push(CheckpointItem {
+            let item = CheckpointItem {
                 checkpoint: record.checkpoint,
                 is_partial: partial_pack.is_some(),
                 pack: partial_pack.unwrap_or(record.pack),
                 certificate: record.certificate,
-            });
-            if byte_count >= max_bytes {
+            };
+            cost.add_item(&item);
+            items.push(item);
+            if byte_count >= max_bytes || cost.is_full() {
                 break;
             }
         }

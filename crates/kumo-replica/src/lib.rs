@@ -12,6 +12,7 @@
 mod anchors;
 mod bundle;
 mod checkpoint_intake;
+mod checkpoint_limits;
 mod checkpoint_supply;
 mod confirmation;
 mod durability;

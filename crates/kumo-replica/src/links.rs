@@ -9,6 +9,7 @@ use kumo_sync::{
     topology::{LinkId, LinkKind},
 };
 
+use crate::checkpoint_limits::check_message_limits;
 use crate::{Output, Replica, local_logs::StoredLogs, records::RecordKind};
 
 /// How long a peer that is not known as a member may stay without supplying a checkpoint.
@@ -70,7 +71,10 @@ impl Replica {
             (Message::Unsubscribe, ..) => {
                 self.subscriptions.handle_unsubscribe(&mut self.peers, link)
             }
-            (Message::Checkpoints(items), ..) => self.handle_checkpoints(link, items),
+            (Message::Checkpoints(items), ..) => match check_message_limits(&items) {
+                Ok(()) => self.handle_checkpoints(link, items),
+                Err(error) => self.close_link(link, &error),
+            },
             // An offer is recorded now and taken up once the peer is known.
             (Message::Have(ranges), ..) => {
                 self.exchange.handle_have(now, &self.peers, link, ranges)

@@ -36,7 +36,7 @@ const MAX_UPDATED_KEYS: usize = 65_536;
 
 /// What a confirmer has told one device.
 struct Recipient {
-    sent_keys: BTreeSet<PublicKey>,
+    sent_access: BTreeMap<PublicKey, Access>,
     update_at: Duration,
     full_update_at: Duration,
 }
@@ -120,7 +120,7 @@ impl Replica {
                     .entry(link)
                     .or_insert_with(|| {
                         Some(Recipient {
-                            sent_keys: BTreeSet::new(),
+                            sent_access: BTreeMap::new(),
                             update_at: now,
                             full_update_at: now + FULL_UPDATE_DELAY,
                         })
@@ -150,11 +150,9 @@ impl Replica {
             false => self.peers.iter().map(|(_, peer)| peer.key).collect(),
         };
         keys.extend(&chain.confirmers().keys);
-        let all_members = membership
-            .all_members()
-            .filter(|_| recipient.sent_keys.is_empty());
         keys.extend(
-            all_members
+            membership
+                .all_members()
                 .filter(|member| member.roles.is_empty())
                 .map(|member| member.key),
         );
@@ -166,12 +164,12 @@ impl Replica {
                 .is_empty()
         };
         let (mut added, mut removed) = (BTreeSet::new(), BTreeSet::new());
-        for key in keys
-            .into_iter()
-            .filter(|key| recipient.sent_keys.insert(*key))
-        {
-            match Access::of(Some(membership), &key) {
-                Access::Member if !was_member(&key) => added.insert(key),
+        for key in keys {
+            let access = Access::of(Some(membership), &key);
+            let previous = recipient.sent_access.insert(key, access);
+            match access {
+                _ if previous == Some(access) => false,
+                Access::Member if previous.is_some() || !was_member(&key) => added.insert(key),
                 Access::Removed => removed.insert(key),
                 _ => false,
             };

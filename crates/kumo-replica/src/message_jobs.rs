@@ -11,6 +11,7 @@ use kumo_sync::{
     topology::LinkId,
 };
 
+use crate::checkpoint_limits::check_message_limits;
 use crate::{
     Job, JobResult, Replica, checkpoint_intake::complete_pack, entry_intake::verify_batch,
 };
@@ -44,10 +45,13 @@ impl Replica {
     pub fn prepare_message(&self, link: LinkId, bytes: &[u8], is_next: bool) -> Option<MessageJob> {
         let access = self.peers.get(link)?.access;
         match Message::decode(bytes).ok()? {
-            Message::Batch(bytes) if access == Access::Member => {
-                self.prepare_batch(link, bytes).map(MessageJob::Urgent)
-            }
-            Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
+            Message::Batch(bytes) if access == Access::Member => self
+                .prepare_batch(link, bytes, is_next)
+                .map(MessageJob::Urgent),
+            Message::Checkpoints(items)
+                if is_next && access != Access::Unknown && self.subscriptions.is_source(link) =>
+            {
+                check_message_limits(&items).ok()?;
                 let job = self.prepare_checkpoints(link, items)?;
                 let mut links = self.peers.iter().map(|(link, _)| link);
                 let is_urgent = self.confirmation.is_confirmer()
@@ -61,13 +65,18 @@ impl Replica {
         }
     }
 
-    fn prepare_batch(&self, link: LinkId, bytes: Bytes) -> Option<Job> {
+    fn prepare_batch(&self, link: LinkId, bytes: Bytes, is_next: bool) -> Option<Job> {
         let (graph, database) = (self.storage.graph()?, self.config.database);
         let directory = read_directory(&bytes).ok()?;
         let estimate_cost = |run: &RunInfo| run.end - run.start + ENTRIES_PER_SIGNATURE;
-        let is_duplicate = |run: &RunInfo| graph.classify(run) == RunStatus::Duplicate;
+        // An earlier message that is still queued may close a gap.
+        let is_useless = |run: &RunInfo| match graph.classify(run) {
+            RunStatus::Duplicate => true,
+            RunStatus::Gap => is_next,
+            _ => false,
+        };
         if directory.iter().map(estimate_cost).sum::<u64>() < self.min_job_entries
-            || directory.iter().all(is_duplicate)
+            || directory.iter().all(is_useless)
         {
             return None;
         }

@@ -145,16 +145,24 @@ fn read_chunk<'a>(input: &mut &'a [u8]) -> Result<Chunk<'a>, DecodeError> {
     })
 }
 
+/// Returns the decompressed size of the chunks that fill `input`.
+pub(super) fn sum_content_lengths(mut input: &[u8]) -> Result<usize, DecodeError> {
+    let mut total_length = 0;
+    while !input.is_empty() {
+        let length = total_length + read_chunk(&mut input)?.content_length;
+        total_length = check_limit("content_bytes", length as u64, MAX_CONTENT_BYTES)?;
+    }
+    Ok(total_length)
+}
+
 /// Returns the content of the chunks that fill `input`.
 pub(crate) fn decompress_chunks(mut input: &[u8]) -> Result<Cow<'_, [u8]>, DecodeError> {
-    let (mut remaining, mut total_length) = (input, 0);
-    while !remaining.is_empty() {
-        let chunk = read_chunk(&mut remaining)?;
-        if total_length == 0 && remaining.is_empty() && !chunk.is_compressed {
-            return Ok(Cow::Borrowed(chunk.bytes));
-        }
-        let length = total_length + chunk.content_length;
-        total_length = check_limit("content_bytes", length as u64, MAX_CONTENT_BYTES)?;
+    let total_length = sum_content_lengths(input)?;
+    if let Ok(chunk) = read_chunk(&mut { input })
+        && chunk.content_length == total_length
+        && !chunk.is_compressed
+    {
+        return Ok(Cow::Borrowed(chunk.bytes));
     }
     let mut content = vec![0; total_length];
     let mut unwritten = &mut content[..];

@@ -91,6 +91,12 @@ pub fn compute_hash(mut bytes: &[u8]) -> Result<Hash, DecodeError> {
     Ok(Hash::compute(HASH_CONTEXT, &[&decompress_chunks(bytes)?]))
 }
 
+/// Returns the size of a pack's uncompressed content, without decompressing it.
+pub fn read_content_length(mut bytes: &[u8]) -> Result<usize, DecodeError> {
+    read_version(&mut bytes, "pack", FORMAT_VERSION)?;
+    chunks::sum_content_lengths(bytes)
+}
+
 pub(crate) fn read_version(
     input: &mut &[u8],
     format: &'static str,

@@ -59,7 +59,10 @@ impl BulkQueues {
         pools: &mut ComputePools,
     ) -> Option<(Event, Option<JobResult>)> {
         let queue = self.queues.get_mut(&link)?;
-        for (index, queued) in queue.iter_mut().take(MAX_PREPARED_PER_LINK).enumerate() {
+        // A closed link gets no further job, or a peer could leave a new queue behind with each connection.
+        let is_closed = matches!(queue.back()?.event, Event::LinkDown { .. });
+        let prepared_count = if is_closed { 0 } else { MAX_PREPARED_PER_LINK };
+        for (index, queued) in queue.iter_mut().take(prepared_count).enumerate() {
             let Event::Message { bytes, .. } = &queued.event else {
                 continue;
             };
