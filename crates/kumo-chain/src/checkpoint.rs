@@ -1,12 +1,14 @@
 //! One link of the confirmers' chain.
 
 use kumo_log::{EntryId, Hash, Head, LogHeader, LogId, codec};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::Change;
 
 /// The most cuts in one checkpoint.
 pub const MAX_CUTS: usize = 4096;
+
+const MIN_ALLOCATION_BYTES: usize = 16;
 
 /// A causally closed set of entries, as the absolute length of each log that grew since the previous
 /// cut, by ascending log id.
@@ -24,6 +26,7 @@ pub struct Checkpoint {
     /// Each log that grows, by ascending log id. These lengths are the last cut.
     pub logs: Vec<LogUpdate>,
     /// The cuts before the last one.
+    #[serde(deserialize_with = "deserialize_cuts")]
     pub inner_cuts: Vec<Cut>,
     /// The hash of the pack that holds the new entries, one slice per item of `logs`.
     pub pack_hash: Hash,
@@ -36,6 +39,20 @@ impl Checkpoint {
     /// The hash that the next checkpoint and a certificate refer to.
     pub fn compute_hash(&self) -> Hash {
         Hash::compute("kumo checkpoint 1", &[&codec::encode(self)])
+    }
+
+    /// An upper estimate of the heap memory that the checkpoint takes, which can be 30 times its encoding.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        let cuts = self
+            .inner_cuts
+            .iter()
+            .map(|cut| size_of::<Cut>() + size_of_val(&cut[..]));
+        let effects = self.effects.iter().map(|effect| {
+            size_of::<Effect>()
+                + effect.changes.len() * (size_of::<Change>() + MIN_ALLOCATION_BYTES)
+                + codec::encode(effect).len()
+        });
+        size_of_val(&self.logs[..]) + cuts.chain(effects).sum::<usize>()
     }
 
     /// Every cut, the last one included, each with only the logs that grew since the previous one.
@@ -68,6 +85,26 @@ impl Checkpoint {
     }
 }
 
+/// Refuses an empty cut, which no leader proposes: its one byte would take 24 in memory.
+fn deserialize_cuts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cut>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(try_from = "Cut")]
+    struct NonEmptyCut(Cut);
+
+    impl TryFrom<Cut> for NonEmptyCut {
+        type Error = &'static str;
+
+        fn try_from(cut: Cut) -> Result<Self, Self::Error> {
+            (!cut.is_empty())
+                .then_some(Self(cut))
+                .ok_or("a cut is empty")
+        }
+    }
+
+    let cuts = Vec::<NonEmptyCut>::deserialize(deserializer)?;
+    Ok(cuts.into_iter().map(|cut| cut.0).collect())
+}
+
 /// The new confirmed end of one log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct LogUpdate {
@@ -90,4 +127,30 @@ pub struct Effect {
     pub changes: Vec<Change>,
     /// The forked log that ends at its confirmed length.
     pub closed_log: Option<LogHeader>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_empty_cut_is_not_decoded() {
+        let head = Head {
+            log: LogId([1; 16]),
+            length: 1,
+        };
+        for (cut, is_valid) in [(vec![head], true), (Vec::new(), false)] {
+            let checkpoint = Checkpoint {
+                index: 0,
+                parent: Hash::default(),
+                confirmed_length: 2,
+                logs: Vec::new(),
+                inner_cuts: vec![cut],
+                pack_hash: Hash::default(),
+                effects: Vec::new(),
+            };
+            let decoded = codec::decode::<Checkpoint>("checkpoint", &codec::encode(&checkpoint));
+            assert_eq!(decoded.ok(), is_valid.then_some(checkpoint));
+        }
+    }
 }

@@ -89,6 +89,19 @@ impl TailSnapshot {
         tail.map(|tail| tail.load_slice(indexes)).transpose()
     }
 
+    /// The size of the entries of `log` at `indexes`, less up to one run at each end. It loads nothing.
+    pub fn count_inner_bytes(&self, log: &LogId, indexes: Range<u64>) -> usize {
+        let runs = self
+            .find_tail(log)
+            .map(|tail| tail.iter_runs_from(indexes.start));
+        let inner = runs
+            .into_iter()
+            .flatten()
+            .skip(1)
+            .take_while(|(end, _)| *end <= indexes.end);
+        inner.map(|(_, run)| run.byte_count as usize).sum()
+    }
+
     /// The heads for a new entry, by ascending log id.
     ///
     /// A log's last entry is a head until a checkpoint, an anchor or two other writers cover it. With

@@ -16,6 +16,8 @@ use crate::Replica;
 
 /// The pack and header bytes from one source that may wait for their certificate.
 const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
+/// Counted for each such checkpoint, which also limits their number.
+const RECORD_OVERHEAD_BYTES: usize = 4096;
 /// The delay before checkpoints that storage refused are requested again.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -119,7 +121,7 @@ impl Replica {
             .into_iter()
             .try_for_each(|item| self.receive_item(&mut stream, item, allows_partial_packs));
         let byte_count = |record: &HistoryRecord| {
-            record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len() + 1024
+            record.pack.len() + record.checkpoint.estimate_memory_bytes() + RECORD_OVERHEAD_BYTES
         };
         let is_too_large =
             stream.uncertified.iter().map(byte_count).sum::<usize>() > MAX_UNCERTIFIED_BYTES;
@@ -286,6 +288,12 @@ pub(crate) fn complete_pack<'a>(
     checkpoint: &Checkpoint,
     partial_pack: &[u8],
 ) -> Result<Bytes, IntakeError> {
+    if !checkpoint
+        .logs
+        .is_sorted_by(|first, second| first.log < second.log)
+    {
+        return Err(IntakeError::Mismatch(checkpoint.index));
+    }
     let mut received = pack::decode(partial_pack)?.into_iter().peekable();
     let (mut slices, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
     for update in &checkpoint.logs {
@@ -297,7 +305,9 @@ pub(crate) fn complete_pack<'a>(
                     .rev()
                     .find_map(|other| other.find_log(&update.log));
                 let start = previous.map_or(tail.chain().get_log_length(&update.log), |p| p.length);
-                let is_bounded = update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64;
+                let is_bounded = update.length.checked_sub(start)? <= pack::MAX_PACK_ENTRIES as u64
+                    && tail.count_inner_bytes(&update.log, start..update.length)
+                        <= pack::MAX_PACK_BYTES;
                 is_bounded.then(|| tail.load_slice(&update.log, start..update.length).ok()?)?
             });
         let slice = slice.filter(|slice| !slice.entries.is_empty());

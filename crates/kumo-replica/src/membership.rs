@@ -114,7 +114,10 @@ impl Replica {
 
     /// Forwards a probe from the link `origin`, or from this node, and answers it if it is for this node.
     pub(crate) fn handle_probe(&mut self, origin: Option<LinkId>, probe: Probe) {
-        if !self.probes.forward(&mut self.peers, origin, probe) {
+        if !self
+            .probes
+            .forward(self.time.monotonic, &mut self.peers, origin, probe)
+        {
             return;
         }
         let (now, key) = (self.now(), self.key);

@@ -5,7 +5,6 @@
 
 use bytes::Bytes;
 use kumo_log::batch::{RunInfo, read_directory};
-use kumo_order::RunStatus;
 use kumo_sync::{
     replication::{Access, CheckpointItem, Message},
     topology::LinkId,
@@ -70,10 +69,9 @@ impl Replica {
         let directory = read_directory(&bytes).ok()?;
         let estimate_cost = |run: &RunInfo| run.end - run.start + ENTRIES_PER_SIGNATURE;
         // An earlier message that is still queued may close a gap.
-        let is_useless = |run: &RunInfo| match graph.classify(run) {
-            RunStatus::Duplicate => true,
-            RunStatus::Gap => is_next,
-            _ => false,
+        let is_useless = |run: &RunInfo| {
+            let stored_length = graph.get_stored_length(&run.log);
+            run.end <= stored_length || (is_next && run.start > stored_length)
         };
         if directory.iter().map(estimate_cost).sum::<u64>() < self.min_job_entries
             || directory.iter().all(is_useless)

@@ -41,7 +41,23 @@ impl Quotas {
     pub fn select_runs(&self, now: Duration, graph: &Graph, directory: &[RunInfo]) -> Vec<bool> {
         let mut selected_ends = BTreeMap::new();
         let mut new_log_counts: BTreeMap<PublicKey, u64> = BTreeMap::new();
-        let select = |run: &RunInfo| {
+        // Comparing a run with stored entries may hash a whole run of them. The hash of a log's last such run
+        // covers the earlier ones, so only that is compared.
+        let is_stored = |run: &RunInfo| run.end <= graph.get_stored_length(&run.log);
+        let stored_runs = directory
+            .iter()
+            .enumerate()
+            .filter(|(_, run)| is_stored(run));
+        let compared_indexes: BTreeMap<_, _> =
+            stored_runs.map(|(index, run)| (run.log, index)).collect();
+        let select = |(index, run): (usize, &RunInfo)| {
+            if selected_ends
+                .get(&run.log)
+                .is_some_and(|&end| run.end <= end)
+                || (is_stored(run) && compared_indexes[&run.log] != index)
+            {
+                return false;
+            }
             let is_selected = selected_ends.get(&run.log) == Some(&run.start)
                 || match graph.classify(run) {
                     RunStatus::New => {
@@ -57,7 +73,7 @@ impl Quotas {
             }
             is_selected
         };
-        directory.iter().map(select).collect()
+        directory.iter().enumerate().map(select).collect()
     }
 
     /// Whether the writer of `run` is known and within its quotas. What another member's entry waits
@@ -191,6 +207,18 @@ mod tests {
             .insert(Batch::encode(vec![dependent]), BatchId(128))
             .unwrap();
         assert!(is_selected(&graph, &refused));
+    }
+
+    #[test]
+    fn only_the_last_run_within_a_stored_log_is_compared_with_it() {
+        let mut graph = create_graph();
+        let stored = write_first_run(&graph, STOLEN, 0, &[], b"stored");
+        let fork = RunInfo::from(&write_first_run(&graph, STOLEN, 0, &[], b"fork"));
+        graph
+            .insert(Batch::encode(vec![stored]), BatchId(0))
+            .unwrap();
+        let selection = Quotas::default().select_runs(Duration::ZERO, &graph, &[fork; 3]);
+        assert_eq!(selection, [false, false, true]);
     }
 
     #[test]

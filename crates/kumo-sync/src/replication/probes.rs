@@ -1,26 +1,43 @@
 //! Routing of probes, and of their replies along the reverse path.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use super::{Access, Message, Peers, Probe, ProbeReply};
 use crate::topology::LinkId;
 
 /// The number of probes whose reverse path is remembered.
 const MAX_REMEMBERED_PROBES: usize = 1024;
+/// A link may deliver this many probes of candidates per [`FLOOD_WINDOW`]. Those travel everywhere, so more
+/// than the nodes remember would circulate and multiply.
+const MAX_FLOODED_PROBES: usize = 256;
+const FLOOD_WINDOW: Duration = Duration::from_secs(5);
 
 /// Forwards each probe once, and its replies to where it came from.
 #[derive(Debug, Default)]
 pub struct ProbeRouter {
     /// Each recent probe, and the link that it arrived on, or `None` if this node sent it.
     origins: VecDeque<(Probe, Option<LinkId>)>,
+    /// The new probes of candidates from each link in the window that ends at `window_end`.
+    flooded_counts: BTreeMap<LinkId, usize>,
+    window_end: Duration,
 }
 
 impl ProbeRouter {
     /// Forwards a probe from `origin`, or from this node. Returns whether it is new here.
     ///
     /// A probe of the confirmers travels towards them. A probe of a candidate travels everywhere.
-    pub fn forward(&mut self, peers: &mut Peers, origin: Option<LinkId>, probe: Probe) -> bool {
-        if self.find_origin(&probe).is_some() {
+    pub fn forward(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        origin: Option<LinkId>,
+        probe: Probe,
+    ) -> bool {
+        let flooding_link = origin.filter(|_| probe.candidate.is_some());
+        if self.find_origin(&probe).is_some()
+            || flooding_link.is_some_and(|link| !self.admit_flooded_probe(now, link))
+        {
             return false;
         }
         if self.origins.len() == MAX_REMEMBERED_PROBES {
@@ -48,10 +65,40 @@ impl ProbeRouter {
         false
     }
 
+    fn admit_flooded_probe(&mut self, now: Duration, link: LinkId) -> bool {
+        if now >= self.window_end {
+            self.flooded_counts.clear();
+            self.window_end = now + FLOOD_WINDOW;
+        }
+        let count = self.flooded_counts.entry(link).or_default();
+        *count += 1;
+        *count <= MAX_FLOODED_PROBES
+    }
+
     fn find_origin(&self, probe: &Probe) -> Option<Option<LinkId>> {
         self.origins
             .iter()
             .rfind(|(known, _)| known == probe)
             .map(|(_, origin)| *origin)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_link_floods_a_limited_number_of_probes_per_window() {
+        let mut router = ProbeRouter::default();
+        let mut count_admitted = |now, link| {
+            let attempts = 0..2 * MAX_FLOODED_PROBES;
+            attempts
+                .filter(|_| router.admit_flooded_probe(now, LinkId(link)))
+                .count()
+        };
+        assert_eq!(count_admitted(Duration::ZERO, 1), MAX_FLOODED_PROBES);
+        assert_eq!(count_admitted(FLOOD_WINDOW / 2, 1), 0);
+        assert_eq!(count_admitted(FLOOD_WINDOW / 2, 2), MAX_FLOODED_PROBES);
+        assert_eq!(count_admitted(FLOOD_WINDOW, 1), MAX_FLOODED_PROBES);
     }
 }
