@@ -62,6 +62,25 @@ that is stored but staged, the node requests that one again, with backoff, and t
 block's directory, and a batch id of 2^64 - 1 overflowed the next id. Random damage cannot cause either. The first is now
 an error, and the second counts as a damaged frame.
 
+## What reading found and fuzzing could not
+
+A fuzzer's inputs are a few kilobytes, so it never shows a cost that grows with the size of a message. Two reviews traced every
+handler for that. None of these was reproduced; each fix has a test of its limit, except the three marked with a star.
+
+| Who | How | Fix |
+| --- | --- | --- |
+| A stolen key | 400 bytes of partial pack made the receiver build and keep 15 MiB, and the limit was checked only after the whole message | At most 4 partial packs in a message |
+| A non-member | A message of kilobyte packs that each decompress to 16 MiB, with one index repeated | Consecutive indexes, and limits on items and decompressed bytes; no partial packs or jobs for non-members |
+| A non-member | An empty cut is 1 byte encoded and 24 decoded | It does not decode, and waiting checkpoints count by their decoded size |
+| A stolen key | A partial pack that names gigabytes of stored entries, or one log 131,072 times | The sizes of stored runs and the order of logs are checked first * |
+| A stolen key | 12,000 runs in one batch, each of which made the node hash a stored run of 1 MiB | Only a log's last stored run is compared |
+| A stolen key | Each reconnection left a queue of jobs behind | A closed link gets no new job * |
+| A stolen key | More probes than a node remembers circulated in the mesh | A rate per link |
+| A removed key | A later member update omitted a key that an earlier one had added | Updates list every key whose access changed * |
+
+Left: a list of membership changes can still decode to about 30 times its size, and is freed at once. Bounding that needs either a
+decoder with a budget or a length prefix in the format.
+
 ## What did not work at first
 
 - The first two minutes of byte-level mutation found nothing. A mutation almost never turns a one-byte varint into a valid
