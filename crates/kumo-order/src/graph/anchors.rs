@@ -36,15 +36,19 @@ pub(super) struct NewAnchor {
     is_counted: bool,
     /// With the parents' pasts, its causal past without itself.
     cut: Vec<(LogSlot, u64)>,
+    /// The first this many items of `cut` come from its heads, and the rest from [`Graph::close_cut`].
+    listed_count: usize,
     parents: SmallVec<[AnchorSerial; 2]>,
     is_extended: bool,
     whole_cut: Option<Vec<u64>>,
 }
 
 impl NewAnchor {
-    /// The lengths that it covers, for [`Graph::cover_lengths`].
+    /// The lengths that it covers, for [`Graph::cover_lengths`]. What only the local branch of a fork
+    /// adds stays a head, because a node with the other branch finds no path to it.
     pub fn iter_covered(&self) -> impl Iterator<Item = (LogSlot, u64)> {
-        self.cut.iter().copied().filter(|_| self.is_counted)
+        let listed = &self.cut[..self.listed_count];
+        listed.iter().copied().filter(|_| self.is_counted)
     }
 }
 
@@ -65,11 +69,13 @@ impl Graph {
             weight,
             is_counted: self.is_confirmer(&self.state.get_tail(slot).header.writer),
             cut,
+            listed_count: 0,
             parents: SmallVec::new(),
             is_extended: false,
             whole_cut: None,
         };
         self.find_parents(&mut anchor);
+        anchor.listed_count = anchor.cut.len();
         anchor
     }
 
@@ -142,12 +148,14 @@ impl Graph {
             weight,
             ..
         } = anchor;
-        if anchor.is_counted {
-            self.update_log(slot, |tail| {
-                tail.lengths.anchored = tail.lengths.anchored.max(index + 1)
-            });
-        }
         anchor.cut.push((slot, index + 1));
+        if anchor.is_counted {
+            for &(slot, length) in &anchor.cut[anchor.listed_count..] {
+                self.update_log(slot, |tail| {
+                    tail.lengths.anchored = tail.lengths.anchored.max(length)
+                });
+            }
+        }
         let parents = anchor.parents.iter();
         let parents = parents.filter_map(|serial| self.state.anchors.get(*serial));
         let max_past_weight = parents.map(|node| node.max_weight).max();

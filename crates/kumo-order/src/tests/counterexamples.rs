@@ -235,3 +235,27 @@ fn anchor_covers_the_dependencies_of_the_local_branch_of_a_fork() {
         fleet.nodes[clone].restart();
     }
 }
+
+/// The anchor's writer held the other branch, which does not reference the honest entry.
+#[test]
+fn entry_that_an_anchor_reaches_only_through_a_forked_log_stays_a_head() {
+    let (hub, honest, forker, clone, reader) = (0, 1, 2, 3, 4);
+    let mut fleet = Fleet::new(5, 1);
+    fleet.nodes[clone].writer = fleet.nodes[forker].writer.clone();
+    fleet.write(forker, &[0]);
+    fleet.send_all(forker, hub);
+    fleet.anchor(hub, 0).unwrap();
+
+    let honest_id = fleet.write(honest, &[900]);
+    fleet.send_all(honest, clone);
+    let forked_id = fleet.write(clone, &[1]);
+    fleet.send_all(clone, reader);
+    fleet.send_all(hub, reader);
+    fleet.nodes[reader].spill(|_| ());
+    for _ in 0..2 {
+        check_node(&mut fleet, reader, Some(forked_id.log));
+        let heads = fleet.nodes[reader].graph.tail().compute_heads(None);
+        assert!(heads.iter().any(|head| head.log == honest_id.log));
+        fleet.nodes[reader].restart();
+    }
+}
