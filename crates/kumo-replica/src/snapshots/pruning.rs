@@ -100,9 +100,10 @@ impl Replica {
             .iter()
             .filter(|(_, peer)| self.is_confirmer_key(&peer.key));
         let mut statuses = confirmers.filter_map(|(_, peer)| peer.status);
+        // A report from before this epoch may be that of a device, which has pruned since.
+        let min_count = (self.snapshots.get_intact_count()).max(chain.confirmers().first_index);
         let is_kept_elsewhere = statuses.any(|status| {
-            status.first_checkpoint_index == 0
-                && status.checkpoint_count >= self.snapshots.get_intact_count()
+            status.first_checkpoint_index == 0 && status.checkpoint_count >= min_count
         });
         self.is_confirmer_key(&self.key) || !is_kept_elsewhere
     }

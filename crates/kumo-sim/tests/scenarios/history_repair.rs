@@ -1,4 +1,6 @@
-//! Damaged history on a device whose direct peers lack the same checkpoints.
+//! History that is damaged or pruned on several nodes at once.
+
+use std::time::Duration;
 
 use kumo_replica::ReplayLimits;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
@@ -78,4 +80,39 @@ fn a_device_discards_damaged_history_that_only_a_removed_peer_still_has() -> Tes
     damage_first_segment(&mut cluster);
     cluster.run_until(TIMEOUT, is_history_readable)?;
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn two_hubs_that_swap_the_confirmer_role_do_not_both_prune() -> TestResult {
+    for seed in 0..16 {
+        let mut config = ClusterConfig {
+            seed,
+            ..ClusterConfig::new(2, 0)
+        };
+        config.network.max_delay = Duration::from_millis(300);
+        config.storage.history_segment_checkpoints = 2;
+        config.view.unflushed_bytes = 0;
+        (
+            config.snapshots.interval,
+            config.snapshots.retained_entry_count,
+        ) = (4, 0);
+        let mut cluster = start_cluster_with(config)?;
+        write_checkpoints(&mut cluster)?;
+        // Both changes are appended before the first is confirmed.
+        for confirmer in [0, 1] {
+            let roles = [(confirmer, CONFIRMER_ROLES), (1 - confirmer, ADMIN_ROLES)];
+            cluster.change_membership(0, build_changes(&cluster, &roles))?;
+        }
+        finish_scenario(&mut cluster)?;
+        let has_all_history = |hub| {
+            cluster
+                .get_storage(hub)
+                .unwrap()
+                .history()
+                .get_first_index()
+                == 0
+        };
+        assert!((0..2).any(has_all_history), "seed {seed}");
+    }
+    Ok(())
 }
