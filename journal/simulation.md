@@ -74,6 +74,8 @@ guard the bugs marked with an asterisk.
 | scripted* | **Lost checkpoints certified over** (beyond the fault model) | A wiped hub took the zero count that a peer reports to non-members for its catch-up target. That status now says `catching up`. A wiped founder also forgot its wipe at the next reboot. |
 | 6400432*, 6405837 | A new database waiting for `trust-disk` | Exposed by that fix: a founder that lost power before its first sync looked wiped, and the false target had released it. It now syncs its genesis record at its first start. |
 | 6904648* | **Synced checkpoints lost on a new node** | A power loss tore the history's first chain state, so recovery started from the WAL's genesis record, and then discarded that with the torn tail. The next start had neither. The record was restored only for an empty chain; now always. |
+| 8023486* | **A write ordered before an entry that its writer saw** | The fix of 2890 closed an anchor's cut over the local branch of a fork, and also removed what that added from the heads. A node with the other branch found no path to it. Only what an anchor lists now ceases to be a head. |
+| 8031794* | **Old history pruned on every node** | Two hubs swapped the confirmer role in consecutive checkpoints. Each pruned on the other's earlier report that it had everything. A report now counts only from the current epoch. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.
@@ -83,8 +85,8 @@ key lives on the disk that was copied; a retry may run in a forked process; a re
 a removed device was given an upstream peer that it did not know. One fix passed only with logging on, because it called a
 function inside a `tracing` macro.
 
-Each test for the last three seeds was run with its fix removed. One passed all the same, because the relay's unflushed view
-needed the deleted file itself; it now waits for the flush.
+The tests for the seeds from 5,000,000 on were run with their fixes removed. Two passed all the same, because an unflushed view
+kept the history in use; they now wait for the flush.
 
 ## The stall with 8 of 15 hubs
 

@@ -98,6 +98,8 @@ fn two_hubs_that_swap_the_confirmer_role_do_not_both_prune() -> TestResult {
         ) = (4, 0);
         let mut cluster = start_cluster_with(config)?;
         write_checkpoints(&mut cluster)?;
+        // Pruning waits for a flush of the view.
+        run_seconds(&mut cluster, 310)?;
         // Both changes are appended before the first is confirmed.
         for confirmer in [0, 1] {
             let roles = [(confirmer, CONFIRMER_ROLES), (1 - confirmer, ADMIN_ROLES)];
