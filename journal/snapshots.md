@@ -130,6 +130,10 @@ The simulator and its scenarios found most of these, with an interval of 4 or 16
 
 ## Open
 
+- 300 joins at once raise the confirmation p99 on `field` to 3.1 s on 32 idle cores, and to 17 s on 6 loaded ones, where `lan` has 5 s. So CPU is
+  not the only cause. One untested suspect is a device that takes over as relay once its chain has jumped, while its view is still being installed.
+  Four joins at 51 million entries also gave 2.5 to 3.2 s on the loaded cores, and 0.9 s on idle ones.
+- The idle figures in `docs/performance/bootstrap.md` are from `c625f20`, just before the last dialing change, and the loaded ones from `6247aba`.
 - Every joining device opens a link to a hub before it finds its camp's relay, which costs a slow uplink about 10 KB each.
 - A device that jumps reuses the chunks of its stored snapshot, but does not build those of its newer view.
 - A device's own receipts are never pruned, and the log table grows by up to two logs per process start.
