@@ -42,6 +42,7 @@ pub(super) struct ReorderPacing {
 #[derive(Clone, Copy)]
 struct Stream {
     started_at: Duration,
+    last_reorder_at: Duration,
     /// When the last reorder was published, or `None` while it runs.
     published_at: Option<Duration>,
     reorder_count: u32,
@@ -62,6 +63,7 @@ impl Stream {
     fn new(now: Duration) -> Self {
         Self {
             started_at: now,
+            last_reorder_at: now,
             published_at: None,
             reorder_count: 0,
             quiet_interval: MIN_QUIET_INTERVAL,
@@ -116,7 +118,7 @@ impl ReorderPacing {
             _ if is_covered => true,
             None if is_first && !is_large => true,
             None => {
-                self.start_wait(now, entry_count, is_large, pause);
+                self.start_wait(now, entry_count, is_large);
                 false
             }
             Some(_) => self.advance_wait(now, entry_count),
@@ -126,15 +128,16 @@ impl ReorderPacing {
         }
         if is_due && redone_count > SHALLOW_ENTRY_COUNT {
             let stream = self.stream.get_or_insert(Stream::new(now));
-            stream.published_at = None;
+            (stream.last_reorder_at, stream.published_at) = (now, None);
             stream.reorder_count = stream.reorder_count.saturating_add(1);
         }
         is_due
     }
 
-    /// `pause` is the time since the stream's last reorder.
-    fn start_wait(&mut self, now: Duration, entry_count: u64, is_large: bool, pause: Duration) {
+    fn start_wait(&mut self, now: Duration, entry_count: u64, is_large: bool) {
         let stream = self.stream.get_or_insert(Stream::new(now));
+        // From the start of the last reorder, since late entries may have arrived while it ran.
+        let pause = now.saturating_sub(stream.last_reorder_at);
         let interval = (2 * pause).max(Duration::from_nanos(entry_count * QUIET_NANOS_PER_ENTRY));
         stream.quiet_interval = interval.clamp(stream.quiet_interval, ISOLATION_INTERVAL);
         stream.published_at.get_or_insert(now);
@@ -172,6 +175,19 @@ impl ReorderPacing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_wait_outlasts_a_reorder_during_which_more_late_entries_arrived() {
+        let mut pacing = ReorderPacing::default();
+        pacing.record_work(300_000, 0);
+        pacing.record_publication(Duration::ZERO, 100_000, 100_000);
+        assert!(pacing.is_due(Duration::ZERO, 101_000, 101_000));
+        let now = Duration::from_secs(1);
+        pacing.record_work(101_000, 0);
+        pacing.record_publication(now, 101_000, 101_000);
+        assert!(!pacing.is_due(now, 102_000, 102_000));
+        assert_eq!(pacing.deadline(), Some(3 * now));
+    }
 
     #[test]
     fn a_large_reorder_runs_once_after_a_stream_of_checkpoints() {

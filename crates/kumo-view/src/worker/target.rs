@@ -150,6 +150,10 @@ impl ViewWorker {
                     .is_some_and(has_checkpoints))
         {
             self.take_target(now);
+            // Withheld entries are not ordered yet, and would otherwise look like the end of the stream.
+            if self.withholding.is_some() {
+                self.pacing.record_late_entries();
+            }
         }
     }
 }
