@@ -64,6 +64,14 @@ The wait first doubled from 100 ms to 1.6 s, and a unit test with arrivals 50 ms
 reorder. With the wait taken from the observed pause, 30 devices cost 2.29. One more reorder is free within 250 ms of an
 isolated one, since one device's backlog arrives in several batches and would otherwise wait 100 ms for its second.
 
+**That figure was from an idle machine.** On 8 shared cores, three runs cost 4.8, 11.4 and 5.6. The pause was measured from the
+publication of the last reorder, so it was zero when the next device had arrived during that reorder, and nothing doubled the wait any
+more. Entries that the view withholds also looked like the end of the stream. With both corrected (not measured apart), three runs cost 2.3, 2.3
+and 2.8, and the last arrival became visible after 5 to 9 s.
+
+One late write took 13.8 ms before the changes to the allocator, the scheduling and the engine's prefetches, and 21 to 33 ms after
+them. The cause is not isolated; page faults were about a tenth of the view thread's profile.
+
 A reorder of more than 524,288 entries always waits, for 0.4 µs per entry. The credit of a long tail covered one full reorder, so
 the first checkpoint of a heal, or the first batch of a truck, started one that the next made obsolete. The lighter sides
 of a heal of 2 million executed their tails twice, and a truck merge into 1.5 million loose entries executed them twice too.
