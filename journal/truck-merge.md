@@ -97,6 +97,26 @@ threads without a lock.
 It cost idle memory: 42 MiB after heavy writing, because each thread keeps its own empty pages. Each now releases them before
 it waits, which gave 22 MiB in a lighter run. 15 of those are the binary's pages, which all nodes of a machine share.
 
+## The sum of the changes
+
+Three runs each with 1,215 processes and 9.36 million missed operations, against one run before. The benchmark became harder
+meanwhile: its backlog has four days of timestamps and 1.4 heads per entry, so 2.45 MB to upload instead of 1.9.
+
+| | Before | After |
+| --- | --- | --- |
+| `lan`, s | 35.1 | 18.0, 16.0, 17.4 |
+| `field`, s | 58.4 | 46.7, 46.5, 45.3 |
+| A device's CPU on `lan`, s: view, core, network | 0.81 in all | 0.35, 0.03, 0.015 |
+| Local write p99 on `lan`, s | 1.3 | 12.8, 10.7, 6.8 |
+
+**The write latency got worse.** Reads did not, and the sync threads used no CPU, so writes probably wait for the shared disk: the
+fan-out now takes 5 s, and every device syncs its 2.4 MB of packs in that time. Early finishers also flush 10 MB of uncompressed pages
+each. Neither was traced. Runs on 6 or 8 cores, with a quarter of the devices or fewer on the disk, mostly had a p99 of 44 to 308 ms.
+
+Two workloads that nothing was tuned to were verified with 34 processes, at the same time on 8 loaded cores. With uniform keys of
+70 bytes and notes in five scripts, the view thread took 0.8 s and an operation 17.5 bytes. With key-value rows of which 2% have 3 to
+40 KB, it took 1.8 s and 129 bytes, and a truck device peaked at 352 MiB.
+
 ## Tried without gain
 
 | Attempt | Result |
