@@ -86,6 +86,6 @@ Without the restrictions, one election and one write already had 203,851 states,
 a model would omit. The unrestricted system, with crashes between sync, marker and send, is covered only by random walks (3 million states, once). Epoch
 changes and 5 confirmers are covered only by the seeded fault runs: 1,500 seeds for each of four cluster shapes passed once. Those
 seeds ran before the last two fixes above. The searches and walks were repeated on 896c096, with `Resign` and the pre-vote's chain size:
-8,353,801 and 92,105,329 states, and no violation, in 10 minutes on 4 cores.
+8,353,801 and 92,105,329 states, and no violation, in 10 minutes on 4 cores. They gave the same result on 6247aba.
 
 With one write no two chains can conflict, so the checker also requires that a leader adopts whatever a lower ballot certifies.

@@ -128,10 +128,14 @@ member waits 30 s.
 | 779ec00 with that fix | 3,000,000 | 10,000 | 60 s | 0 |
 | cba3d31 | 4,000,000 | 15,000 | 93 s | 1: seed 4011259, which passes since 72fe16f |
 | 72fe16f | 5,000,000 | 100,000 | 654 s | 3, all of liveness: seeds 5037271, 5071261 and 5084952 |
+| 8b14b3f to 12dc08a, as they changed | 6,000,000 | 88,500 | | 3: seeds 6400432, 6405837 and 6904648 |
+| 6247aba | 8,000,000 | over 31,000, then stopped | | 2: seeds 8023486 and 8031794 |
+| 9706556 | 10,000,000 | 125,000 | about 25 minutes on 10 to 16 cores, with `target-cpu=native` and thin LTO | 0 |
 
 The first 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
 crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks.
-The stalled leader did not appear in them, so bugs of that rarity may remain.
+The stalled leader did not appear in them, so bugs of that rarity may remain. Seeds 6904648, 8023486 and 8031794 confirm it: their
+faulty code was already in 72fe16f, whose 100,000 seeds missed it.
 
 In seed 4011259 the only confirmer rebooted without its last checkpoint in its history, and waited for a peer whose copy was damaged.
 It now counts its own accepted checkpoints.
