@@ -113,6 +113,17 @@ meanwhile: its backlog has four days of timestamps and 1.4 heads per entry, so 2
 fan-out now takes 5 s, and every device syncs its 2.4 MB of packs in that time. Early finishers also flush 10 MB of uncompressed pages
 each. Neither was traced. Runs on 6 or 8 cores, with a quarter of the devices or fewer on the disk, mostly had a p99 of 44 to 308 ms.
 
+The small merge against `baseline`, alternately on an idle machine, each with its own benchmark (0.8 and 1.45 heads per entry):
+
+| | Baseline | Now |
+| --- | --- | --- |
+| Seconds until the device that stayed has merged | 0.80, 0.68, 0.59 | 0.56, 0.59, 0.55 |
+| Seconds until every peer has | 1.53, 1.37, 1.22 | 1.05, 1.15, 1.30 |
+| CPU seconds of that device | 0.54, 0.40, 0.36 | 0.41, 0.33, 0.41 |
+| Its peak RSS, MiB | 89, 103, 110 | 45, 46, 44 |
+
+Only the memory and the confirmation pause (0.28 to 0.08 s) differ by more than the baseline's own range.
+
 Two workloads that nothing was tuned to were verified with 34 processes, at the same time on 8 loaded cores. With uniform keys of
 70 bytes and notes in five scripts, the view thread took 0.8 s and an operation 17.5 bytes. With key-value rows of which 2% have 3 to
 40 KB, it took 1.8 s and 129 bytes, and a truck device peaked at 352 MiB.
