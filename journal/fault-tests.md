@@ -40,10 +40,15 @@ and 600 requests per second. Builds used the `fast` profile unless stated.
 | 72fe16f | Local seeds 201 to 208, 180 s, 3 to 7 hubs | 124,000 to 167,000 operations | No violation. |
 | 6f356e4 | 27 machines, 15 hubs, 330 devices, 1,920 s, release build | 3,371,458 | No violation. The schedule paused for 7 minutes, and its third round was cut short. |
 | d39ab88 and two commits near it | Local seeds 301 to 303, 311 to 314 and 321 to 324, 240 to 420 s, 3 to 7 hubs, release builds | up to 351,000 | No violation. |
+| 6247aba | 27 machines, stopped after 1,200 s for a newer commit | about 2,620,000 | Not checked: the record is saved only at the end. No node crashed. |
+| 6247aba, df67e65 | Local seeds 331, 332, 341 and 342, 200 or 300 s, 300 requests per second, release builds | | No violation. |
+| c6e132f | 27 machines, 15 hubs, 330 devices, 1,860 s, release build | 3,852,918 | No violation. Three whole rounds spanned 1,710 s; a short fourth, to reach 30 minutes of faults, was not started in time. |
+| ea74f7c | Local seeds 351 to 354, 420 s, 3 to 7 hubs, release build | | No violation. |
 
-The runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
+The first two runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
 leader and as the replaced one. Its declared intervals were the scheduled times plus 3 s, compared with the actual ones.
-One of its three kills of the leader found no leader, and is not counted.
+One of its three kills of the leader found no leader, and is not counted. The later ones used a schedule of 9 minutes that also
+corrupts files, and took the end of a restart from the time at which its step ran.
 
 A seed fixes the draws but not thread timing, so a passing rerun is weak evidence for a fix.
 
@@ -83,6 +88,8 @@ So the run shows no such stall. The simulator did find a failover of up to 24 s 
 looks the same ([simulation](simulation.md)); this schedule did not reach it. Every other pause was a fault that left no majority,
 and ended within 4 s after it. Devices are slower: after one of two one-way cuts of all uplinks for 20 s, the median device showed a current
 confirmed length 11 s after the heal, and after a three-way partition one camp needed 25 s.
+
+On c6e132f, 12 more cases gave the same picture: each of the eight stalls had a demoted hub among the 8, and one failover took 5 s.
 
 ## Review of the view store's corruption test
 
