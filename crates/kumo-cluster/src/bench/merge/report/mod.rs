@@ -1,6 +1,6 @@
 //! The figures of one run. `docs/benchmarks.md` defines each of them.
 
-use std::fmt;
+mod text;
 
 use serde::Serialize;
 use tokio::time::Instant;
@@ -12,11 +12,9 @@ use super::setup::Setup;
 use super::timeline::{Stage, build_timeline};
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
-use crate::bench::threads::{ThreadUsages, compute_mean_increases, format_thread_usages};
+use crate::bench::threads::{ThreadUsages, compute_mean_increases};
 use crate::emulator::{ByteCounts, ProfileName};
 use crate::verify::{LogSummary, Verification};
-
-const MIB: f64 = (1 << 20) as f64;
 
 #[derive(Debug, Serialize)]
 pub(super) struct MergeReport {
@@ -310,135 +308,5 @@ fn summarize_content(setup: &Setup, verification: &Verification) -> Content {
         view_rows: verification.row_count,
         rejected_fraction: compute_fraction(|log| log.rejected_count),
         heads_per_entry: compute_fraction(|log| log.head_count),
-    }
-}
-
-impl fmt::Display for MergeReport {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let MergeReport {
-            merged_operations,
-            peer_count,
-            merge_seconds,
-            missed_operations,
-            costs,
-            latencies,
-            truck_link,
-            ..
-        } = self;
-        let verdict = if self.verified {
-            "verified"
-        } else {
-            "NOT VERIFIED"
-        };
-        writeln!(
-            formatter,
-            "{merged_operations} operations merged on {peer_count} peers in {merge_seconds:.2} s, {verdict}. The truck had missed {missed_operations}.\n"
-        )?;
-        for Stage { stage, seconds } in &self.timeline {
-            writeln!(formatter, "{seconds:8.2} s  {stage}")?;
-        }
-        writeln!(formatter)?;
-        let to_mib = |bytes: u64| bytes as f64 / MIB;
-        let floor = truck_link
-            .truck_link_floor_seconds
-            .map(|seconds| format!(", floor {seconds:.1} s"));
-        let format_latency = |p50: f64, p99: f64| format!("p50 {p50:.1} ms, p99 {p99:.1} ms");
-        let mut rows = vec![
-            (
-                "Truck link",
-                format!(
-                    "{} bytes up, {} down{}",
-                    truck_link.truck_upload_bytes,
-                    truck_link.truck_download_bytes,
-                    floor.unwrap_or_default()
-                ),
-            ),
-            (
-                "Checkpoints",
-                format!(
-                    "{}, with up to {} of the operations, longest pause {:.2} s",
-                    self.checkpoint_count,
-                    self.largest_checkpoint_operations,
-                    self.longest_confirmation_pause_seconds
-                ),
-            ),
-            (
-                "CPU",
-                format!(
-                    "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub; {:.2} s in the benchmark",
-                    costs.cpu_seconds_per_peer,
-                    costs.cpu_seconds_per_truck_device,
-                    costs.cpu_seconds_per_hub,
-                    costs.harness_cpu_seconds
-                ),
-            ),
-            ("  device", format_thread_usages(&costs.threads_per_peer)),
-            (
-                "  truck device",
-                format_thread_usages(&costs.threads_per_truck_device),
-            ),
-            ("  hub", format_thread_usages(&costs.threads_per_hub)),
-            (
-                "Per device",
-                format!(
-                    "{:.1} bytes per operation, {:.2} applies per entry",
-                    costs.wire_bytes_per_operation, costs.applies_per_entry
-                ),
-            ),
-            (
-                "Peak RSS",
-                format!(
-                    "{:.0} MiB any device, {:.0} MiB fleet ({:.0} idle), {:.0} MiB hub",
-                    to_mib(costs.peak_rss_bytes),
-                    to_mib(costs.fleet_peak_rss_bytes),
-                    to_mib(costs.idle_rss_bytes),
-                    to_mib(costs.hub_peak_rss_bytes)
-                ),
-            ),
-            (
-                "Write",
-                format_latency(
-                    latencies.write_latency_ms_p50,
-                    latencies.write_latency_ms_p99,
-                ),
-            ),
-            (
-                "Read",
-                format_latency(latencies.read_latency_ms_p50, latencies.read_latency_ms_p99),
-            ),
-            (
-                "Write to confirmed",
-                format_latency(
-                    latencies.confirm_latency_ms_p50,
-                    latencies.confirm_latency_ms_p99,
-                ),
-            ),
-        ];
-        if let Some(Content {
-            view_rows,
-            rejected_fraction,
-            heads_per_entry,
-            ..
-        }) = &self.content
-        {
-            let rejected_percent = rejected_fraction * 100.0;
-            rows.push(("Backlog", format!("{rejected_percent:.1}% rejected, {heads_per_entry:.2} heads per entry, into {view_rows} rows")));
-        }
-        if let Some(FaultReport {
-            killed_node,
-            kill_seconds,
-            confirmation_pause_seconds: pause,
-            restarted_node_seconds: end,
-            ..
-        }) = &self.fault
-        {
-            rows.push(("Fault", format!("{killed_node} killed at {kill_seconds:.2} s, pause {pause:.2} s, itself merged at {end:.2} s")));
-        }
-        let lines: Vec<String> = rows
-            .iter()
-            .filter(|(_, text)| !text.is_empty())
-            .map(|(label, text)| format!("{label:<20}{text}"))
-            .collect();
-        formatter.write_str(&lines.join("\n"))
     }
 }

@@ -1,0 +1,137 @@
+//! The report as text: a headline, the timeline, and one labelled row per group of figures.
+
+use std::fmt;
+
+use super::{Content, Costs, FaultReport, Latencies, MergeReport, Stage, TruckLink};
+use crate::bench::threads::format_thread_usages;
+
+const MIB: f64 = (1 << 20) as f64;
+
+/// A label and its text. A row without text is left out.
+type Row = (&'static str, String);
+
+impl fmt::Display for MergeReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = match self.verified {
+            true => "verified",
+            false => "NOT VERIFIED",
+        };
+        writeln!(
+            formatter,
+            "{} operations merged on {} peers in {:.2} s, {verdict}. The truck had missed {}.\n",
+            self.merged_operations, self.peer_count, self.merge_seconds, self.missed_operations
+        )?;
+        for Stage { stage, seconds } in &self.timeline {
+            writeln!(formatter, "{seconds:8.2} s  {stage}")?;
+        }
+        let rows = [self.truck_link.format_row(), self.format_checkpoint_row()]
+            .into_iter()
+            .chain(self.costs.format_rows())
+            .chain(self.latencies.format_rows())
+            .chain(self.content.as_ref().map(Content::format_row))
+            .chain(self.fault.as_ref().map(format_fault_row));
+        rows.filter(|(_, text)| !text.is_empty())
+            .try_for_each(|(label, text)| write!(formatter, "\n{label:<20}{text}"))
+    }
+}
+
+impl MergeReport {
+    fn format_checkpoint_row(&self) -> Row {
+        let text = format!(
+            "{}, with up to {} of the operations, longest pause {:.2} s",
+            self.checkpoint_count,
+            self.largest_checkpoint_operations,
+            self.longest_confirmation_pause_seconds
+        );
+        ("Checkpoints", text)
+    }
+}
+
+impl TruckLink {
+    fn format_row(&self) -> Row {
+        let floor =
+            (self.truck_link_floor_seconds).map(|seconds| format!(", floor {seconds:.1} s"));
+        let text = format!(
+            "{} bytes up, {} down{}",
+            self.truck_upload_bytes,
+            self.truck_download_bytes,
+            floor.unwrap_or_default()
+        );
+        ("Truck link", text)
+    }
+}
+
+impl Costs {
+    fn format_rows(&self) -> [Row; 6] {
+        let cpu = format!(
+            "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub; {:.2} s in the benchmark",
+            self.cpu_seconds_per_peer,
+            self.cpu_seconds_per_truck_device,
+            self.cpu_seconds_per_hub,
+            self.harness_cpu_seconds
+        );
+        let per_device = format!(
+            "{:.1} bytes per operation, {:.2} applies per entry",
+            self.wire_bytes_per_operation, self.applies_per_entry
+        );
+        let convert_to_mib = |byte_count: u64| byte_count as f64 / MIB;
+        let memory = format!(
+            "{:.0} MiB any device, {:.0} MiB fleet ({:.0} idle), {:.0} MiB hub",
+            convert_to_mib(self.peak_rss_bytes),
+            convert_to_mib(self.fleet_peak_rss_bytes),
+            convert_to_mib(self.idle_rss_bytes),
+            convert_to_mib(self.hub_peak_rss_bytes)
+        );
+        let truck_threads = format_thread_usages(&self.threads_per_truck_device);
+        [
+            ("CPU", cpu),
+            ("  device", format_thread_usages(&self.threads_per_peer)),
+            ("  truck device", truck_threads),
+            ("  hub", format_thread_usages(&self.threads_per_hub)),
+            ("Per device", per_device),
+            ("Peak RSS", memory),
+        ]
+    }
+}
+
+impl Latencies {
+    fn format_rows(&self) -> [Row; 3] {
+        let percentiles = [
+            (
+                "Write",
+                self.write_latency_ms_p50,
+                self.write_latency_ms_p99,
+            ),
+            ("Read", self.read_latency_ms_p50, self.read_latency_ms_p99),
+            (
+                "Write to confirmed",
+                self.confirm_latency_ms_p50,
+                self.confirm_latency_ms_p99,
+            ),
+        ];
+        percentiles.map(|(label, p50, p99)| (label, format!("p50 {p50:.1} ms, p99 {p99:.1} ms")))
+    }
+}
+
+impl Content {
+    fn format_row(&self) -> Row {
+        let text = format!(
+            "{:.1}% rejected, {:.2} heads per entry, into {} rows",
+            self.rejected_fraction * 100.0,
+            self.heads_per_entry,
+            self.view_rows
+        );
+        ("Backlog", text)
+    }
+}
+
+fn format_fault_row(fault: &FaultReport) -> Row {
+    let text = format!(
+        "{} killed at {:.2} s, pause {:.2} s, itself merged at {:.2} s",
+        fault.killed_node,
+        fault.kill_seconds,
+        fault.confirmation_pause_seconds,
+        fault.restarted_node_seconds
+    );
+    ("Fault", text)
+}
