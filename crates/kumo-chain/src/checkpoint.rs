@@ -1,7 +1,7 @@
 //! One link of the confirmers' chain.
 
 use kumo_log::{EntryId, Hash, Head, LogHeader, LogId, codec};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use crate::Change;
 
@@ -15,7 +15,10 @@ const MIN_ALLOCATION_BYTES: usize = 16;
 pub type Cut = Vec<Head>;
 
 /// Extends the confirmed order by the segments of its cuts.
+///
+/// Decoding refuses one whose logs are not ascending, or whose cuts are too many, empty or beyond `logs`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Checkpoint {
     /// The 0-based index in the chain.
     pub index: u64,
@@ -26,7 +29,6 @@ pub struct Checkpoint {
     /// Each log that grows, by ascending log id. These lengths are the last cut.
     pub logs: Vec<LogUpdate>,
     /// The cuts before the last one.
-    #[serde(deserialize_with = "deserialize_cuts")]
     pub inner_cuts: Vec<Cut>,
     /// The hash of the pack that holds the new entries, one slice per item of `logs`.
     pub pack_hash: Hash,
@@ -41,7 +43,7 @@ impl Checkpoint {
         Hash::compute("kumo checkpoint 1", &[&codec::encode(self)])
     }
 
-    /// An upper estimate of the heap memory that the checkpoint takes, which can be 30 times its encoding.
+    /// An upper estimate of the heap memory that the checkpoint takes.
     pub fn estimate_memory_bytes(&self) -> usize {
         let cuts = self
             .inner_cuts
@@ -83,26 +85,36 @@ impl Checkpoint {
             .ok()?;
         Some(&self.logs[index])
     }
+
+    /// Whether the checkpoint satisfies the rules that do not depend on a chain.
+    pub(crate) fn is_well_formed(&self) -> bool {
+        let is_within_logs = |head: &Head| {
+            self.find_log(&head.log)
+                .is_some_and(|update| head.length <= update.length)
+        };
+        let is_valid_cut = |cut: &Cut| !cut.is_empty() && cut.iter().all(is_within_logs);
+        self.logs
+            .is_sorted_by(|first, second| first.log < second.log)
+            && self.inner_cuts.len() < MAX_CUTS
+            && self.inner_cuts.iter().all(is_valid_cut)
+    }
 }
 
-/// Refuses an empty cut, which no leader proposes: its one byte would take 24 in memory.
-fn deserialize_cuts<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cut>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(try_from = "Cut")]
-    struct NonEmptyCut(Cut);
+// `remote = "Self"` derives inherent functions, which these two implementations call.
+impl Serialize for Checkpoint {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
 
-    impl TryFrom<Cut> for NonEmptyCut {
-        type Error = &'static str;
-
-        fn try_from(cut: Cut) -> Result<Self, Self::Error> {
-            (!cut.is_empty())
-                .then_some(Self(cut))
-                .ok_or("a cut is empty")
+impl<'de> Deserialize<'de> for Checkpoint {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let checkpoint = Self::deserialize(deserializer)?;
+        match checkpoint.is_well_formed() {
+            true => Ok(checkpoint),
+            false => Err(D::Error::custom("logs or inner_cuts is malformed")),
         }
     }
-
-    let cuts = Vec::<NonEmptyCut>::deserialize(deserializer)?;
-    Ok(cuts.into_iter().map(|cut| cut.0).collect())
 }
 
 /// The new confirmed end of one log.
@@ -131,26 +143,73 @@ pub struct Effect {
 
 #[cfg(test)]
 mod tests {
+    use kumo_log::DecodeError;
+
     use super::*;
 
-    #[test]
-    fn an_empty_cut_is_not_decoded() {
-        let head = Head {
-            log: LogId([1; 16]),
-            length: 1,
+    fn create_head(log: u8, length: u64) -> Head {
+        let log = LogId([log; 16]);
+        Head { log, length }
+    }
+
+    /// A checkpoint in which each of `logs` grows to 2 entries.
+    fn create_checkpoint(logs: &[u8], inner_cuts: Vec<Cut>) -> Checkpoint {
+        let create_update = |log: &u8| LogUpdate {
+            log: LogId([*log; 16]),
+            length: 2,
+            hash: Hash::default(),
+            header: None,
         };
-        for (cut, is_valid) in [(vec![head], true), (Vec::new(), false)] {
-            let checkpoint = Checkpoint {
-                index: 0,
-                parent: Hash::default(),
-                confirmed_length: 2,
-                logs: Vec::new(),
-                inner_cuts: vec![cut],
-                pack_hash: Hash::default(),
-                effects: Vec::new(),
-            };
+        Checkpoint {
+            index: 0,
+            parent: Hash::default(),
+            confirmed_length: 2 * logs.len() as u64,
+            logs: logs.iter().map(create_update).collect(),
+            inner_cuts,
+            pack_hash: Hash::default(),
+            effects: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn a_malformed_checkpoint_is_not_decoded() {
+        let cut = vec![create_head(1, 2)];
+        for (logs, inner_cuts, is_valid) in [
+            ([1, 2], vec![cut.clone(); MAX_CUTS - 1], true),
+            ([1, 2], vec![cut; MAX_CUTS], false),
+            ([2, 1], vec![], false),
+            ([1, 1], vec![], false),
+            ([1, 2], vec![vec![]], false),
+            ([1, 2], vec![vec![create_head(1, 3)]], false),
+            ([1, 2], vec![vec![create_head(3, 1)]], false),
+        ] {
+            let checkpoint = create_checkpoint(&logs, inner_cuts);
             let decoded = codec::decode::<Checkpoint>("checkpoint", &codec::encode(&checkpoint));
             assert_eq!(decoded.ok(), is_valid.then_some(checkpoint));
         }
+    }
+
+    #[test]
+    fn membership_changes_are_decoded_up_to_the_memory_limit() {
+        let decode_removals = |count| {
+            let mut checkpoint = create_checkpoint(&[1], Vec::new());
+            checkpoint.effects.push(Effect {
+                entry: EntryId {
+                    log: LogId([1; 16]),
+                    index: 0,
+                },
+                changes: vec![Change::Remove("a".into()); count],
+                closed_log: None,
+            });
+            codec::decode::<Checkpoint>("checkpoint", &codec::encode(&checkpoint)).map(drop)
+        };
+        assert_eq!(decode_removals(400_000), Ok(()));
+        assert!(matches!(
+            decode_removals(1_000_000),
+            Err(DecodeError::LimitExceeded {
+                name: "decoded_bytes",
+                ..
+            })
+        ));
     }
 }

@@ -37,9 +37,9 @@ pub enum Change {
 
 /// Decodes the body of a membership entry.
 pub fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
-    let changes: Vec<Change> = codec::decode("membership changes", body)?;
-    codec::check_limit("change_count", changes.len() as u64, MAX_CHANGES)?;
-    Ok(changes)
+    let (change_count, _) = codec::decode_prefix("change_count", body)?;
+    codec::check_limit("change_count", change_count, MAX_CHANGES)?;
+    codec::decode("membership changes", body)
 }
 
 /// Why a list of changes is refused.

@@ -7,8 +7,7 @@ use kumo_log::{DatabaseId, EntryId, ForkProof, Hash, LogHeader, LogId, Payload, 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ChangeError, Checkpoint, ConfirmerSet, Effect, MAX_CUTS, Member, Membership, Role,
-    decode_changes,
+    Change, ChangeError, Checkpoint, ConfirmerSet, Effect, Member, Membership, Role, decode_changes,
 };
 
 /// The first record of a database.
@@ -161,6 +160,10 @@ impl ChainState {
 
     /// Returns the state after `checkpoint`. The caller checks its certificate and its pack.
     pub fn apply(&self, checkpoint: &Checkpoint) -> Result<Self, ChainError> {
+        debug_assert!(
+            checkpoint.is_well_formed(),
+            "decoding would refuse {checkpoint:?}"
+        );
         let index = checkpoint.index;
         if index != self.checkpoint_count || checkpoint.parent != self.last_hash {
             return Err(ChainError::NotNext {
@@ -172,16 +175,7 @@ impl ChainState {
         next.checkpoint_count += 1;
         next.last_hash = checkpoint.compute_hash();
         next.apply_log_updates(checkpoint)?;
-        let is_within_logs = |head: &kumo_log::Head| {
-            checkpoint
-                .find_log(&head.log)
-                .is_some_and(|update| head.length <= update.length)
-        };
-        if next.confirmed_length != checkpoint.confirmed_length
-            || !checkpoint.logs.is_sorted_by(|a, b| a.log < b.log)
-            || checkpoint.inner_cuts.len() >= MAX_CUTS
-            || !checkpoint.inner_cuts.iter().flatten().all(is_within_logs)
-        {
+        if next.confirmed_length != checkpoint.confirmed_length {
             return Err(ChainError::Cuts(index));
         }
         if !checkpoint.effects.is_empty() {

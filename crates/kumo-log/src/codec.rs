@@ -2,6 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::budget::Budget;
+
+/// A decoded record may take this much heap memory, plus [`MEMORY_BYTES_PER_INPUT_BYTE`]. It leaves room
+/// for the densest valid records: 400,000 removals of members, or a million heads in a block's summary.
+const BASE_MEMORY_BYTES: usize = 32 << 20;
+const MEMORY_BYTES_PER_INPUT_BYTE: usize = 2;
+
 /// Bytes from the network or the disk do not have the expected format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DecodeError {
@@ -58,11 +65,18 @@ pub fn decode<'a, T: Deserialize<'a>>(
 }
 
 /// Deserializes a record from the start of `bytes`, and returns it with the remaining bytes.
+///
+/// It fails as soon as the record's lists, maps and strings exceed 32 MiB plus twice the size of `bytes`.
 pub fn decode_prefix<'a, T: Deserialize<'a>>(
     name: &'static str,
     bytes: &'a [u8],
 ) -> Result<(T, &'a [u8]), DecodeError> {
-    postcard::take_from_bytes(bytes).map_err(|_| DecodeError::Invalid(name))
+    let budget = Budget::new(BASE_MEMORY_BYTES + MEMORY_BYTES_PER_INPUT_BYTE * bytes.len());
+    let mut deserializer = postcard::Deserializer::from_bytes(bytes);
+    let value = T::deserialize(budget.wrap(&mut deserializer));
+    check_limit("decoded_bytes", budget.used.get() as u64, budget.limit)?;
+    let record = value.ok().zip(deserializer.finalize().ok());
+    record.ok_or(DecodeError::Invalid(name))
 }
 
 /// Appends `value` as a little-endian base-128 varint.
@@ -160,6 +174,21 @@ mod tests {
             assert_eq!(read_varint(&mut bytes.as_slice()), Ok(value));
             assert_eq!(encode_zigzag(decode_zigzag(value)), value);
         }
+    }
+
+    #[test]
+    fn a_record_is_decoded_up_to_its_memory_limit() {
+        // Each item has 1 byte in the input and 8 in memory. The list's length has 4, and its allocation 16.
+        let max_count = (BASE_MEMORY_BYTES + 2 * 4 - 16) / (8 - 2);
+        let decode_list = |count| decode::<Vec<u64>>("list", &encode(&vec![0_u8; count]));
+        assert_eq!(decode_list(max_count).map(|list| list.len()), Ok(max_count));
+        assert!(matches!(
+            decode_list(max_count + 1),
+            Err(DecodeError::LimitExceeded {
+                name: "decoded_bytes",
+                ..
+            })
+        ));
     }
 
     #[test]

@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod batch;
+mod budget;
 pub mod codec;
 mod crypto;
 mod entry;

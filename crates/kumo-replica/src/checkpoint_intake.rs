@@ -288,12 +288,6 @@ pub(crate) fn complete_pack<'a>(
     checkpoint: &Checkpoint,
     partial_pack: &[u8],
 ) -> Result<Bytes, IntakeError> {
-    if !checkpoint
-        .logs
-        .is_sorted_by(|first, second| first.log < second.log)
-    {
-        return Err(IntakeError::Mismatch(checkpoint.index));
-    }
     let mut received = pack::decode(partial_pack)?.into_iter().peekable();
     let (mut slices, mut entry_count, mut byte_count) = (Vec::new(), 0, 0);
     for update in &checkpoint.logs {
