@@ -32,6 +32,12 @@ impl From<Checkpoint> for HashedCheckpoint {
     }
 }
 
+impl From<HashedCheckpoint> for Checkpoint {
+    fn from(hashed: HashedCheckpoint) -> Self {
+        Arc::unwrap_or_clone(hashed.checkpoint)
+    }
+}
+
 impl Deref for HashedCheckpoint {
     type Target = Checkpoint;
 

@@ -1,9 +1,10 @@
 //! Verifying and committing the certified checkpoints that peers send.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
+use kumo_confirm::HashedCheckpoint;
 use kumo_log::{DecodeError, SignedHead, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
@@ -33,17 +34,66 @@ impl CheckpointIntake {
     }
 
     /// The checkpoints from `link` that wait for their certificate.
-    pub fn list_uncertified(&self, link: LinkId) -> Vec<Checkpoint> {
+    pub fn list_uncertified(&self, link: LinkId) -> Vec<HashedCheckpoint> {
         let stream = self.streams.get(&Some(link));
-        let records = stream.into_iter().flat_map(|stream| &stream.uncertified);
-        records.map(|record| record.checkpoint.clone()).collect()
+        let checkpoints = stream
+            .into_iter()
+            .flat_map(|stream| stream.uncertified.iter());
+        checkpoints.cloned().collect()
+    }
+}
+
+/// Consecutive checkpoints that wait for a certificate.
+#[derive(Debug, Default)]
+struct UncertifiedChain {
+    /// Each with its pack and the estimated memory of both.
+    items: Vec<(HashedCheckpoint, Bytes, usize)>,
+    memory_bytes: usize,
+}
+
+impl UncertifiedChain {
+    fn iter(&self) -> impl DoubleEndedIterator<Item = &HashedCheckpoint> + Clone {
+        self.items.iter().map(|(checkpoint, ..)| checkpoint)
+    }
+
+    fn push(&mut self, checkpoint: HashedCheckpoint, pack: Bytes) {
+        let memory_bytes = pack.len() + checkpoint.estimate_memory_bytes() + RECORD_OVERHEAD_BYTES;
+        self.memory_bytes += memory_bytes;
+        self.items.push((checkpoint, pack, memory_bytes));
+    }
+
+    /// Drops the checkpoints whose indexes are outside `indexes`.
+    fn retain_range(&mut self, indexes: Range<u64>) {
+        let count_before = |items: &[(HashedCheckpoint, _, _)], index| {
+            items.partition_point(|(checkpoint, ..)| checkpoint.index < index)
+        };
+        let end = count_before(&self.items, indexes.end);
+        let start = count_before(&self.items, indexes.start).min(end);
+        for range in [end..self.items.len(), 0..start] {
+            let dropped = self.items.drain(range);
+            self.memory_bytes -= dropped.map(|(.., bytes)| bytes).sum::<usize>();
+        }
+    }
+
+    /// Removes all checkpoints. The last record gets `certificate`.
+    fn take_records(&mut self, certificate: Certificate) -> Vec<HistoryRecord> {
+        let build_record = |(checkpoint, pack, _): (HashedCheckpoint, _, _)| HistoryRecord {
+            certificate: (checkpoint.index == certificate.vote.index).then(|| certificate.clone()),
+            checkpoint: checkpoint.into(),
+            pack,
+            audit_signatures: Vec::new(),
+        };
+        std::mem::take(self)
+            .items
+            .into_iter()
+            .map(build_record)
+            .collect()
     }
 }
 
 #[derive(Debug, Default)]
 struct Stream {
-    /// Consecutive checkpoints that wait for a certificate.
-    uncertified: Vec<HistoryRecord>,
+    uncertified: UncertifiedChain,
     /// Set from a failure until the source repeats what was lost.
     is_interrupted: bool,
     restart_at: Option<Duration>,
@@ -120,18 +170,13 @@ impl Replica {
         let result = items
             .into_iter()
             .try_for_each(|item| self.receive_item(&mut stream, item, allows_partial_packs));
-        let byte_count = |record: &HistoryRecord| {
-            record.pack.len() + record.checkpoint.estimate_memory_bytes() + RECORD_OVERHEAD_BYTES
-        };
-        let is_too_large =
-            stream.uncertified.iter().map(byte_count).sum::<usize>() > MAX_UNCERTIFIED_BYTES;
-        let result = if is_too_large {
+        let result = if stream.uncertified.memory_bytes > MAX_UNCERTIFIED_BYTES {
             Err(IntakeError::Uncertified)
         } else {
             result
         };
         if result.is_err() {
-            stream.uncertified.clear();
+            stream.uncertified = UncertifiedChain::default();
         }
         self.checkpoint_intake.streams.insert(source, stream);
         result
@@ -205,11 +250,8 @@ impl Replica {
         } = item;
         let (index, checkpoint_count) = (checkpoint.index, self.get_checkpoint_count());
         let uncertified = &mut stream.uncertified;
-        uncertified.truncate(uncertified.partition_point(|record| record.checkpoint.index < index));
-        uncertified.drain(
-            ..uncertified.partition_point(|record| record.checkpoint.index < checkpoint_count),
-        );
-        if index > checkpoint_count + stream.uncertified.len() as u64 {
+        uncertified.retain_range(checkpoint_count..index);
+        if index > checkpoint_count + uncertified.items.len() as u64 {
             return Err(IntakeError::Gap {
                 index,
                 checkpoint_count,
@@ -227,33 +269,25 @@ impl Replica {
                 .graph()
                 .ok_or(StoreError::NoGenesis)?
                 .snapshot();
-            let earlier = stream.uncertified.iter().map(|record| &record.checkpoint);
+            let earlier = uncertified.iter().map(|checkpoint| &**checkpoint);
             complete_pack(&tail, earlier, &checkpoint, &pack)?
         } else if pack::compute_hash(&pack)? == checkpoint.pack_hash {
             pack
         } else {
             return Err(IntakeError::Mismatch(index));
         };
-        let previous = stream.uncertified.last();
-        if previous.is_some_and(|record| record.checkpoint.compute_hash() != checkpoint.parent) {
+        let previous = uncertified.iter().next_back();
+        if previous.is_some_and(|previous| previous.hash() != checkpoint.parent) {
             return Err(IntakeError::Mismatch(index));
         }
+        let checkpoint = HashedCheckpoint::from(checkpoint);
         if let Some(certificate) = &certificate {
-            let first = stream
-                .uncertified
-                .first()
-                .map_or(&checkpoint, |record| &record.checkpoint);
+            let first = uncertified.iter().next().unwrap_or(&checkpoint);
             self.verify_certificate(first, &checkpoint, certificate)?;
         }
-        let is_certified = certificate.is_some();
-        stream.uncertified.push(HistoryRecord {
-            checkpoint,
-            pack,
-            certificate,
-            audit_signatures: Vec::new(),
-        });
-        if is_certified {
-            self.commit_records(std::mem::take(&mut stream.uncertified))?;
+        uncertified.push(checkpoint, pack);
+        if let Some(certificate) = certificate {
+            self.commit_records(uncertified.take_records(certificate))?;
         }
         Ok(())
     }
@@ -263,11 +297,11 @@ impl Replica {
     fn verify_certificate(
         &mut self,
         first: &Checkpoint,
-        last: &Checkpoint,
+        last: &HashedCheckpoint,
         certificate: &Certificate,
     ) -> Result<(), IntakeError> {
         let chain = self.storage.chain().ok_or(StoreError::NoGenesis)?;
-        if (certificate.vote.index, certificate.vote.hash) != (last.index, last.compute_hash()) {
+        if (certificate.vote.index, certificate.vote.hash) != (last.index, last.hash()) {
             return Err(IntakeError::Mismatch(last.index));
         }
         certificate.verify(chain.database(), chain.confirmers())?;

@@ -110,7 +110,7 @@ impl Replica {
                     continue;
                 }
                 let earlier = earlier.iter().map(|item| &item.checkpoint);
-                let earlier = uncertified.iter().chain(earlier);
+                let earlier = uncertified.iter().map(|hashed| &**hashed).chain(earlier);
                 let Ok(pack) = complete_pack(&tail, earlier, &item.checkpoint, &item.pack) else {
                     break;
                 };
