@@ -262,7 +262,9 @@ impl Replica {
         else {
             return;
         };
-        if self.is_confirmer_key(signer)
+        // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
+        if return_path.len() < MAX_FORWARDING_HOPS
+            && self.is_confirmer_key(signer)
             && signer.verify(Domain::Outcomes, &self.config.database, outcomes, signature)
         {
             match return_path.pop() {
