@@ -69,12 +69,27 @@ impl Forks {
     }
 }
 
+/// The part of a losing branch that is kept: the first batch that reaches the confirmed length of the log,
+/// or else the last. An earlier batch may be common to both branches, and no confirmer can compare it.
+fn select_evidence(runs: &[Run], get_confirmed_length: impl Fn(&LogId) -> u64) -> Vec<Run> {
+    let mut evidence = Vec::new();
+    for batch in batch::split_runs(runs) {
+        evidence = batch;
+        let is_comparable = |run: &Run| run.slice.end() >= get_confirmed_length(&run.slice.log);
+        if evidence.last().is_some_and(is_comparable) {
+            break;
+        }
+    }
+    evidence
+}
+
 impl Replica {
     /// Keeps `runs`, which are verified and contradict the stored or the confirmed branch of their log.
     pub(crate) fn record_fork(&mut self, runs: Vec<Run>) {
-        let Some(runs) = batch::split_runs(&runs).next() else {
-            return;
-        };
+        let chain = self.storage.chain();
+        let runs = select_evidence(&runs, |log| {
+            chain.map_or(0, |chain| chain.get_log_length(log))
+        });
         let Some(last) = runs.last() else { return };
         let (log, proof) = (
             last.slice.log,
@@ -153,6 +168,34 @@ impl Replica {
         for link in upward.map(|(link, _)| link).collect::<Vec<LinkId>>() {
             self.peers
                 .send(link, &Message::Batch(fork.evidence.clone()));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_log::batch::MAX_BATCH_RUNS;
+
+    use super::*;
+    use crate::test_support::{STOLEN, create_graph, write_first_run};
+
+    #[test]
+    fn the_evidence_of_a_long_branch_reaches_the_confirmed_length() {
+        let first = write_first_run(&create_graph(), STOLEN, 0, &[], b"");
+        let batch_length = MAX_BATCH_RUNS as u64;
+        let copy_run = |start| {
+            let mut run = first.clone();
+            run.slice.start = start;
+            run
+        };
+        let runs: Vec<_> = (0..2 * batch_length + 1).map(copy_run).collect();
+        for (confirmed_length, expected_start) in [
+            (batch_length, 0),
+            (batch_length + 1, batch_length),
+            (3 * batch_length, 2 * batch_length),
+        ] {
+            let evidence = select_evidence(&runs, |_| confirmed_length);
+            assert_eq!(evidence[0].slice.start, expected_start);
         }
     }
 }

@@ -36,6 +36,8 @@ mod records;
 mod replica;
 mod snapshots;
 mod status;
+#[cfg(test)]
+mod test_support;
 mod writes;
 
 pub use bundle::{ExportCursor, encode_batch_record};

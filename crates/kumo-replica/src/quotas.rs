@@ -115,54 +115,11 @@ impl Quotas {
 
 #[cfg(test)]
 mod tests {
-    use kumo_chain::{ChainState, Genesis, Member, Role};
-    use kumo_log::{
-        EntriesBuilder, EntryFields, Head, Keypair, LogWriter, Payload, Run, batch::Batch,
-    };
+    use kumo_log::{Head, Run, batch::Batch};
     use kumo_order::BatchId;
 
     use super::*;
-
-    const STOLEN: u8 = 1;
-    const HONEST: u8 = 2;
-
-    fn get_keypair(seed: u8) -> Keypair {
-        Keypair::from_seed([seed; 32])
-    }
-
-    fn create_graph() -> Graph {
-        let members = [STOLEN, HONEST].map(|seed| Member {
-            name: seed.to_string(),
-            key: get_keypair(seed).public_key(),
-            roles: Role::ALL.into(),
-        });
-        let application = String::new();
-        let genesis = Genesis {
-            nonce: [0; 16],
-            application,
-            rules_version: 1,
-            members: members.into(),
-        };
-        Graph::new(&ChainState::new(genesis).unwrap())
-    }
-
-    fn write_first_run(graph: &Graph, seed: u8, nonce: u64, heads: &[Head], bytes: &[u8]) -> Run {
-        let mut builder = EntriesBuilder::default();
-        let payload = Payload::Operation {
-            bytes,
-            writer_applied: true,
-        };
-        builder.push(&EntryFields {
-            timestamp_ms: 0,
-            checkpoint_count: 0,
-            heads,
-            payload,
-        });
-        let nonce = u128::from(nonce).to_le_bytes();
-        LogWriter::new(get_keypair(seed), *graph.chain().database(), nonce)
-            .append(&builder.finish())
-            .remove(0)
-    }
+    use crate::test_support::{HONEST, STOLEN, create_graph, get_keypair, write_first_run};
 
     #[test]
     fn new_logs_are_limited_to_a_burst_and_then_to_a_rate() {

@@ -103,16 +103,6 @@ impl Graph {
         Ok(losing_branches)
     }
 
-    /// Drops the unconfirmed runs of `log`, because a proposal has another branch, and returns them.
-    pub fn discard_log(&mut self, log: &LogId) -> Result<Option<LosingBranch>, LoadError> {
-        let branch = self.find_active_tail(log).map(load_branch).transpose()?;
-        if self.truncate_log(log, 0, None) {
-            self.withdraw_held_entries();
-        }
-        self.hold_ready_entries()?;
-        Ok(branch)
-    }
-
     /// Drops an unreadable batch, and the runs that follow it in its logs, so that peers can supply
     /// them again. The error, if any, names another unreadable batch.
     pub fn discard_batch(&mut self, id: BatchId) -> Result<(), LoadError> {
