@@ -153,5 +153,7 @@ fn confirmed_ranges_have_no_gap_across_a_snapshot_jump() {
     hub.start(&["--site", "hub"]);
     follow_until_confirmed(events, start["confirmed_length"].clone(), &length);
     assert_eq!(device.get("/v1/history?from=100").status, 410);
+    // The hub supplies its snapshot while it still rebuilds its own view.
+    hub.wait_until_ready();
     assert_eq!(device.get_items("/v1/kv"), hub.get_items("/v1/kv"));
 }
