@@ -6,6 +6,7 @@ mod clients;
 mod convergence;
 mod disk;
 mod fault;
+mod followers;
 mod operations;
 mod promises;
 mod record;
@@ -142,6 +143,7 @@ impl CheckArguments {
         let admins = run_with_timeout(timeout, "the admins", Admins::prepare(&recorder)).await?;
         let mut tasks = JoinSet::new();
         clients::spawn_clients(&recorder, self.load, &mut tasks);
+        followers::spawn_clients(&recorder, self.load.seed, &mut tasks);
         admins.spawn_clients(self.load.seed, &mut tasks);
         tasks.spawn(print_progress(recorder.clone()));
         print_step(format_args!("started at Unix time {}", fault::read_clock()));

@@ -86,6 +86,13 @@ pub enum Request {
     },
     History,
     Digest,
+    /// A digest of the confirmed view, which must have at least this length.
+    BoundedDigest {
+        min_confirmed_length: u64,
+    },
+    /// A `confirmed` event, with the items that the stream had shown at its positions. The interval
+    /// starts with the connection.
+    ConfirmedEvent,
     Stock {
         site: String,
     },
@@ -129,11 +136,12 @@ impl Event {
         }
     }
 
+    /// Whether the response is from the node's current view. A resumed stream repeats older ones.
     pub fn is_read(&self) -> bool {
-        use Request::{Membership, MismatchedRetry, Write};
+        use Request::{ConfirmedEvent, Membership, MismatchedRetry, Write};
         !matches!(
             self.request,
-            Write { .. } | MismatchedRetry { .. } | Membership { .. }
+            Write { .. } | MismatchedRetry { .. } | Membership { .. } | ConfirmedEvent
         )
     }
 }

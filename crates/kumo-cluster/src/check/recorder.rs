@@ -98,7 +98,19 @@ impl Recorder {
     ) -> Result<(Lengths, Body), Failure> {
         let start = read_clock();
         let response = fetch_response(&request, http_request).await;
-        let copy = response.clone();
+        self.add_event(node, start, request, is_confirmed_view, response.clone());
+        response
+    }
+
+    /// Records a request that began at `start` and ends now.
+    pub fn add_event(
+        &self,
+        node: usize,
+        start: f64,
+        request: Request,
+        is_confirmed_view: bool,
+        response: Result<(Lengths, Body), Failure>,
+    ) {
         let mut record = self.record.lock();
         record.events.push(Event {
             node,
@@ -108,9 +120,8 @@ impl Recorder {
             },
             request,
             is_confirmed_view,
-            response: copy,
+            response,
         });
-        response
     }
 }
 
@@ -158,7 +169,9 @@ fn parse_success(
         "the headers have the lengths {headers:?}, and the body has {lengths:?}"
     );
     let body = match request {
-        Request::Digest => Body::Digest(serde_json::from_slice(bytes)?),
+        Request::Digest | Request::BoundedDigest { .. } => {
+            Body::Digest(serde_json::from_slice(bytes)?)
+        }
         Request::Stock { .. } | Request::Value { .. } => {
             Body::Rows(serde_json::from_slice::<Value>(bytes)?["items"].take())
         }

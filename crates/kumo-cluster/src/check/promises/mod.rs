@@ -2,6 +2,7 @@
 
 mod availability;
 mod durability;
+mod failures;
 mod monotonicity;
 mod order;
 mod report;
@@ -33,6 +34,7 @@ pub fn check_record(record: &Record) -> Report {
         durability::check_writes(&index, &mut report);
         monotonicity::check_sessions(&index, &mut report);
         views::check_views(&index, &mut report);
+        failures::check_failures(&index, &mut report);
         availability::check_responses(&index, &mut report);
     }
     report

@@ -331,6 +331,71 @@ fn unexplained_failure_of_a_write_violates_p5() {
 }
 
 #[test]
+fn read_below_min_confirmed_length_or_wrong_event_violates_p2() {
+    let read_digest = |length| {
+        move |record: &mut Record| {
+            let request = Request::BoundedDigest {
+                min_confirmed_length: 3,
+            };
+            record.add_success(HUB, request, [length; 2], create_digest(length, length));
+        }
+    };
+    assert_passes(read_digest(3));
+    assert_violates(Promise::P2, read_digest(0));
+    let confirm_item = |position| {
+        move |record: &mut Record| {
+            let items = create_entries(&[(create_id(HUB, 0), position)]);
+            record.add_success(HUB, Request::ConfirmedEvent, [3, 3], items);
+        }
+    };
+    assert_passes(confirm_item(1));
+    assert_violates(Promise::P2, confirm_item(2));
+}
+
+#[test]
+fn read_may_fail_with_catching_up_only_until_a_restarted_node_has_answered_one() {
+    let fail_read = |start: f64| {
+        move |record: &mut Record| {
+            record.add_digest(HUB, [3, 3]);
+            record.add_failure(Request::Digest, Some(503), "catching_up");
+            record.add_fault(FaultKind::Wipe, start, start + 1.0);
+        }
+    };
+    assert_passes(fail_read(250.0));
+    assert_violates(Promise::P5, fail_read(150.0));
+}
+
+#[test]
+fn refusal_that_does_not_fit_its_request_violates_p5() {
+    for (request, status, code) in [
+        (Request::Write { key: 1 }, 403, "not_writer"),
+        (Request::Write { key: 1 }, 422, "idempotency_mismatch"),
+        (Request::Digest, 410, "pruned"),
+        (Request::Digest, 504, "timeout"),
+    ] {
+        assert_violates(Promise::P5, |r| r.add_failure(request, Some(status), code));
+    }
+}
+
+#[test]
+fn device_may_answer_not_writer_only_until_it_has_shown_its_enrolment() {
+    let refuse_write = |shown_length| {
+        move |record: &mut Record| {
+            record.nodes.push("device".into());
+            record.add_membership_entry();
+            let change = json!({"type": "member.put", "name": "device", "roles": ["writer"]});
+            let operation = serde_json::value::to_raw_value(&json!({"changes": [change]}));
+            record.history[3].operation = operation.ok();
+            record.add_digest(2, [shown_length, 4]);
+            record.add_failure(Request::MismatchedRetry { key: 1 }, Some(403), "not_writer");
+            record.events.last_mut().unwrap().node = 2;
+        }
+    };
+    assert_passes(refuse_write(0));
+    assert_violates(Promise::P5, refuse_write(4));
+}
+
+#[test]
 fn confirmation_or_membership_change_without_a_majority_violates_p5() {
     assert_violates(Promise::P5, |record| {
         record.events[1]

@@ -202,7 +202,19 @@ impl Checker<'_, '_> {
         let mut is_hash_checked = false;
         for &(event, lengths) in events {
             let is_all_confirmed = lengths.length == lengths.confirmed_length;
+            let min_length = match event.request {
+                Request::BoundedDigest {
+                    min_confirmed_length,
+                } => {
+                    self.report.add_count("reads_with_min_confirmed_length", 1);
+                    min_confirmed_length
+                }
+                _ => 0,
+            };
+            let is_event = matches!(event.request, Request::ConfirmedEvent);
+            self.report.add_count("confirmed_events", is_event.into());
             let is_correct = match &event.response {
+                _ if lengths.confirmed_length < min_length => false,
                 _ if event.is_confirmed_view && !is_all_confirmed => false,
                 Ok((_, Body::Entries(_))) => {
                     self.check_tail(event, lengths);

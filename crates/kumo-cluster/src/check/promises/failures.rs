@@ -1,0 +1,161 @@
+//! Every failed request needs a cause: a fault of its own node, or a documented refusal (P5).
+
+use std::collections::HashMap;
+
+use serde_json::Value;
+
+use super::{Index, Promise, Report};
+use crate::check::fault::{FaultKind, Interval};
+use crate::check::record::{Event, Failure, Request};
+use crate::check::recorder::MALFORMED_RESPONSE;
+
+/// A node must accept writes this long after the end of a fault that stopped it.
+const RESTART_SECONDS: f64 = 15.0;
+/// The documented time within which `no_quorum` arrives.
+const NO_QUORUM_SECONDS: f64 = 10.0;
+
+/// When a member lost and gained the writer role.
+#[derive(Default)]
+struct WriterRole {
+    /// The start of each request that may have revoked it.
+    revocation_times: Vec<f64>,
+    /// The position of each entry that granted it, the enrolment included.
+    grant_positions: Vec<u64>,
+    is_held: bool,
+}
+
+/// A failed request with the earlier events of its node.
+struct FailedRequest<'a> {
+    index: &'a Index<'a>,
+    event: &'a Event,
+    earlier_events: &'a [&'a Event],
+    writer_role: Option<&'a WriterRole>,
+}
+
+pub(super) fn check_failures(index: &Index<'_>, report: &mut Report) {
+    let writer_roles = trace_writer_roles(index);
+    for (events, name) in index.events_by_node.iter().zip(&index.record.nodes) {
+        for event in events {
+            let Err(failure) = &event.response else {
+                continue;
+            };
+            let count = events.partition_point(|other| other.interval.end < event.interval.start);
+            let request = FailedRequest {
+                index,
+                event,
+                earlier_events: &events[..count],
+                writer_role: writer_roles.get(name).filter(|_| !name.starts_with("hub")),
+            };
+            if failure.code == MALFORMED_RESPONSE {
+                index.report_event(report, Promise::P2, "malformed response", event);
+            } else if !request.is_explained(failure) {
+                index.report_event(report, Promise::P5, "no fault explains the failure", event);
+            }
+        }
+    }
+}
+
+/// Returns the member that `change` names, and whether it is a writer afterwards.
+fn parse_change(change: &Value) -> (String, bool) {
+    let name = change["name"].as_str().unwrap_or_default().to_owned();
+    let mut roles = change["roles"].as_array().into_iter().flatten();
+    (name, roles.any(|role| role == "writer"))
+}
+
+fn trace_writer_roles(index: &Index<'_>) -> HashMap<String, WriterRole> {
+    let mut roles: HashMap<String, WriterRole> = HashMap::new();
+    for event in &index.record.events {
+        if let Request::Membership { changes } = &event.request
+            && !event.response.as_ref().is_err_and(Failure::is_refusal)
+        {
+            for (name, _) in changes.iter().map(parse_change).filter(|(_, is)| !is) {
+                let role = roles.entry(name).or_default();
+                role.revocation_times.push(event.interval.start);
+            }
+        }
+    }
+    for entry in index.record.history.iter().filter(|e| e.reason.is_none()) {
+        for (name, is_writer) in entry.parse_changes().iter().flatten().map(parse_change) {
+            let role = roles.entry(name).or_default();
+            if is_writer && !role.is_held {
+                role.grant_positions.push(entry.position);
+            }
+            role.is_held = is_writer;
+        }
+    }
+    roles
+}
+
+impl FailedRequest<'_> {
+    fn is_explained(&self, failure: &Failure) -> bool {
+        use Request::{BoundedDigest, History, Membership, MismatchedRetry, Receipt, Write};
+        let Interval { start, end } = self.event.interval;
+        let has_recent_fault = |kinds| self.has_fault_since(start - RESTART_SECONDS, kinds);
+        let is_unresponsive = has_recent_fault(|kind| {
+            kind.ends_process() || matches!(kind, FaultKind::Pause | FaultKind::FullDisk)
+        });
+        match (&self.event.request, failure.status, failure.code.as_str()) {
+            (_, None, _) => is_unresponsive,
+            (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
+            // A node that lost its disk may have no view until it reaches a peer.
+            (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
+                let last = self.find_last_success(|event| matches!(event.request, Write { .. }));
+                let time = last.map_or(0.0, |event| event.interval.start);
+                is_unresponsive || self.has_fault_since(time, FaultKind::loses_disk)
+            }
+            (_, _, "catching_up") => is_unresponsive || self.find_confirmed_length().is_none(),
+            (Write { .. } | MismatchedRetry { .. }, _, "not_writer") => self.may_lack_writer_role(),
+            (Membership { .. }, _, "no_quorum") => {
+                end - start <= NO_QUORUM_SECONDS || is_unresponsive
+            }
+            // The view of an admin that lost its disk may be from before its appointment.
+            (Membership { .. }, _, "not_admin") => self.find_confirmed_length().is_none(),
+            // After the loss of the key, a mismatched retry may have taken it.
+            (Write { key }, _, "idempotency_mismatch") => {
+                let first_attempt = self.index.attempts[key][0];
+                self.has_fault_since(first_attempt.interval.start, FaultKind::loses_disk)
+            }
+            (Write { .. }, Some(409), _)
+            | (MismatchedRetry { .. }, Some(422), _)
+            | (Membership { .. }, Some(404 | 409 | 422), _)
+            | (History, _, "pruned")
+            | (BoundedDigest { .. }, _, "timeout") => true,
+            // `durability` checks whether the node may have forgotten the entry.
+            (Receipt { .. }, Some(404), _) => true,
+            _ => false,
+        }
+    }
+
+    fn has_fault_since(&self, start: f64, is_relevant: fn(FaultKind) -> bool) -> bool {
+        let end = self.event.interval.end;
+        (self.index).has_fault(self.event.node, is_relevant, Interval { start, end })
+    }
+
+    fn find_last_success(&self, is_relevant: impl Fn(&Event) -> bool) -> Option<&Event> {
+        let mut events = self.earlier_events.iter().rev().copied();
+        events.find(|event| event.response.is_ok() && is_relevant(event))
+    }
+
+    /// Returns the confirmed length of the last read, if the node's current process answered it.
+    fn find_confirmed_length(&self) -> Option<u64> {
+        let read = self.find_last_success(Event::is_read)?;
+        let has_restarted = self.has_fault_since(read.interval.start, FaultKind::ends_process);
+        Some(
+            read.get_lengths()
+                .filter(|_| !has_restarted)?
+                .confirmed_length,
+        )
+    }
+
+    /// Whether the node had not yet shown the grant that follows the last possible revocation.
+    fn may_lack_writer_role(&self) -> bool {
+        self.writer_role.is_some_and(|role| {
+            let times = role.revocation_times.iter();
+            let revocation_count = times.filter(|&&t| t <= self.event.interval.end).count();
+            let grants = &role.grant_positions;
+            let last_grant = grants.last().filter(|_| role.is_held);
+            let shown_length = self.find_confirmed_length().unwrap_or(0);
+            (grants.get(revocation_count).or(last_grant)).is_none_or(|&grant| grant >= shown_length)
+        })
+    }
+}
