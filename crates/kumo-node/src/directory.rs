@@ -1,5 +1,6 @@
 //! The files of one node.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
@@ -64,8 +65,9 @@ impl DataDirectory {
     }
 
     /// Creates the directory for a newly generated `identity`, with a random API token and a boot
-    /// marker that says that the key has never voted. An existing `kumo.toml` is kept.
+    /// marker that says that the key has never voted. `settings` override those of an existing `kumo.toml`.
     pub fn initialize(&self, identity: &Identity, settings: &Settings) -> Result<(), SetupError> {
+        settings.validate()?;
         create_private_directory(&self.path)?;
         let lock = self.lock();
         let has_data =
@@ -75,8 +77,8 @@ impl DataDirectory {
         }
         let _lock = lock?;
         marker::create_marker(&self.runtime_directory, identity)?;
-        if !self.path.join(SETTINGS_FILE).exists() {
-            self.write_settings(settings)?;
+        if !self.path.join(SETTINGS_FILE).exists() || *settings != Settings::default() {
+            self.update_settings(settings.clone())?;
         }
         self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
         // The identity comes last, so that an interrupted call can be repeated.
@@ -118,7 +120,11 @@ impl DataDirectory {
         let (path, text) = self.read_file(TOKEN_FILE)?;
         match text.trim() {
             "" => Err(SetupError::invalid_file(&path, "the token is empty")),
-            token => Ok(token.to_owned()),
+            token if is_valid_token(token) => Ok(token.to_owned()),
+            _ => Err(SetupError::invalid_file(
+                &path,
+                "the token must be one line of printable ASCII",
+            )),
         }
     }
 
@@ -129,14 +135,26 @@ impl DataDirectory {
 
     /// Reads `kumo.toml`. A missing file gives the defaults.
     pub fn read_settings(&self) -> Result<Settings, SetupError> {
+        let mut settings = self.parse_settings()?;
+        settings.peers_file = settings.peers_file.map(|file| self.path.join(file));
+        Ok(settings)
+    }
+
+    /// Adds `overrides` to the settings in `kumo.toml`.
+    pub(crate) fn update_settings(&self, overrides: Settings) -> Result<(), SetupError> {
+        let mut settings = overrides.merge(self.parse_settings()?);
+        let mut seen_peers = BTreeSet::new();
+        (settings.peers).retain(|peer| seen_peers.insert(peer.clone()));
+        self.write_settings(&settings)
+    }
+
+    /// Returns the settings as written, with a `peers_file` that may be relative to the directory.
+    fn parse_settings(&self) -> Result<Settings, SetupError> {
         if !self.path.join(SETTINGS_FILE).exists() {
             return Ok(Settings::default());
         }
         let (path, text) = self.read_file(SETTINGS_FILE)?;
-        let mut settings: Settings =
-            toml::from_str(&text).map_err(|cause| SetupError::invalid_file(&path, cause))?;
-        settings.peers_file = settings.peers_file.map(|file| self.path.join(file));
-        Ok(settings)
+        toml::from_str(&text).map_err(|cause| SetupError::invalid_file(&path, cause))
     }
 
     /// Replaces `kumo.toml`.
@@ -201,6 +219,11 @@ impl DataDirectory {
             Err(cause) => Err(SetupError::File { path, cause }),
         }
     }
+}
+
+/// Whether an HTTP header can carry `token`.
+pub fn is_valid_token(token: &str) -> bool {
+    token.bytes().all(|byte| (b' '..=b'~').contains(&byte))
 }
 
 /// Creates `path` and its missing parents with mode 0700.
@@ -286,6 +309,23 @@ mod tests {
             directory.read_identity().unwrap().public_key(),
             identity.public_key()
         );
+    }
+
+    #[test]
+    fn initialize_merges_settings_into_an_existing_file() {
+        let root = tempfile::tempdir().unwrap();
+        let directory =
+            DataDirectory::new(root.path()).with_runtime_directory(root.path().join("run"));
+        let text = "site = \"south\"\npeers_file = \"peers.txt\"";
+        fs::write(root.path().join(SETTINGS_FILE), text).unwrap();
+        let mut settings = Settings {
+            site: Some("north".into()),
+            ..Settings::default()
+        };
+        let identity = Identity::generate_founder("hub", &kumo_ledger::Ledger).unwrap();
+        directory.initialize(&identity, &settings).unwrap();
+        settings.peers_file = Some("peers.txt".into());
+        assert_eq!(directory.parse_settings().unwrap(), settings);
     }
 
     #[test]

@@ -132,20 +132,11 @@ impl Invitation {
     pub async fn join_database(
         &self,
         directory: &DataDirectory,
-        settings: Settings,
+        mut settings: Settings,
     ) -> Result<Identity, InvitationError> {
+        settings.validate()?;
         let mut addresses = self.addresses.clone();
-        for peer in &settings.peers {
-            let invalid_peer = |cause| SetupError::InvalidSetting {
-                name: "peer",
-                cause,
-            };
-            addresses.push(
-                peer.parse::<kumo_transport::PeerHint>()
-                    .map_err(invalid_peer)?
-                    .address,
-            );
-        }
+        addresses.extend(settings.parse_peers()?.into_iter().map(|peer| peer.address));
         if !directory.is_initialized() {
             directory.initialize(&Identity::generate(self.database), &Settings::default())?;
         }
@@ -167,11 +158,8 @@ impl Invitation {
             .unwrap_or_else(|error| Err(error.to_string()))
             .map_err(InvitationError::Refused)?;
 
-        let mut settings = settings.merge(directory.read_settings()?);
         settings.peers.push(address.to_string());
-        settings.peers.sort();
-        settings.peers.dedup();
-        directory.write_settings(&settings)?;
+        directory.update_settings(settings)?;
         Ok(identity)
     }
 }

@@ -1,9 +1,13 @@
 //! The content of `kumo.toml`.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
-use serde::{Deserialize, Serialize};
+use kumo_transport::{Address, MAX_SITE_BYTES, ParsePeerError, PeerHint, parse_address};
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::SetupError;
 
 /// The address for peers when none is set.
 pub const DEFAULT_LISTEN_ADDRESS: SocketAddr =
@@ -14,14 +18,14 @@ pub const DEFAULT_API_ADDRESS: SocketAddr =
 
 const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overrides the setting with the same name.
 #
-# listen = "0.0.0.0:7400"        Address for peers.
-# api = "127.0.0.1:7401"         Address of the HTTP API and the console.
-# advertise = "192.0.2.1:7400"   Address that peers dial, if it differs from `listen`.
-# site = "camp-1"                Nodes of one site share a LAN, and one of them relays to the hubs.
-# peers = ["hub=192.0.2.2:7400"] Known nodes, as ADDRESS or SITE=ADDRESS.
-# peers_file = "peers.txt"       More of them, one per line. Relative to this directory.
-# discovery = true               Find nodes on the LAN with mDNS.
-# configured_peers_only = false  Dial no learned address, for a node behind a proxy.
+# listen = "0.0.0.0:7400"         # Address for peers.
+# api = "127.0.0.1:7401"          # Address of the HTTP API and the console.
+# advertise = "192.0.2.1:7400"    # Address that peers dial, if it differs from `listen`.
+# site = "camp-1"                 # Nodes of one site share a LAN, and one of them relays to the hubs.
+# peers = ["hub=192.0.2.2:7400"]  # Known nodes, as ADDRESS or SITE=ADDRESS.
+# peers_file = "peers.txt"        # More of them, one per line. Relative to this directory.
+# discovery = true                # Find nodes on the LAN with mDNS.
+# configured_peers_only = false   # Dial no learned address, for a node behind a proxy.
 "#;
 
 /// A node's network settings. `None` selects the default.
@@ -29,8 +33,10 @@ const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overri
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
     /// The address for peers; [`DEFAULT_LISTEN_ADDRESS`] by default. Port 0 selects a free port.
+    #[serde(deserialize_with = "deserialize_address")]
     pub listen: Option<SocketAddr>,
     /// The address of the HTTP API of `kumo serve`; [`DEFAULT_API_ADDRESS`] by default.
+    #[serde(deserialize_with = "deserialize_address")]
     pub api: Option<SocketAddr>,
     /// The address that peers dial, if it differs from `listen`.
     pub advertise: Option<String>,
@@ -64,7 +70,72 @@ impl Settings {
         }
     }
 
+    /// Checks the values that are stored as text, so that a node which could not start is never created.
+    pub(crate) fn validate(&self) -> Result<(), SetupError> {
+        if let Some(site) = self
+            .site
+            .as_ref()
+            .filter(|site| site.len() > MAX_SITE_BYTES)
+        {
+            return Err(describe_invalid("site")(ParsePeerError::Site(site.clone())));
+        }
+        self.parse_advertise()?;
+        self.parse_peers().map(drop)
+    }
+
+    pub(crate) fn parse_advertise(&self) -> Result<Option<Address>, SetupError> {
+        let address = self.advertise.as_deref().map(parse_address);
+        address.transpose().map_err(describe_invalid("advertise"))
+    }
+
+    pub(crate) fn parse_peers(&self) -> Result<Vec<PeerHint>, SetupError> {
+        let parse_peer = |peer: &String| peer.parse().map_err(describe_invalid("peer"));
+        self.peers.iter().map(parse_peer).collect()
+    }
+
     pub(crate) fn to_toml(&self) -> Result<String, toml::ser::Error> {
         Ok(format!("{TEMPLATE}\n{}", toml::to_string(self)?))
+    }
+}
+
+/// Resolves the `HOST:PORT` of [`Settings::listen`] or [`Settings::api`] to its first address.
+pub fn resolve_address(text: &str) -> io::Result<SocketAddr> {
+    let create_error = |cause| io::Error::other(format!("expected HOST:PORT: {cause}"));
+    let mut addresses = text.to_socket_addrs().map_err(create_error)?;
+    addresses
+        .next()
+        .ok_or_else(|| io::Error::other("the host has no address"))
+}
+
+fn deserialize_address<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<SocketAddr>, D::Error> {
+    let text = Option::<String>::deserialize(deserializer)?;
+    let address = text.as_deref().map(resolve_address);
+    address.transpose().map_err(serde::de::Error::custom)
+}
+
+fn describe_invalid(name: &'static str) -> impl Fn(ParsePeerError) -> SetupError {
+    move |cause| SetupError::InvalidSetting { name, cause }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn template_lines_are_valid_once_uncommented() {
+        let lines = TEMPLATE.lines().filter(|line| line.contains(" = "));
+        let text = Vec::from_iter(lines.map(|line| &line[2..])).join("\n");
+        let settings: Settings = toml::from_str(&text).unwrap();
+        settings.validate().unwrap();
+        assert_eq!(settings.listen, Some(DEFAULT_LISTEN_ADDRESS));
+        assert_eq!(settings.api, Some(DEFAULT_API_ADDRESS));
+    }
+
+    #[test]
+    fn address_may_have_a_host_name() {
+        let settings: Settings = toml::from_str("api = \"localhost:7401\"").unwrap();
+        assert!(settings.api.unwrap().ip().is_loopback());
     }
 }

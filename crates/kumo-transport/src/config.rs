@@ -6,7 +6,7 @@ use kumo_log::{DatabaseId, Keypair};
 use kumo_sync::topology::Address;
 
 /// The longest site name.
-pub(crate) const MAX_SITE_BYTES: usize = 128;
+pub const MAX_SITE_BYTES: usize = 128;
 /// The longest `HOST:PORT`.
 pub(crate) const MAX_ADDRESS_BYTES: usize = 260;
 
@@ -99,7 +99,7 @@ pub fn parse_address(text: &str) -> Result<Address, ParsePeerError> {
 /// Parses one [`PeerHint`] per line, and skips blank lines and lines that start with `#`.
 pub fn parse_peers_file(text: &str) -> Result<Vec<PeerHint>, ParsePeerError> {
     (1..)
-        .zip(text.lines().map(str::trim))
+        .zip(text.trim_start_matches('\u{feff}').lines().map(str::trim))
         .filter(|(_, line)| !line.is_empty() && !line.starts_with('#'))
         .map(|(line_number, line)| {
             line.parse().map_err(|cause| ParsePeerError::Line {
@@ -169,7 +169,12 @@ mod tests {
 
     #[test]
     fn peers_file_error_names_the_line() {
-        assert_eq!(parse_peers_file("# hubs\r\n\n a:1 \n").unwrap().len(), 1);
+        assert_eq!(
+            parse_peers_file("\u{feff}# hubs\r\n\n a:1 \n")
+                .unwrap()
+                .len(),
+            1
+        );
         let error = parse_peers_file("a:1\n\nb\n").unwrap_err().to_string();
         assert!(error.starts_with("line 3: address \"b\""), "{error}");
     }

@@ -19,7 +19,9 @@ mod resume;
 mod socket;
 mod tls;
 
-pub use config::{ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file};
+pub use config::{
+    MAX_SITE_BYTES, ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file,
+};
 pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};
 pub use handle::{LinkInfo, StartError, Transport};

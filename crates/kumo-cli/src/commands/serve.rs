@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use axum::serve::ListenerExt;
 use kumo_ledger::Ledger;
-use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node, NodeOptions, Settings};
+use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node, NodeOptions, Settings, resolve_address};
 use kumo_view::ViewKind;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpSocket};
@@ -55,12 +55,6 @@ pub struct NetworkArguments {
     /// Do not announce this node or look for others on the LAN (mDNS).
     #[arg(long)]
     no_discovery: bool,
-}
-
-fn resolve_address(text: &str) -> Result<SocketAddr> {
-    let mut addresses =
-        std::net::ToSocketAddrs::to_socket_addrs(text).context("expected HOST:PORT")?;
-    addresses.next().context("the host has no address")
 }
 
 impl NetworkArguments {

@@ -11,7 +11,7 @@ use kumo_store::view_store::{DiskViewStore, ViewStore};
 use kumo_store::{
     BootMarker, DiskFileSystem, FileBootMarker, MemoryBootMarker, Storage, StorageConfig, SyncJob,
 };
-use kumo_transport::{Transport, TransportConfig, parse_address, parse_peers_file};
+use kumo_transport::{Transport, TransportConfig, parse_peers_file};
 use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -87,22 +87,11 @@ fn build_transport_config(
     settings: &Settings,
     data_path: &Path,
 ) -> Result<TransportConfig, SetupError> {
-    let invalid_setting = |name| move |cause| SetupError::InvalidSetting { name, cause };
     let listen = settings.listen.unwrap_or(DEFAULT_LISTEN_ADDRESS);
     let mut config = TransportConfig::new(identity.database, identity.keypair.clone(), listen);
-    config.advertise = settings
-        .advertise
-        .as_deref()
-        .map(parse_address)
-        .transpose()
-        .map_err(invalid_setting("advertise"))?;
+    config.advertise = settings.parse_advertise()?;
     config.site = settings.site.clone().unwrap_or_default();
-    config.peers = settings
-        .peers
-        .iter()
-        .map(|peer| peer.parse())
-        .collect::<Result<_, _>>()
-        .map_err(invalid_setting("peer"))?;
+    config.peers = settings.parse_peers()?;
     if let Some(path) = &settings.peers_file {
         let text = fs::read_to_string(path).map_err(SetupError::for_file(path))?;
         config.peers.extend(
