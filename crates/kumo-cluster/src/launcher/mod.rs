@@ -264,7 +264,10 @@ impl Cluster {
         let client = self.get_client(node);
         if self.get_pid(node).is_some() {
             let request = client.set_clock_offset(offset_seconds as f64);
-            let description = format!("the clock of {}", client.get_name());
+            let description = format!(
+                "the clock of {}, which must not be paused",
+                client.get_name()
+            );
             run_with_timeout(CLOCK_REQUEST_TIMEOUT, &description, async {
                 Ok(request.await?)
             })

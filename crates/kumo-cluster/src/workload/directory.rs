@@ -11,6 +11,7 @@ use super::{OperationLines, Scenario, Workload};
 const SETUP_FILE: &str = "setup.jsonl";
 const SCENARIO_FILE: &str = "scenario.json";
 const DEVICES_DIRECTORY: &str = "devices";
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A workload that is read from a directory.
 pub struct WorkloadDirectory {
@@ -23,8 +24,8 @@ impl WorkloadDirectory {
     /// Reads `scenario.json` and lists the device files of `directory`.
     pub fn open(directory: &Path) -> anyhow::Result<WorkloadDirectory> {
         let scenario_path = directory.join(SCENARIO_FILE);
-        let scenario = fs::read(&scenario_path)
-            .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
+        let scenario = open_text(&scenario_path)
+            .and_then(|reader| Ok(serde_json::from_reader(reader)?))
             .with_context(|| format!("cannot read {}", scenario_path.display()))?;
         let devices_path = directory.join(DEVICES_DIRECTORY);
         let entries = fs::read_dir(&devices_path)
@@ -85,16 +86,21 @@ fn get_device_path(directory: &Path, name: &str) -> PathBuf {
         .join(format!("{name}.jsonl"))
 }
 
+/// Opens a UTF-8 file after its byte order mark, if it has one.
+fn open_text(path: &Path) -> io::Result<BufReader<File>> {
+    let mut reader = BufReader::new(File::open(path)?);
+    if reader.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        reader.consume(BYTE_ORDER_MARK.len());
+    }
+    Ok(reader)
+}
+
 /// Skips blank lines. A missing file is an empty stream.
 fn open_lines(path: &Path) -> io::Result<OperationLines> {
     let is_blank =
         |line: &io::Result<String>| line.as_ref().is_ok_and(|text| text.trim().is_empty());
-    match File::open(path) {
-        Ok(file) => Ok(Box::new(
-            BufReader::new(file)
-                .lines()
-                .filter(move |line| !is_blank(line)),
-        )),
+    match open_text(path) {
+        Ok(reader) => Ok(Box::new(reader.lines().filter(move |line| !is_blank(line)))),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Box::new(std::iter::empty())),
         Err(error) => Err(io::Error::new(
             error.kind(),
@@ -115,6 +121,20 @@ fn write_lines(lines: OperationLines, path: &Path) -> io::Result<()> {
 mod tests {
     use super::*;
     use crate::workload::{StandardWorkload, WorkloadArgs};
+
+    #[test]
+    fn files_may_have_a_byte_order_mark_and_crlf() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        fs::create_dir(path.join(DEVICES_DIRECTORY)).unwrap();
+        let scenario = "\u{feff}{\"offline_devices\": [\"device-0001\"]}\r\n";
+        fs::write(path.join(SCENARIO_FILE), scenario).unwrap();
+        fs::write(path.join(SETUP_FILE), "\u{feff}{}\r\n\r\n{}").unwrap();
+        let workload = WorkloadDirectory::open(path).unwrap();
+        assert_eq!(workload.get_scenario().offline_devices, ["device-0001"]);
+        let lines = workload.open_setup().unwrap().map(Result::unwrap);
+        assert_eq!(Vec::from_iter(lines), ["{}", "{}"]);
+    }
 
     #[test]
     fn written_workload_reads_back_equal() {
