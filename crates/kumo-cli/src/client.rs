@@ -3,8 +3,9 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
-use kumo_node::DataDirectory;
+use anyhow::{Context, Result, anyhow, ensure};
+use kumo_node::{DataDirectory, is_valid_token};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +14,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a refused connection is retried, so that a command can directly follow `kumo serve &`.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
 /// Selects the node that a client command calls.
 #[derive(Debug, Clone, clap::Args)]
@@ -57,6 +59,7 @@ pub struct Client {
 impl Client {
     /// Creates a client of the API at `api_url`, which may also be a bare socket address.
     pub fn new(api_url: &str, token: String) -> Result<Self> {
+        ensure!(is_valid_token(&token), "--token must be printable ASCII");
         // A proxy from the environment would receive the token.
         let http = reqwest::Client::builder()
             .no_proxy()
@@ -112,14 +115,8 @@ impl Client {
 
     /// Sends `request`. A response with an error status becomes a [`ResponseError`].
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = send_when_listening(request).await.map_err(|error| {
-            let (url, is_refused) = (&self.api_url, error.is_connect());
-            let cause = anyhow::Error::new(error).root_cause().to_string();
-            match is_refused {
-                true => anyhow!("cannot connect to {url}: {cause}; is `kumo serve` running?"),
-                false => anyhow!("no response from the node at {url}: {cause}"),
-            }
-        })?;
+        let response = (send_when_listening(request).await)
+            .map_err(|error| describe_failure(&self.api_url, error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
@@ -145,6 +142,18 @@ impl Client {
     }
 }
 
+fn describe_failure(api_url: &str, error: reqwest::Error) -> anyhow::Error {
+    let (is_invalid, is_refused) = (error.is_builder(), error.is_connect());
+    let cause = anyhow::Error::new(error).root_cause().to_string();
+    if is_invalid {
+        anyhow!("--api-url {api_url:?} is invalid: {cause}")
+    } else if is_refused {
+        anyhow!("cannot connect to {api_url}: {cause}; is `kumo serve` running?")
+    } else {
+        anyhow!("no response from the node at {api_url}: {cause}")
+    }
+}
+
 /// Retries only while no connection opens, so the node receives the request at most once.
 async fn send_when_listening(request: RequestBuilder) -> reqwest::Result<Response> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
@@ -159,7 +168,5 @@ async fn send_when_listening(request: RequestBuilder) -> reqwest::Result<Respons
 
 /// Percent-encodes `text` for use as one segment of a URL path.
 pub fn encode_path_segment(text: &str) -> String {
-    form_urlencoded::byte_serialize(text.as_bytes())
-        .collect::<String>()
-        .replace('+', "%20")
+    utf8_percent_encode(text, RESERVED_CHARACTERS).to_string()
 }

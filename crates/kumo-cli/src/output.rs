@@ -34,14 +34,19 @@ pub fn format_cell(value: &Value) -> String {
         }
         other => other.to_string(),
     };
-    if !text.contains(char::is_control) {
+    if !text.contains(affects_layout) {
         return text;
     }
-    let escape = |character: char| match character.is_control() {
+    let escape = |character: char| match affects_layout(character) {
         true => character.escape_default().to_string(),
         false => character.to_string(),
     };
     text.chars().map(escape).collect()
+}
+
+/// Whether `character` can move the cursor, or reverse the direction of the cells that follow it.
+fn affects_layout(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// Prints JSON objects as aligned columns, one page at a time.
@@ -119,6 +124,11 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn direction_overrides_are_escaped() {
+        assert_eq!(format_cell(&json!("أرز\u{202e}")), "أرز\\u{202e}");
+    }
 
     #[test]
     fn table_aligns_wide_characters_and_escapes_control_characters() {

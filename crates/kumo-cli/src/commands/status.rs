@@ -117,10 +117,8 @@ fn describe_status(status: &Status, lengths: Lengths) -> String {
                 "{confirmed} confirmed, {unconfirmed} tentative, {own} of this node's unconfirmed"
             ),
         ),
-        (
-            "Checkpoints",
-            HumanCount(status.checkpoint_count).to_string(),
-        ),
+        // Without digit separators, so that `bundle export --from-checkpoint` accepts it.
+        ("Checkpoints", status.checkpoint_count.to_string()),
         ("Reached a hub", hub_contact),
         ("Peers", describe_peers(status)),
         (

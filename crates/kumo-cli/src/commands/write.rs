@@ -4,7 +4,8 @@ use std::io::{self, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use reqwest::{Method, header};
+use reqwest::Method;
+use reqwest::header::{self, HeaderValue};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
@@ -54,8 +55,8 @@ pub struct WriteArguments {
     #[arg(long)]
     no_precheck: bool,
     /// A retry with the same key returns the first receipt and saves nothing.
-    #[arg(long)]
-    idempotency_key: Option<String>,
+    #[arg(long, value_parser = parse_header_value)]
+    idempotency_key: Option<HeaderValue>,
     #[command(flatten)]
     wait: WaitArguments,
 }
@@ -67,6 +68,10 @@ pub struct ReceiptArguments {
     id: Option<String>,
     #[command(flatten)]
     wait: WaitArguments,
+}
+
+fn parse_header_value(text: &str) -> Result<HeaderValue> {
+    HeaderValue::from_bytes(text.as_bytes()).context("expected text without control characters")
 }
 
 /// Reads the file at `path`, or standard input if that is `-`.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Path};
 use axum::http::request::Parts;
+use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use unicode_normalization::UnicodeNormalization;
@@ -107,6 +108,7 @@ pub struct Parameters<T = NoParameters> {
 
 impl<T: DeserializeOwned> Parameters<T> {
     fn parse(query: &str) -> ApiResult<Self> {
+        check_encoding(query)?;
         let mut shared = form_urlencoded::Serializer::new(String::new());
         let mut route = form_urlencoded::Serializer::new(String::new());
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
@@ -129,6 +131,17 @@ impl<T: DeserializeOwned> Parameters<T> {
             page,
             route: deserialize_query(&route.finish())?,
         })
+    }
+}
+
+/// The query parser replaces invalid UTF-8, so a filter in another encoding would silently match nothing.
+fn check_encoding(query: &str) -> ApiResult<()> {
+    let is_invalid = |pair: &&str| percent_decode_str(pair).decode_utf8().is_err();
+    match query.split('&').find(is_invalid) {
+        Some(pair) => Err(ApiError::bad_request(format!(
+            "query parameter {pair:?} is not percent-encoded UTF-8"
+        ))),
+        None => Ok(()),
     }
 }
 

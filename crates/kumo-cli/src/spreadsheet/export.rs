@@ -22,11 +22,16 @@ impl CsvExport {
 
     /// Writes one record per item, after the header if this is the first call.
     pub fn write_rows(&mut self, output: &mut impl Write, items: &[Value]) -> csv::Result<()> {
+        let is_first_page = !std::mem::replace(&mut self.has_header, true);
+        if is_first_page {
+            // Without a byte order mark, Excel decodes the file in the system's legacy encoding.
+            output.write_all("\u{feff}".as_bytes())?;
+        }
         // Quoting keeps `a;=1` one cell in a spreadsheet that splits at semicolons.
         let mut writer = csv::WriterBuilder::new()
             .quote_style(csv::QuoteStyle::NonNumeric)
             .from_writer(output);
-        if !std::mem::replace(&mut self.has_header, true) {
+        if is_first_page {
             writer.write_record(self.columns)?;
         }
         for item in items {
@@ -70,7 +75,26 @@ mod tests {
         CsvExport::new(&["item", "change"])
             .write_rows(&mut output, &items)
             .unwrap();
-        let expected = "\"item\",\"change\"\n\"'=1+1\",-5\n\"' @SUM(A1)\",\"\"\n\"rice;=2\",1\n";
+        let expected =
+            "\u{feff}\"item\",\"change\"\n\"'=1+1\",-5\n\"' @SUM(A1)\",\"\"\n\"rice;=2\",1\n";
         assert_eq!(String::from_utf8(output).unwrap(), expected);
+    }
+
+    #[test]
+    fn text_is_never_converted_to_another_number_or_a_date() {
+        for text in [
+            "007",
+            "1E5",
+            "2027-01",
+            "3/4",
+            "1.50",
+            ".5",
+            "4006381333931",
+        ] {
+            assert_eq!(format_field(&json!(text)), format!("'{text}"));
+        }
+        for text in ["", "0", "42", "25 kg", "E5", "2027-01-07T10:00:00Z"] {
+            assert_eq!(format_field(&json!(text)), text);
+        }
     }
 }

@@ -135,7 +135,7 @@ fn get_column_names(record: &StringRecord) -> Vec<String> {
         .collect()
 }
 
-/// Removes the apostrophe that the export puts before a formula.
+/// Removes the apostrophe that the export puts before a formula or a number.
 fn clean_cell(cell: &str) -> &str {
     cell.strip_prefix('\'')
         .filter(|text| needs_escape(text))

@@ -59,7 +59,7 @@ struct Reading {
 
 /// Reads `1.200E+03`, but not `1.2E+03`, which a spreadsheet may have rounded.
 fn read_scientific(mantissa: &str, exponent: &str) -> Option<u64> {
-    let (first_digit, fraction) = mantissa.split_once(['.', ','])?;
+    let (first_digit, fraction) = mantissa.split_once(['.', ',']).unwrap_or((mantissa, ""));
     let (digits, zeros) = fraction.split_at_checked(exponent.parse().ok()?)?;
     zeros
         .bytes()
@@ -117,6 +117,7 @@ mod tests {
         ] {
             assert_eq!(parse_quantity(text, None).unwrap(), 1200, "{text}");
         }
+        assert_eq!(parse_quantity("4E+00", None).unwrap(), 4);
         assert_eq!(parse_quantity("1,200,000", None).unwrap(), 1_200_000);
         assert_eq!(parse_quantity("1,000", Some('.')).unwrap(), 1000);
         assert_eq!(parse_quantity("1,000", Some(',')).unwrap(), 1);
@@ -130,6 +131,7 @@ mod tests {
             ("1.5", "whole"),
             ("-3", "whole"),
             ("1.2E+03", "all digits"),
+            ("4E+03", "all digits"),
             ("12 kg", "whole"),
             ("120¹", "whole"),
             ("10²", "whole"),

@@ -63,6 +63,7 @@ fn bad_requests_name_their_cause() {
         ("/v1/stock?limit=10001", "limit"),
         ("/v1/stock?limit=many", "limit"),
         ("/v1/stock?after=%21", "after"),
+        ("/v1/stock?item=th%E9", "item"),
         ("/v1/stock?sight=north", "sight"),
         ("/v1/tasks?timeout_ms=-1", "timeout_ms"),
         ("/v1/digest?min_confirmed_length=x", "min_confirmed_length"),

@@ -40,6 +40,34 @@ fn setup_errors_name_their_cause() {
 }
 
 #[test]
+fn invalid_settings_create_no_node() {
+    let node = TestNode::create();
+    for (flag, value) in [
+        ("--peer", "no-port"),
+        ("--advertise", "no-port"),
+        ("--site", &"x".repeat(129)),
+    ] {
+        node.assert_command_fails(&["init", "--name", "hub", flag, value], b"", value);
+        assert!(!node.data_directory().exists(), "{flag}");
+    }
+}
+
+#[test]
+fn header_values_are_sent_as_text_or_refused() {
+    let node = TestNode::start_founder();
+    let operation = build_receive("a", "rice", 1).to_string();
+    let build_write = |key| ["write", &operation, "--idempotency-key", key];
+    let [first, second] = [(); 2].map(|()| node.run_json(&build_write("reçu №1"))["id"].take());
+    assert_eq!(first, second);
+    node.assert_command_fails(&build_write("a\nb"), b"", "--idempotency-key");
+    node.assert_command_fails(&["status", "--token", "a\nb"], b"", "--token");
+    node.assert_command_fails(&["status", "--api-url", "127.0.0.1:x"], b"", "--api-url");
+    std::fs::write(node.data_directory().join("api-token"), "clé").unwrap();
+    node.assert_command_fails(&["status"], b"", "api-token");
+    assert_eq!(node.count_operations(), 1);
+}
+
+#[test]
 fn clean_shutdown_keeps_writes_and_only_the_specified_files() {
     let mut node = TestNode::start_founder();
     node.write(build_receive("a", "rice", 5));
@@ -161,8 +189,7 @@ fn stock_import_is_all_or_nothing_and_round_trips() {
         "row 3",
     );
     assert_eq!(node.count_operations(), 0);
-    let file =
-        "\u{feff}Opening stock;;\r\nSite;Item;Quantity\r\na;=rice;1 200\r\n;;\r\nb;thé;3\r\n";
+    let file = "\u{feff}Opening stock;;\r\nSite;Item;Quantity;Lot\r\na;=rice;1 200\r\n;;\r\nb;thé;3;007\r\n";
     assert!(
         node.run_text(&arguments, file.as_bytes())
             .contains("Imported 2 rows")
@@ -173,6 +200,7 @@ fn stock_import_is_all_or_nothing_and_round_trips() {
     );
     let export = node.run_text(&["stock", "--csv"], b"");
     assert!(export.contains("\"a\",\"'=rice\",\"\",1200,0"), "{export}");
+    assert!(export.contains("\"thé\",\"'007\",3,0"), "{export}");
     let other = TestNode::start_founder();
     other.run_text(&arguments, export.as_bytes());
     assert_eq!(other.get_items("/v1/stock"), node.get_items("/v1/stock"));
