@@ -54,10 +54,8 @@ struct WritersReport {
     verified: bool,
     device_count: usize,
     simulated_writer_count: u16,
-    /// The mean over camps of the bytes in both directions, TLS framing included.
-    idle_uplink_bytes_per_second: f64,
-    search_uplink_bytes_per_second: f64,
-    outage_idle_uplink_bytes_per_second: f64,
+    #[serde(flatten)]
+    idle_traffic: IdleTraffic,
     /// Entries of the outage, anchors included, and their mean and greatest number of heads.
     entry_count: usize,
     heads_per_entry: f64,
@@ -80,6 +78,14 @@ struct WritersReport {
     acknowledgments_per_checkpoint: f64,
     #[serde(flatten)]
     latencies: Latencies,
+}
+
+/// The mean over camps of the bytes in both directions, TLS framing included.
+#[derive(Serialize)]
+struct IdleTraffic {
+    idle_uplink_bytes_per_second: f64,
+    search_uplink_bytes_per_second: f64,
+    outage_idle_uplink_bytes_per_second: f64,
 }
 
 #[derive(serde::Deserialize)]
@@ -118,16 +124,7 @@ impl WritersArgs {
             Vec::from_iter(cluster.list_devices()),
         );
         let mut simulated = SimulatedWriters::enrol(outage, self.simulated_writers.into()).await?;
-        let idle_uplink_bytes_per_second = self.measure_uplinks(outage, self.idle_seconds).await;
-        let isolated_hubs: Vec<_> = hubs[self.reachable_hubs..]
-            .iter()
-            .map(|hub| vec![*hub])
-            .collect();
-        outage.start_outage(&isolated_hubs).await?;
-        let search_uplink_bytes_per_second =
-            self.measure_uplinks(outage, self.search_seconds).await;
-        let outage_idle_uplink_bytes_per_second =
-            self.measure_uplinks(outage, self.idle_seconds).await;
+        let idle_traffic = self.measure_idle_traffic(outage).await?;
 
         print_step(format_args!(
             "writing for {} s without a majority",
@@ -160,19 +157,7 @@ impl WritersArgs {
         );
         let (tail, tail_end) = read_tail(cluster.get_client(devices[0])).await?;
 
-        print_step("every uplink is closed, and the majority returns");
-        let reconnect_start = Instant::now();
-        let sites = cluster.get_nodes().chunk_by(|a, b| a.site == b.site);
-        let mut nodes = cluster.list_nodes();
-        let sites: Vec<Vec<_>> = sites
-            .map(|site| nodes.by_ref().take(site.len()).collect())
-            .collect();
-        outage.start_isolation(&sites);
-        cluster.get_emulator().set_partition(&[]);
-        cluster
-            .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
-            .await?;
-        let reconnect_seconds = reconnect_start.elapsed().as_secs_f64();
+        let reconnect_seconds = measure_reconnection(outage, tail_end).await?;
         let hubs_reconnected = outage.fetch_statuses(&hubs).await?;
         let probes = probes.finish().await?;
 
@@ -186,9 +171,7 @@ impl WritersArgs {
             verified: true,
             device_count: devices.len(),
             simulated_writer_count: self.simulated_writers,
-            idle_uplink_bytes_per_second,
-            search_uplink_bytes_per_second,
-            outage_idle_uplink_bytes_per_second,
+            idle_traffic,
             entry_count: tail.len(),
             heads_per_entry: head_counts.compute_mean(),
             max_heads: head_counts.get_max(),
@@ -213,6 +196,21 @@ impl WritersArgs {
         })
     }
 
+    /// Starts the outage, and measures the uplinks before, during and after the camps' search for hubs.
+    async fn measure_idle_traffic(&self, outage: &Outage) -> anyhow::Result<IdleTraffic> {
+        let idle_uplink_bytes_per_second = self.measure_uplinks(outage, self.idle_seconds).await;
+        let isolated_hubs = outage.cluster.list_hubs().skip(self.reachable_hubs);
+        let sides = Vec::from_iter(isolated_hubs.map(|hub| vec![hub]));
+        outage.start_outage(&sides).await?;
+        Ok(IdleTraffic {
+            idle_uplink_bytes_per_second,
+            search_uplink_bytes_per_second: self.measure_uplinks(outage, self.search_seconds).await,
+            outage_idle_uplink_bytes_per_second: self
+                .measure_uplinks(outage, self.idle_seconds)
+                .await,
+        })
+    }
+
     /// Waits for `seconds`, and returns the mean rate of a camp's uplink in both directions.
     async fn measure_uplinks(&self, outage: &Outage, seconds: u32) -> f64 {
         let count_bytes = || -> u64 {
@@ -224,6 +222,23 @@ impl WritersArgs {
         sleep(Duration::from_secs(seconds.into())).await;
         (count_bytes() - before) as f64 / f64::from(seconds) / self.count_camps() as f64
     }
+}
+
+/// Closes every uplink, ends the outage, and returns the seconds until all nodes have confirmed `tail_end`.
+async fn measure_reconnection(outage: &Outage, tail_end: u64) -> anyhow::Result<f64> {
+    print_step("every uplink is closed, and the majority returns");
+    let (cluster, start) = (&outage.cluster, Instant::now());
+    let sites = cluster.get_nodes().chunk_by(|a, b| a.site == b.site);
+    let mut nodes = cluster.list_nodes();
+    let sites: Vec<Vec<_>> = sites
+        .map(|site| nodes.by_ref().take(site.len()).collect())
+        .collect();
+    outage.start_isolation(&sites);
+    cluster.get_emulator().set_partition(&[]);
+    cluster
+        .wait_for_confirmed_length(cluster.list_nodes(), tail_end)
+        .await?;
+    Ok(start.elapsed().as_secs_f64())
 }
 
 /// The unconfirmed entries of a node, and the position after them.
