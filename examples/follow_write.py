@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
 """Writes one operation to a kumo node, and follows the event stream until it is confirmed.
 
-Usage: follow_write.py DATA_DIRECTORY [API_URL]
-
 Routes are looked up by their operation id in the node's OpenAPI document.
 """
 
+import argparse
 import json
-import sys
 import time
 import uuid
 from collections.abc import Iterator
@@ -73,10 +71,12 @@ class Client:
 
 
 def main() -> None:
-    if len(sys.argv) < 2:
-        sys.exit(__doc__)
-    token = Path(sys.argv[1], "api-token").read_text().strip()
-    client = Client(sys.argv[2] if len(sys.argv) > 2 else "http://127.0.0.1:7401", token)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("api_url", nargs="?", default="http://127.0.0.1:7401")
+    arguments = parser.parse_args()
+    token = (arguments.data_directory / "api-token").read_text().strip()
+    client = Client(arguments.api_url, token)
     events = client.stream_events()
     next(events)  # After the `start` event, no change can be missed.
 
