@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use lsm_tree::{AbstractTree, AnyIngestion, AnyTree};
 
+use super::boundary::Boundary;
 use super::page::PageEditor;
-use super::pages::{Boundary, FORMAT_VERSION, KeyKind, Pages, build_tree_key};
+use super::pages::{KeyKind, Pages, build_tree_key};
 use super::{Ingestion, IngestionMode, ViewStoreError, check_next_key};
 
 /// Output of this many pages is split and written, so that loading a whole view needs little memory.
@@ -18,16 +20,53 @@ pub(super) struct PageIngestion<'a> {
     /// The pages that the changes apply to: none if they replace all rows.
     base: Pages,
     page_bytes: usize,
-    output: AnyIngestion<'a>,
+    writer: PageWriter<'a>,
     unfinished_tables: UnfinishedTables<'a>,
     has_failed: bool,
     /// The page of `base` that is being rewritten.
     open_index: Option<usize>,
-    /// The boundary of its output is the last of `boundaries`.
     editor: PageEditor,
+}
+
+/// Writes pages in ascending order, and then their boundaries.
+struct PageWriter<'a> {
+    output: AnyIngestion<'a>,
+    generation: u32,
+    /// The lowest key that the next page may hold.
+    next_key: Arc<[u8]>,
+    /// Those of all pages before it.
     boundaries: Vec<Boundary>,
-    /// The boundaries that were added (true) or removed (false), in ascending order.
-    boundary_changes: Vec<(Boundary, bool)>,
+    /// The key of each page that was written, with its index in `boundaries`, or was removed.
+    changes: Vec<(Arc<[u8]>, Option<usize>)>,
+}
+
+impl PageWriter<'_> {
+    /// Writes the page at `next_key`, or removes it if it has no row and is not the first.
+    fn write_page(&mut self, page: &[u8]) -> Result<(), ViewStoreError> {
+        let key = std::mem::take(&mut self.next_key);
+        let tree_key = build_tree_key(self.generation, KeyKind::Page, &key);
+        if page.is_empty() && !key.is_empty() {
+            self.changes.push((key, None));
+            return Ok(self.output.write_tombstone(tree_key)?);
+        }
+        self.changes
+            .push((key.clone(), Some(self.boundaries.len())));
+        self.boundaries.push(Boundary::from_page(key, page)?);
+        Ok(self.output.write(tree_key, page)?)
+    }
+
+    /// Commits the ingestion, and returns the boundaries of all pages.
+    fn finish(mut self) -> Result<Vec<Boundary>, ViewStoreError> {
+        for (key, index) in self.changes {
+            let tree_key = build_tree_key(self.generation, KeyKind::Boundary, &key);
+            match index.map(|index| self.boundaries[index].encode_value()) {
+                Some(value) => self.output.write(tree_key, value)?,
+                None => self.output.write_tombstone(tree_key)?,
+            }
+        }
+        self.output.finish()?;
+        Ok(self.boundaries)
+    }
 }
 
 /// Deletes the table files of an ingestion that is not committed. The library leaves them until the
@@ -64,32 +103,35 @@ impl<'a> PageIngestion<'a> {
             first_id: Some(tree.next_table_id()),
         };
         let is_new_generation = mode == IngestionMode::Replace || current.boundaries().is_empty();
-        let mut ingestion = Self {
+        let base = match is_new_generation {
+            true => Pages::new(tree, current.generation() + 1, [].into()),
+            false => current.clone(),
+        };
+        let writer = PageWriter {
+            output: tree.ingestion()?,
+            generation: base.generation(),
+            next_key: Arc::default(),
+            boundaries: Vec::new(),
+            changes: Vec::new(),
+        };
+        Ok(Self {
             tree,
-            base: current.clone(),
+            base,
             current,
             page_bytes,
-            output: tree.ingestion()?,
+            writer,
             unfinished_tables,
             has_failed: false,
-            open_index: None,
+            open_index: is_new_generation.then_some(0),
             editor: PageEditor::default(),
-            boundaries: Vec::new(),
-            boundary_changes: Vec::new(),
-        };
-        if is_new_generation {
-            ingestion.base = Pages::new(tree, ingestion.current.generation() + 1, [].into());
-            ingestion.open_index = Some(0);
-            ingestion.boundaries.push([].into());
-            ingestion.boundary_changes.push(([].into(), true));
-        }
-        Ok(ingestion)
+        })
     }
 
     fn merge_change(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewStoreError> {
         let index = self.base.find_page(self.open_index.unwrap_or(0), key);
         if self.open_index != Some(index) {
-            self.close_pages(index + 1)?;
+            self.close_pages(index)?;
+            self.writer.next_key = self.base.boundaries()[index].key.clone();
             self.open_index = Some(index);
             self.editor.open(self.base.read_page(index)?);
         }
@@ -103,34 +145,10 @@ impl<'a> PageIngestion<'a> {
     /// Writes all but the last page of the editor's output.
     fn write_full_pages(&mut self) -> Result<(), ViewStoreError> {
         self.editor.split_output(self.page_bytes, |page, next_key| {
-            let boundary = self
-                .boundaries
-                .last()
-                .expect("the open page has a boundary");
-            let key = build_tree_key(self.base.generation(), KeyKind::Page, boundary);
-            self.output.write(key, page)?;
-            self.boundaries.push(next_key.into());
-            self.boundary_changes
-                .extend(self.boundaries.last().map(|added| (added.clone(), true)));
+            self.writer.write_page(page)?;
+            self.writer.next_key = next_key.into();
             Ok(())
         })
-    }
-
-    /// Writes the rest of the open page, or removes it if it has no row and is not the first.
-    fn write_last_page(&mut self) -> Result<(), ViewStoreError> {
-        let boundary = self
-            .boundaries
-            .last()
-            .expect("the open page has a boundary");
-        let key = build_tree_key(self.base.generation(), KeyKind::Page, boundary);
-        if self.editor.output().is_empty() && !boundary.is_empty() {
-            self.output.write_tombstone(key)?;
-            self.boundary_changes
-                .extend(self.boundaries.pop().map(|boundary| (boundary, false)));
-        } else {
-            self.output.write(key, self.editor.output())?;
-        }
-        Ok(())
     }
 
     /// Finishes the open page, and takes over the boundaries of the later ones before `end_index`.
@@ -138,12 +156,11 @@ impl<'a> PageIngestion<'a> {
         if self.open_index.is_some() {
             self.editor.finish()?;
             self.write_full_pages()?;
-            self.write_last_page()?;
+            self.writer.write_page(self.editor.output())?;
         }
         let start_index = self.open_index.map_or(0, |index| index + 1);
         let unchanged = self.base.boundaries().get(start_index..end_index);
-        self.boundaries
-            .extend_from_slice(unchanged.unwrap_or_default());
+        (self.writer.boundaries).extend_from_slice(unchanged.unwrap_or_default());
         Ok(())
     }
 }
@@ -164,16 +181,9 @@ impl Ingestion for PageIngestion<'_> {
         }
         self.close_pages(self.base.boundaries().len())?;
         let generation = self.base.generation();
-        for (boundary, is_added) in &self.boundary_changes {
-            let key = build_tree_key(generation, KeyKind::Boundary, boundary);
-            match is_added {
-                true => self.output.write(key, FORMAT_VERSION)?,
-                false => self.output.write_tombstone(key)?,
-            }
-        }
-        self.output.finish()?;
+        let boundaries = self.writer.finish()?;
         self.unfinished_tables.first_id = None;
-        *self.current = Pages::new(self.tree, generation, self.boundaries.into());
+        *self.current = Pages::new(self.tree, generation, boundaries.into());
         Ok(())
     }
 }

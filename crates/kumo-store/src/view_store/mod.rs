@@ -5,6 +5,7 @@
 //! crash may lose the newest ingestions. It never exposes part of one, and damaged data gives
 //! [`ViewStoreError::Corrupt`] instead of a wrong or missing row.
 
+mod boundary;
 mod disk;
 mod ingestion;
 mod memory;

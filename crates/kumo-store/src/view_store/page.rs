@@ -241,6 +241,27 @@ impl PageReader {
     }
 }
 
+/// Returns the hash of each key of `page`, unless it has more than `max_row_count`.
+pub(super) fn hash_keys(
+    page: &[u8],
+    max_row_count: usize,
+    hash_key: impl Fn(&[u8]) -> u64,
+) -> Result<Option<Vec<u64>>, ViewStoreError> {
+    let (mut rows, mut encoded_rows) = (page, Vec::with_capacity(max_row_count));
+    while !rows.is_empty() {
+        if encoded_rows.len() == max_row_count {
+            return Ok(None);
+        }
+        encoded_rows.push(EncodedRow::read(&mut rows)?);
+    }
+    let mut key = Vec::new();
+    let hashes = encoded_rows.iter().map(|row| {
+        row.rebuild_key(&mut key);
+        hash_key(&key)
+    });
+    Ok(Some(hashes.collect()))
+}
+
 /// Finds ascending keys in one pass over a page, without reconstructing any other key.
 pub(super) struct PageSearch<'a> {
     /// The rows that do not sort before `previous_key`.

@@ -8,27 +8,24 @@ use std::sync::Arc;
 use lsm_tree::table::filter::standard_bloom::Builder as Filter;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
 
+use super::boundary::Boundary;
 use super::page::{PageReader, PageSearch};
 use super::{Row, RowCursor, StoreSnapshot, ViewStoreError};
-
-/// The value of every boundary.
-pub(super) const FORMAT_VERSION: [u8; 1] = [1];
 
 #[derive(Clone, Copy)]
 pub(super) enum KeyKind {
     /// The value is the page.
     Page = 0,
-    /// Says that the page exists, so that opening the store reads no page.
+    /// The value is a [`Boundary`], so that opening the store reads no page.
     Boundary = 1,
 }
 
-pub(super) type Boundary = Arc<[u8]>;
 type Lookup = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Slice>> + Send + Sync;
 
 #[derive(Clone)]
 pub(super) struct Pages {
     generation: u32,
-    /// The lowest key that each page may hold. The first is empty, unless there is no page.
+    /// The first has an empty key, unless there is no page.
     boundaries: Arc<[Boundary]>,
     lookup: Arc<Lookup>,
 }
@@ -80,13 +77,8 @@ impl Pages {
             .map_or(0, u32::from_be_bytes);
         let prefix = build_tree_key(generation, KeyKind::Boundary, &[]);
         let boundaries = tree.prefix(&prefix, SeqNo::MAX, None).map(|item| {
-            let (key, version) = item.into_inner()?;
-            if *version != FORMAT_VERSION {
-                return Err(ViewStoreError::Corrupt(format!(
-                    "unknown page format version {version:?}"
-                )));
-            }
-            Ok(Boundary::from(&key[prefix.len()..]))
+            let (key, value) = item.into_inner()?;
+            Boundary::decode(&key[prefix.len()..], &value)
         });
         Ok(Self::new(
             tree,
@@ -115,12 +107,12 @@ impl Pages {
         let mut limit = 1;
         while later
             .get(limit - 1)
-            .is_some_and(|boundary| **boundary <= *key)
+            .is_some_and(|boundary| *boundary.key <= *key)
         {
             limit *= 2;
         }
         let (start, end) = (limit / 2, (limit - 1).min(later.len()));
-        first_index + start + later[start..end].partition_point(|boundary| **boundary <= *key)
+        first_index + start + later[start..end].partition_point(|boundary| *boundary.key <= *key)
     }
 
     /// The page at `index`, which is empty past the last one.
@@ -128,14 +120,25 @@ impl Pages {
         let Some(boundary) = self.boundaries.get(index) else {
             return Ok(Slice::empty());
         };
-        let page = (self.lookup)(&build_tree_key(self.generation, KeyKind::Page, boundary))?;
+        let key = build_tree_key(self.generation, KeyKind::Page, &boundary.key);
+        let page = (self.lookup)(&key)?;
         page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
+    }
+
+    /// The page at `index`, unless it is known to have no row with `key`.
+    fn read_page_for_key(&self, index: usize, key: &[u8]) -> Result<Option<Slice>, ViewStoreError> {
+        match self.boundaries.get(index) {
+            Some(boundary) if boundary.may_contain(key)? => self.read_page(index).map(Some),
+            _ => Ok(None),
+        }
     }
 }
 
 impl StoreSnapshot for Pages {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewStoreError> {
-        let page = self.read_page(self.find_page(0, key))?;
+        let Some(page) = self.read_page_for_key(self.find_page(0, key), key)? else {
+            return Ok(None);
+        };
         Ok(PageSearch::new(&page).find_value(key)?.map(<[u8]>::to_vec))
     }
 
@@ -147,15 +150,16 @@ impl StoreSnapshot for Pages {
         let (mut keys, mut page_index) = (keys.iter().enumerate().peekable(), 0);
         while let Some((_, first_key)) = keys.peek() {
             page_index = self.find_page(page_index, first_key);
-            let (page, end) = (
-                self.read_page(page_index)?,
-                self.boundaries.get(page_index + 1),
-            );
+            let Some(page) = self.read_page_for_key(page_index, first_key)? else {
+                keys.next();
+                continue;
+            };
+            let end = self.boundaries.get(page_index + 1);
             let mut search = PageSearch::new(&page);
             while let Some(&(index, key)) = keys.peek() {
                 match search.find_value(key)? {
                     Some(value) => visit(index, value),
-                    None if search.is_at_end() && end.is_some_and(|end| **end <= **key) => break,
+                    None if search.is_at_end() && end.is_some_and(|end| *end.key <= **key) => break,
                     None => {}
                 }
                 keys.next();
@@ -194,7 +198,7 @@ impl RowCursor for PageCursor {
                 .pages
                 .boundaries
                 .get(self.next_index)
-                .is_some_and(|key| is_in_range(key))
+                .is_some_and(|boundary| is_in_range(&boundary.key))
             {
                 self.reader.open(self.pages.read_page(self.next_index)?);
                 self.next_index += 1;

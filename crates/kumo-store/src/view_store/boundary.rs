@@ -1,0 +1,62 @@
+//! What the store keeps in memory about each page: its lowest key, and a Bloom filter of its keys.
+
+use std::sync::Arc;
+
+use lsm_tree::table::filter::standard_bloom::{Builder, StandardBloomFilterReader};
+
+use super::ViewStoreError;
+use super::page::hash_keys;
+
+/// The first byte of every boundary's value.
+const FORMAT_VERSION: u8 = 1;
+/// A page of more rows has no filter, so that filters take at most 5% of the pages' size.
+const MAX_FILTERED_ROWS: usize = 256;
+/// Gives 0.3% false positives. A batch looks for tens of absent keys in each page.
+const FILTER_BITS_PER_ROW: f32 = 12.0;
+
+/// Describes a page.
+#[derive(Clone)]
+pub(super) struct Boundary {
+    /// The lowest key that the page may hold.
+    pub key: Arc<[u8]>,
+    /// Empty if the page has none. Without filters, a batch that creates rows with random names would read
+    /// every page of their table.
+    filter: Arc<[u8]>,
+}
+
+impl Boundary {
+    /// Describes `page`, which has no row before `key`.
+    pub fn from_page(key: Arc<[u8]>, page: &[u8]) -> Result<Self, ViewStoreError> {
+        let hashes = hash_keys(page, MAX_FILTERED_ROWS, Builder::get_hash)?;
+        let filter = hashes.filter(|hashes| !hashes.is_empty()).map(|hashes| {
+            let mut builder = Builder::with_bpk(hashes.len(), FILTER_BITS_PER_ROW);
+            (hashes.into_iter()).for_each(|hash| builder.set_with_hash(hash));
+            builder.build().into()
+        });
+        let filter = filter.unwrap_or_default();
+        Ok(Self { key, filter })
+    }
+
+    pub fn decode(key: &[u8], value: &[u8]) -> Result<Self, ViewStoreError> {
+        match value {
+            [FORMAT_VERSION, filter @ ..] => Ok(Self {
+                key: key.into(),
+                filter: filter.into(),
+            }),
+            _ => Err(ViewStoreError::Corrupt(format!(
+                "unknown page format version {:?}",
+                value.first()
+            ))),
+        }
+    }
+
+    pub fn encode_value(&self) -> Vec<u8> {
+        [&[FORMAT_VERSION], &*self.filter].concat()
+    }
+
+    /// False only if the page has no row with `key`.
+    #[inline]
+    pub fn may_contain(&self, key: &[u8]) -> Result<bool, ViewStoreError> {
+        Ok(self.filter.is_empty() || StandardBloomFilterReader::new(&self.filter)?.contains(key))
+    }
+}
