@@ -5,7 +5,7 @@ use std::sync::Arc;
 use lsm_tree::table::filter::standard_bloom::{Builder, StandardBloomFilterReader};
 
 use super::ViewStoreError;
-use super::page::hash_keys;
+use super::page::finish_page;
 
 /// The first byte of every boundary's value.
 const FORMAT_VERSION: u8 = 1;
@@ -25,16 +25,21 @@ pub(super) struct Boundary {
 }
 
 impl Boundary {
-    /// Describes `page`, which has no row before `key`.
-    pub fn from_page(key: Arc<[u8]>, page: &[u8]) -> Result<Self, ViewStoreError> {
-        let hashes = hash_keys(page, MAX_FILTERED_ROWS, Builder::get_hash)?;
-        let filter = hashes.filter(|hashes| !hashes.is_empty()).map(|hashes| {
+    /// Returns the boundary and the stored form of the page with `rows`, none of which sorts before `key`.
+    pub fn build_with_page(key: Arc<[u8]>, rows: &[u8]) -> Result<(Self, Vec<u8>), ViewStoreError> {
+        let mut hashes = Vec::with_capacity(MAX_FILTERED_ROWS + 1);
+        let page = finish_page(rows, |key| {
+            if hashes.len() <= MAX_FILTERED_ROWS {
+                hashes.push(Builder::get_hash(key));
+            }
+        })?;
+        let mut filter = Arc::default();
+        if (1..=MAX_FILTERED_ROWS).contains(&hashes.len()) {
             let mut builder = Builder::with_bpk(hashes.len(), FILTER_BITS_PER_ROW);
             (hashes.into_iter()).for_each(|hash| builder.set_with_hash(hash));
-            builder.build().into()
-        });
-        let filter = filter.unwrap_or_default();
-        Ok(Self { key, filter })
+            filter = builder.build().into();
+        }
+        Ok((Self { key, filter }, page))
     }
 
     pub fn decode(key: &[u8], value: &[u8]) -> Result<Self, ViewStoreError> {

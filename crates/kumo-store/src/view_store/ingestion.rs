@@ -42,16 +42,17 @@ struct PageWriter<'a> {
 
 impl PageWriter<'_> {
     /// Writes the page at `next_key`, or removes it if it has no row and is not the first.
-    fn write_page(&mut self, page: &[u8]) -> Result<(), ViewStoreError> {
+    fn write_page(&mut self, rows: &[u8]) -> Result<(), ViewStoreError> {
         let key = std::mem::take(&mut self.next_key);
         let tree_key = build_tree_key(self.generation, KeyKind::Page, &key);
-        if page.is_empty() && !key.is_empty() {
+        if rows.is_empty() && !key.is_empty() {
             self.changes.push((key, None));
             return Ok(self.output.write_tombstone(tree_key)?);
         }
         self.changes
             .push((key.clone(), Some(self.boundaries.len())));
-        self.boundaries.push(Boundary::from_page(key, page)?);
+        let (boundary, page) = Boundary::build_with_page(key, rows)?;
+        self.boundaries.push(boundary);
         Ok(self.output.write(tree_key, page)?)
     }
 
@@ -133,7 +134,7 @@ impl<'a> PageIngestion<'a> {
             self.close_pages(index)?;
             self.writer.next_key = self.base.boundaries()[index].key.clone();
             self.open_index = Some(index);
-            self.editor.open(self.base.read_page(index)?);
+            self.editor.open(self.base.read_page(index)?)?;
         }
         self.editor.change_row(key, value)?;
         match self.editor.output().len() >= MAX_BUFFERED_PAGES * self.page_bytes {

@@ -11,6 +11,7 @@ mod ingestion;
 mod memory;
 mod page;
 mod pages;
+mod skip_index;
 
 use std::io;
 use std::sync::Arc;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use lsm_tree::Slice;
 
+use super::skip_index::{SkipIndex, SkipIndexBuilder};
 use super::{Row, ViewStoreError};
 
 /// One row as it is encoded.
@@ -56,6 +57,8 @@ impl<'a> EncodedRow<'a> {
 #[derive(Default)]
 pub(super) struct PageEditor {
     old_page: Option<Slice>,
+    /// The size of its rows.
+    old_end: usize,
     /// The offset of the first old row that sorts after `changed_key`.
     old_offset: usize,
     output: Vec<u8>,
@@ -70,11 +73,13 @@ pub(super) struct PageEditor {
 
 impl PageEditor {
     /// Starts to edit `page`. The previous one must be finished.
-    pub fn open(&mut self, page: Slice) {
+    pub fn open(&mut self, page: Slice) -> Result<(), ViewStoreError> {
+        self.old_end = SkipIndex::split_page(&page)?.0.len();
         (self.old_page, self.old_offset) = (Some(page), 0);
         (self.old_matched_length, self.output_matched_length) = (0, 0);
         self.has_new_predecessor = false;
         self.output.clear();
+        Ok(())
     }
 
     /// The key of the last change, in this page or an earlier one.
@@ -90,7 +95,7 @@ impl PageEditor {
     /// Sets or deletes the row of `key`, which sorts after [`changed_key`](Self::changed_key).
     pub fn change_row(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewStoreError> {
         let common_length = count_common_prefix(&self.changed_key, key);
-        let old_rows = &self.old_page.as_deref().unwrap_or_default()[self.old_offset..];
+        let old_rows = &self.old_page.as_deref().unwrap_or_default()[self.old_offset..self.old_end];
         let found = seek_row(old_rows, key, common_length.min(self.old_matched_length))?;
         let end = self.old_offset + old_rows.len() - found.rows.len();
         let (matched_length, replaced_bytes) = (found.matched_length, found.row.map(|row| row.1));
@@ -117,8 +122,7 @@ impl PageEditor {
 
     /// Copies the rows after the last change.
     pub fn finish(&mut self) -> Result<(), ViewStoreError> {
-        let end = self.old_page.as_ref().map_or(0, |page| page.len());
-        self.copy_rows(end).map(drop)
+        self.copy_rows(self.old_end).map(drop)
     }
 
     /// Removes pages of at least `page_bytes` from the start of the output, and calls `visit` with each and
@@ -193,6 +197,8 @@ impl PageEditor {
 /// Decodes the rows of a page in order.
 pub(super) struct PageReader {
     page: Slice,
+    /// The size of its rows.
+    end: usize,
     key: Vec<u8>,
     value: Range<usize>,
 }
@@ -201,6 +207,7 @@ impl Default for PageReader {
     fn default() -> Self {
         Self {
             page: Slice::empty(),
+            end: 0,
             key: Vec::new(),
             value: 0..0,
         }
@@ -208,29 +215,27 @@ impl Default for PageReader {
 }
 
 impl PageReader {
-    pub fn open(&mut self, page: Slice) {
-        (self.page, self.value) = (page, 0..0);
-        self.key.clear();
-    }
-
-    /// Skips the rows before `key` in a page that was just opened, without reconstructing their keys.
-    pub fn seek(&mut self, key: Vec<u8>) -> Result<(), ViewStoreError> {
-        let offset = self.page.len() - seek_row(&self.page, &key, 0)?.rows.len();
-        // `key` sorts between the next row and its predecessor, so it has their shared prefix.
-        (self.key, self.value) = (key, offset..offset);
+    /// Starts before the first row of `page` from `start` on. It reconstructs no earlier key.
+    pub fn open(&mut self, page: Slice, start: Vec<u8>) -> Result<(), ViewStoreError> {
+        let mut search = PageSearch::new(&page)?;
+        search.find_value(&start)?;
+        self.end = search.rows.len();
+        let offset = self.end - search.unread_rows.len();
+        // `start` sorts between the next row and its predecessor, so it has their shared prefix.
+        (self.page, self.key, self.value) = (page, start, offset..offset);
         Ok(())
     }
 
     /// Moves to the next row, and returns whether there is one.
     #[inline]
     pub fn advance(&mut self) -> Result<bool, ViewStoreError> {
-        let mut rest = &self.page[self.value.end..];
+        let mut rest = &self.page[self.value.end..self.end];
         if rest.is_empty() {
             return Ok(false);
         }
         let row = EncodedRow::read(&mut rest)?;
         row.rebuild_key(&mut self.key);
-        let end = self.page.len() - rest.len();
+        let end = self.end - rest.len();
         self.value = end - row.value.len()..end;
         Ok(true)
     }
@@ -241,60 +246,59 @@ impl PageReader {
     }
 }
 
-/// Returns the hash of each key of `page`, unless it has more than `max_row_count`.
-pub(super) fn hash_keys(
-    page: &[u8],
-    max_row_count: usize,
-    hash_key: impl Fn(&[u8]) -> u64,
-) -> Result<Option<Vec<u64>>, ViewStoreError> {
-    let (mut rows, mut encoded_rows) = (page, Vec::with_capacity(max_row_count));
-    while !rows.is_empty() {
-        if encoded_rows.len() == max_row_count {
-            return Ok(None);
-        }
-        encoded_rows.push(EncodedRow::read(&mut rows)?);
+/// Returns the stored form of the page with `rows`, and calls `visit` with each of their keys.
+pub(super) fn finish_page(
+    rows: &[u8],
+    mut visit: impl FnMut(&[u8]),
+) -> Result<Vec<u8>, ViewStoreError> {
+    let (mut rest, mut key, mut index) = (rows, Vec::new(), SkipIndexBuilder::default());
+    while !rest.is_empty() {
+        EncodedRow::read(&mut rest)?.rebuild_key(&mut key);
+        index.record_row(&key, rows.len() - rest.len());
+        visit(&key);
     }
-    let mut key = Vec::new();
-    let hashes = encoded_rows.iter().map(|row| {
-        row.rebuild_key(&mut key);
-        hash_key(&key)
-    });
-    Ok(Some(hashes.collect()))
+    Ok(index.build_page(rows))
 }
 
 /// Finds ascending keys in one pass over a page, without reconstructing any other key.
 pub(super) struct PageSearch<'a> {
-    /// The rows that do not sort before `previous_key`.
     rows: &'a [u8],
+    index: SkipIndex<'a>,
+    /// The rows that do not sort before `previous_key`.
+    unread_rows: &'a [u8],
     previous_key: &'a [u8],
-    /// The common prefix length of `previous_key` and the row before `rows`.
+    /// The common prefix length of `previous_key` and the row before `unread_rows`.
     matched_length: usize,
 }
 
 impl<'a> PageSearch<'a> {
-    pub fn new(page: &'a [u8]) -> Self {
-        Self {
-            rows: page,
+    pub fn new(page: &'a [u8]) -> Result<Self, ViewStoreError> {
+        let (rows, index) = SkipIndex::split_page(page)?;
+        Ok(Self {
+            rows,
+            index,
+            unread_rows: rows,
             previous_key: &[],
             matched_length: 0,
-        }
+        })
     }
 
     /// Whether the previous key sorts after every row.
     pub fn is_at_end(&self) -> bool {
-        self.rows.is_empty()
+        self.unread_rows.is_empty()
     }
 
     /// `key` must not sort before the key of the previous call.
     #[inline]
     pub fn find_value(&mut self, key: &'a [u8]) -> Result<Option<&'a [u8]>, ViewStoreError> {
-        let matched_length = count_common_prefix(&self.previous_key[..self.matched_length], key);
-        let found = seek_row(self.rows, key, matched_length)?;
-        *self = Self {
-            rows: found.rows,
-            previous_key: key,
-            matched_length: found.matched_length,
-        };
+        let mut prefix = &self.previous_key[..self.matched_length];
+        if let Some((skipped_key, row_end)) = self.index.skip_entries(|other| other < key) {
+            prefix = skipped_key;
+            self.unread_rows = self.rows.get(row_end..).ok_or_else(report_malformed_row)?;
+        }
+        let found = seek_row(self.unread_rows, key, count_common_prefix(prefix, key))?;
+        (self.unread_rows, self.matched_length) = (found.rows, found.matched_length);
+        self.previous_key = key;
         Ok(found.row.map(|row| row.0))
     }
 }
@@ -389,14 +393,18 @@ fn report_malformed_row() -> ViewStoreError {
 #[cfg(feature = "fuzzing")]
 pub fn check_page(page: &[u8]) {
     let (mut reader, mut rows) = (PageReader::default(), std::collections::BTreeMap::new());
-    reader.open(page.into());
-    while reader.advance().unwrap_or(false) {
-        let (key, value) = reader.row();
-        _ = PageSearch::new(page).find_value(key);
-        rows.insert(key.to_vec(), value.to_vec());
-    }
+    // The bytes serve as a stored page, and as the rows of one.
+    let pages = [Some(page.to_vec()), finish_page(page, |_| ()).ok()];
     let (mut editor, mut damaged) = (PageEditor::default(), PageEditor::default());
-    damaged.open(page.into());
+    for page in pages.into_iter().flatten().map(Slice::from) {
+        _ = damaged.open(page.clone());
+        _ = reader.open(page.clone(), Vec::new());
+        while reader.advance().unwrap_or(false) {
+            let (key, value) = reader.row();
+            _ = PageSearch::new(&page).and_then(|mut search| search.find_value(key));
+            rows.insert(key.to_vec(), value.to_vec());
+        }
+    }
     for (index, (key, value)) in rows.iter().enumerate() {
         editor
             .change_row(key, Some(value))
@@ -406,7 +414,8 @@ pub fn check_page(page: &[u8]) {
     _ = damaged
         .finish()
         .and_then(|()| damaged.split_output(16, |_, _| Ok(())));
-    let mut search = PageSearch::new(editor.output());
+    let page = finish_page(editor.output(), |_| ()).expect("the rows are valid");
+    let mut search = PageSearch::new(&page).expect("the page is valid");
     for (key, value) in &rows {
         assert_eq!(search.find_value(key).ok().flatten(), Some(&value[..]));
     }

@@ -115,12 +115,9 @@ impl Pages {
         first_index + start + later[start..end].partition_point(|boundary| *boundary.key <= *key)
     }
 
-    /// The page at `index`, which is empty past the last one.
+    /// The stored page at `index`, which must exist.
     pub fn read_page(&self, index: usize) -> Result<Slice, ViewStoreError> {
-        let Some(boundary) = self.boundaries.get(index) else {
-            return Ok(Slice::empty());
-        };
-        let key = build_tree_key(self.generation, KeyKind::Page, &boundary.key);
+        let key = build_tree_key(self.generation, KeyKind::Page, &self.boundaries[index].key);
         let page = (self.lookup)(&key)?;
         page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
     }
@@ -139,7 +136,7 @@ impl StoreSnapshot for Pages {
         let Some(page) = self.read_page_for_key(self.find_page(0, key), key)? else {
             return Ok(None);
         };
-        Ok(PageSearch::new(&page).find_value(key)?.map(<[u8]>::to_vec))
+        Ok(PageSearch::new(&page)?.find_value(key)?.map(<[u8]>::to_vec))
     }
 
     fn get_sorted(
@@ -155,7 +152,7 @@ impl StoreSnapshot for Pages {
                 continue;
             };
             let end = self.boundaries.get(page_index + 1);
-            let mut search = PageSearch::new(&page);
+            let mut search = PageSearch::new(&page)?;
             while let Some(&(index, key)) = keys.peek() {
                 match search.find_value(key)? {
                     Some(value) => visit(index, value),
@@ -173,7 +170,7 @@ impl StoreSnapshot for Pages {
             pages: self.clone(),
             next_index: self.find_page(0, start),
             reader: PageReader::default(),
-            start: Some(start.to_vec()),
+            start: start.to_vec(),
             end: end.map(<[u8]>::to_vec),
         })
     }
@@ -183,8 +180,8 @@ struct PageCursor {
     pages: Pages,
     next_index: usize,
     reader: PageReader,
-    /// Absent once the first page is open. Every later page sorts after it.
-    start: Option<Vec<u8>>,
+    /// Empty once the first page is open. Every later page sorts after it.
+    start: Vec<u8>,
     end: Option<Vec<u8>>,
 }
 
@@ -200,11 +197,9 @@ impl RowCursor for PageCursor {
                 .get(self.next_index)
                 .is_some_and(|boundary| is_in_range(&boundary.key))
             {
-                self.reader.open(self.pages.read_page(self.next_index)?);
+                let page = self.pages.read_page(self.next_index)?;
+                self.reader.open(page, std::mem::take(&mut self.start))?;
                 self.next_index += 1;
-                if let Some(start) = self.start.take() {
-                    self.reader.seek(start)?;
-                }
             } else {
                 return Ok(None);
             }
