@@ -110,17 +110,33 @@ pub fn read_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
     Err(DecodeError::Invalid("varint"))
 }
 
-/// Advances `input` past a varint that is known to be valid.
+/// Like [`read_varint`], for a varint that is known to be valid. It does not branch on a length of up to 8 bytes.
 #[inline(always)]
-pub(crate) fn skip_varint(input: &mut &[u8]) -> Result<(), DecodeError> {
-    let word = input
-        .first_chunk()
-        .map_or(u64::MAX, |chunk| u64::from_le_bytes(*chunk));
-    match !word & 0x8080_8080_8080_8080 {
-        0 => drop(read_varint(input)?),
-        last_bytes => *input = &input[last_bytes.trailing_zeros() as usize / 8 + 1..],
+pub(crate) fn read_valid_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    let Some(word) = input.first_chunk().map(|chunk| u64::from_le_bytes(*chunk)) else {
+        return read_long_varint(input);
+    };
+    let last_bytes = !word & 0x8080_8080_8080_8080;
+    if last_bytes == 0 {
+        return read_long_varint(input);
     }
-    Ok(())
+    *input = &input[last_bytes.trailing_zeros() as usize / 8 + 1..];
+    // Joins the groups of 7 bits in pairs, three times.
+    let groups = word & (last_bytes ^ (last_bytes - 1));
+    let quarters = groups & 0x007f_007f_007f_007f | (groups & 0x7f00_7f00_7f00_7f00) >> 1;
+    let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
+    Ok(halves & 0x0fff_ffff | (halves >> 32) << 28)
+}
+
+#[inline(always)]
+fn read_long_varint(input: &mut &[u8]) -> Result<u64, DecodeError> {
+    #[inline(never)]
+    fn split_varint(mut input: &[u8]) -> Option<(u64, &[u8])> {
+        Some((read_varint(&mut input).ok()?, input))
+    }
+    let value;
+    (value, *input) = split_varint(input).ok_or(DecodeError::Invalid("varint"))?;
+    Ok(value)
 }
 
 /// Reads one byte and advances `input`.

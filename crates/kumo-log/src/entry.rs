@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DecodeError, Hash, Head, LogId, Signature,
-    codec::{self, check_limit, read_array, read_byte, read_varint, write_varint},
+    codec::{
+        self, check_limit, read_array, read_byte, read_valid_varint, read_varint, write_varint,
+    },
 };
 
 /// The largest entry, so that every entry fits in a run.
@@ -63,11 +65,11 @@ impl<'a> Entry<'a> {
     #[inline(always)]
     pub fn parse_payload(mut bytes: &'a [u8]) -> Result<Payload<'a>, DecodeError> {
         let input = &mut bytes;
-        codec::skip_varint(input)?;
-        codec::skip_varint(input)?;
+        read_valid_varint(input)?;
+        read_valid_varint(input)?;
         for _ in 0..read_varint(input)? {
             read_array::<16>(input)?;
-            codec::skip_varint(input)?;
+            read_valid_varint(input)?;
         }
         Payload::from_parts(read_byte(input)?, bytes)
     }
@@ -75,8 +77,8 @@ impl<'a> Entry<'a> {
     /// Reads only the timestamp and the heads of bytes that [`Entry::parse`] accepts, in one pass.
     #[inline(always)]
     pub fn parse_ordering_fields(mut bytes: &'a [u8]) -> Result<(i64, Heads<'a>), DecodeError> {
-        let timestamp_ms = codec::decode_zigzag(read_varint(&mut bytes)?);
-        read_varint(&mut bytes)?;
+        let timestamp_ms = codec::decode_zigzag(read_valid_varint(&mut bytes)?);
+        read_valid_varint(&mut bytes)?;
         let remaining = read_varint(&mut bytes)? as usize;
         Ok((timestamp_ms, Heads { bytes, remaining }))
     }
@@ -122,10 +124,13 @@ pub struct Heads<'a> {
 impl Iterator for Heads<'_> {
     type Item = Head;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Head> {
         self.remaining = self.remaining.checked_sub(1)?;
-        read_head(&mut self.bytes).ok()
+        Some(Head {
+            log: LogId(read_array(&mut self.bytes).ok()?),
+            length: read_valid_varint(&mut self.bytes).ok()?,
+        })
     }
 
     fn size_hint(&self) -> (usize, Option<usize>) {

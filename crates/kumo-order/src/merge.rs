@@ -118,7 +118,10 @@ struct Cursor {
 /// Emits the entries of a segment one at a time, loading each log only as far as needed.
 pub(crate) struct Merger {
     cursors: Vec<Cursor>,
-    cursor_indexes: HashMap<LogId, u32>,
+    /// The cursor index and the [`LogRange::end`] of each log.
+    logs: HashMap<LogId, (u32, u64)>,
+    /// The heads of the entry that is being examined that extend past the segment.
+    outside_heads: Vec<Head>,
     /// The next entry of each log, unless it waits. Only the smallest is known to have its dependencies
     /// emitted: checking that last finds nearly all of them emitted, since they mostly have earlier timestamps.
     candidates: Tournament,
@@ -141,7 +144,10 @@ impl Merger {
         });
         let mut merger = Self {
             cursors: cursors.collect(),
-            cursor_indexes: ranges.iter().map(|range| range.log).zip(0..).collect(),
+            logs: (ranges.iter().zip(0..))
+                .map(|(range, index)| (range.log, (index, range.end)))
+                .collect(),
+            outside_heads: Vec::new(),
             candidates: Tournament::new(ranges.len()),
             emitted_byte_count: 0,
         };
@@ -225,35 +231,27 @@ impl Merger {
         cursor_index: usize,
         source: &mut S,
     ) -> Result<Option<SortKey>, S::Error> {
-        let range = self.cursors[cursor_index].range;
+        let cursor = &mut self.cursors[cursor_index];
+        let range = &cursor.range;
         if !(range.start..range.end).contains(&range.emitted) {
             return Ok(None);
         }
         let bytes = source.load_bytes(range.key, range.emitted)?;
         let fields = Entry::parse_ordering_fields(bytes);
         let (timestamp_ms, heads) = fields.expect("`Entries` holds valid entries only");
-        let byte_count = bytes.len() as u32;
-        let mut dependencies = std::mem::take(&mut self.cursors[cursor_index].dependencies);
-        let mut outside_heads = smallvec::SmallVec::<[Head; 4]>::new();
+        (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, bytes.len() as u32);
+        self.outside_heads.clear();
         for head in heads {
-            let Some(&target_index) = self.cursor_indexes.get(&head.log) else {
-                outside_heads.push(head);
-                continue;
-            };
-            let end = self.cursors[target_index as usize].range.end;
-            if head.length > end {
-                outside_heads.push(head);
+            let target = self.logs.get(&head.log);
+            if let Some(&(target_index, end)) = target {
+                (cursor.dependencies).push((target_index, head.length.min(end)));
             }
-            dependencies.push((target_index, head.length.min(end)));
+            if target.is_none_or(|&(_, end)| head.length > end) {
+                self.outside_heads.push(head);
+            }
         }
-        let cursor = &mut self.cursors[cursor_index];
-        (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, byte_count);
-        cursor.dependencies = dependencies;
-        let is_emitted = |head: &Head| source.is_emitted_outside(*head);
-        Ok(
-            (outside_heads.iter().all(is_emitted))
-                .then(|| SortKey::new(timestamp_ms, cursor_index)),
-        )
+        let is_ready = (self.outside_heads.iter()).all(|&head| source.is_emitted_outside(head));
+        Ok(is_ready.then(|| SortKey::new(timestamp_ms, cursor_index)))
     }
 
     /// Makes the smallest candidate wait for a dependency, until there is one that has none left.

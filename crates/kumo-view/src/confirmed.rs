@@ -15,7 +15,8 @@ use crate::{
     Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
     digest::EntryHash,
     execution::{
-        CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, Executor, OrderedBatch, RowChanges,
+        CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_DISTANCE,
+        RowChanges,
     },
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
@@ -179,15 +180,15 @@ impl ConfirmedView {
             executor.declare_slots(payloads, &mut declared);
         }
         let sorted = executor.table.load_new_slots(&base)?;
-        let mut slot_count = 0;
         for (offset, &item) in items.iter().enumerate() {
-            let slots = declared.iter_slots(offset..offset + 1);
-            for _ in 0..slots.len() {
-                executor
-                    .table
-                    .prefetch_values(slot_count, |index| declared.slots().get(index).copied());
-                slot_count += 1;
+            if offset % PREFETCH_DISTANCE == 0 {
+                let get_group = |number| {
+                    let start = offset + number * PREFETCH_DISTANCE;
+                    declared.get_slots(start..start + PREFETCH_DISTANCE)
+                };
+                executor.table.prefetch_groups(get_group(1), get_group(2));
             }
+            let slots = declared.iter_slots(offset);
             let (context, payload) = (batch.get_context(item), batch.get_payload(item));
             outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
             self.tracker

@@ -158,7 +158,7 @@ impl<'a> WriteGuard<'a> {
             index: self.first.index + self.outcomes.len() as u64,
             ..self.first
         };
-        let (declared, writer) = (self.declared.iter_slots(0..1), &self.writer);
+        let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let prepared = self.executor.prepare_operation(
             &Context { id, writer },
             operation,
@@ -169,7 +169,7 @@ impl<'a> WriteGuard<'a> {
             self.load_slots(prepared)?;
         }
         let payload = wrap_operation(prepared.as_deref().unwrap_or(operation));
-        let (declared, writer) = (self.declared.iter_slots(0..1), &self.writer);
+        let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let code =
             self.executor
                 .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;

@@ -32,24 +32,22 @@ impl DeclaredSlots {
         }
     }
 
-    /// The slots of the entries at `offsets`, which must not be empty.
+    /// The slots of the entries at `offsets`, which may extend past the last one.
     #[inline]
-    pub fn iter_slots(
-        &self,
-        offsets: Range<usize>,
-    ) -> impl ExactSizeIterator<Item = SlotId> + Clone {
-        let start = offsets
-            .start
-            .checked_sub(1)
-            .map_or(0, |previous| self.ends[previous]);
-        self.slots[start as usize..self.ends[offsets.end - 1] as usize]
-            .iter()
-            .copied()
+    pub fn get_slots(&self, offsets: Range<usize>) -> &[SlotId] {
+        let get_start = |offset: usize| match offset.checked_sub(1) {
+            Some(previous) => {
+                (self.ends.get(previous)).map_or(self.slots.len(), |&end| end as usize)
+            }
+            None => 0,
+        };
+        &self.slots[get_start(offsets.start)..get_start(offsets.end)]
     }
 
-    /// The slots of all entries.
-    pub fn slots(&self) -> &[SlotId] {
-        &self.slots
+    /// The slots of the entry at `offset`.
+    #[inline]
+    pub fn iter_slots(&self, offset: usize) -> impl ExactSizeIterator<Item = SlotId> {
+        self.get_slots(offset..offset + 1).iter().copied()
     }
 
     pub fn clear(&mut self) {
@@ -175,10 +173,10 @@ impl Executor {
     #[inline]
     fn begin_accesses(&mut self, declared: impl Iterator<Item = SlotId>) {
         self.accesses.clear();
-        for slot in declared {
-            let before = self.table.get_value(slot);
-            self.accesses.push(Access { slot, before });
-        }
+        self.accesses.extend(declared.map(|slot| Access {
+            slot,
+            before: self.table.get_value(slot),
+        }));
     }
 
     fn roll_back(&mut self) {

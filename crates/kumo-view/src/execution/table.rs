@@ -167,6 +167,16 @@ impl SlotTable {
         }
     }
 
+    /// Prefetches the values of the slots that are used `next`, and the states of those that are used `later`.
+    #[inline]
+    pub fn prefetch_groups(&self, next: &[SlotId], later: &[SlotId]) {
+        later
+            .iter()
+            .for_each(|&slot| self.prefetch_state(Some(slot)));
+        next.iter()
+            .for_each(|&slot| self.prefetch_value(self.get_value(slot)));
+    }
+
     /// Prefetches the contents of `value`.
     #[inline(always)]
     pub fn prefetch_value(&self, value: Value) {

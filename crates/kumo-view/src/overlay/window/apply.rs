@@ -44,7 +44,7 @@ impl Window {
             let payloads = missing.iter().map(|&item| batch.get_payload(item));
             self.executor.declare_slots(payloads, &mut declared);
             for (offset, item) in missing.iter().enumerate() {
-                let slots = declared.iter_slots(offset..offset + 1);
+                let slots = declared.iter_slots(offset);
                 self.push_record(get_log_index(item), batch, *item, slots);
             }
         }
