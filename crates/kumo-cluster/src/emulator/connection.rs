@@ -11,8 +11,8 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Network;
 use super::route::{MAX_CHUNK_SIZE, Route, SEGMENT_SIZE};
+use super::{Network, Permit};
 
 /// How far ahead of a bottleneck a connection queues. It hides late timers, so the link stays full.
 const QUEUE_DURATION: Duration = Duration::from_millis(20);
@@ -39,6 +39,7 @@ pub(super) fn create_socket(buffer_size: Option<usize>) -> io::Result<TcpSocket>
 pub(super) async fn forward_connection(
     network: Arc<Network>,
     mut client: TcpStream,
+    mut permit: Permit,
     source: usize,
     target: usize,
 ) -> io::Result<()> {
@@ -50,8 +51,16 @@ pub(super) async fn forward_connection(
         SockRef::from(&client).set_recv_buffer_size(buffer_size)?;
     }
     let mut early_bytes = Vec::new();
+    let open_connection = async {
+        emulate_handshake(&network, &outbound).await;
+        if let Permit::StalledDial(_) = permit {
+            let result = network.connection_permits.clone().acquire_owned().await;
+            permit = Permit::Connection(result.map_err(io::Error::other)?);
+        }
+        io::Result::Ok(())
+    };
     tokio::select! {
-        () = emulate_handshake(&network, &outbound) => {}
+        result = open_connection => result?,
         // The client gave up while its SYN would have been lost, so the target sees nothing.
         result = read_until_closed(&mut client, &mut early_bytes) => return result,
     }

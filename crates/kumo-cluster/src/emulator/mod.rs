@@ -21,7 +21,7 @@ use anyhow::Context;
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use profile::{LinkArgs, LinkOverride, LinkProfile, LinkShape, ProfileName};
@@ -167,6 +167,15 @@ struct NodeCounters {
     over_uplink: AtomicU64,
 }
 
+/// The open files that an accepted connection may use.
+#[expect(dead_code, reason = "a permit is only held")]
+enum Permit {
+    /// One, until the partition ends.
+    StalledDial(OwnedSemaphorePermit),
+    /// Two.
+    Connection(OwnedSemaphorePermit),
+}
+
 struct Network {
     nodes: Vec<Endpoint>,
     sources: HashMap<IpAddr, usize>,
@@ -174,6 +183,8 @@ struct Network {
     uplinks: BTreeMap<String, Uplink>,
     counters: Vec<NodeCounters>,
     connection_permits: Arc<Semaphore>,
+    /// For dials into a partition. A real network keeps no state for them, so they must not delay others.
+    stalled_dial_permits: Arc<Semaphore>,
     conditions: watch::Sender<Conditions>,
     /// The side of each node at the last call of `disconnect_partitioned`.
     disconnections: watch::Sender<Vec<usize>>,
@@ -193,11 +204,13 @@ impl Network {
         };
         let local_nodes = nodes.iter().enumerate().filter(|(_, node)| node.is_local);
         let side_indexes = vec![0; nodes.len()];
+        let connection_limit = compute_connection_limit(nodes.len());
         Network {
             sources: local_nodes
                 .map(|(index, node)| (node.listen_address.ip(), index))
                 .collect(),
-            connection_permits: Arc::new(Semaphore::new(compute_connection_limit(nodes.len()))),
+            connection_permits: Arc::new(Semaphore::new(connection_limit)),
+            stalled_dial_permits: Arc::new(Semaphore::new(connection_limit / 2)),
             profile,
             uplinks: nodes.iter().filter_map(create_uplink).collect(),
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
@@ -264,6 +277,20 @@ impl Network {
         }
     }
 
+    /// Returns the permit for a new connection, or `None` if too many dials are stalled.
+    async fn admit_connection(&self, source: usize, target: usize) -> Option<Permit> {
+        let is_partitioned = {
+            let side_indexes = &self.conditions.borrow().side_indexes;
+            side_indexes[source] != side_indexes[target]
+        };
+        if is_partitioned {
+            let permit = self.stalled_dial_permits.clone().try_acquire_owned();
+            return permit.ok().map(Permit::StalledDial);
+        }
+        let permit = self.connection_permits.clone().acquire_owned().await;
+        permit.ok().map(Permit::Connection)
+    }
+
     async fn wait_until_disconnected(&self, route: &Route) {
         let mut receiver = self.disconnections.subscribe();
         while receiver.changed().await.is_ok() {
@@ -286,35 +313,31 @@ impl Network {
     }
 }
 
-/// Returns how many connections fit into the limit on open files, next to the listeners and the HTTP
-/// connections of `node_count` nodes.
+/// Returns how many connections fit into the limit on open files, next to half as many stalled dials
+/// and the listeners and HTTP connections of `node_count` nodes.
 fn compute_connection_limit(node_count: usize) -> usize {
     let file_limit = getrlimit(Resource::Nofile)
         .current
         .unwrap_or(u64::MAX)
         .min(1 << 24) as usize;
     let reserved_count = (RESERVED_FILES_PER_NODE * node_count).min(file_limit / 2);
-    (file_limit - reserved_count) * 15 / 16 / 2
+    (file_limit - reserved_count) * 15 / 16 * 2 / 5
 }
 
 /// Connections from an address that belongs to no node are closed. Past the connection limit, new
-/// ones wait in the listener's backlog.
+/// ones wait in the listener's backlog. Past the limit on stalled dials, further ones are closed.
 async fn accept_connections(network: Arc<Network>, listener: TcpListener, target: usize) {
     loop {
         match listener.accept().await {
             Ok((client, address)) => {
-                if let Some(&source) = network.sources.get(&address.ip()) {
-                    let Ok(permit) = network.connection_permits.clone().acquire_owned().await
-                    else {
-                        return;
-                    };
-                    let forward =
-                        connection::forward_connection(network.clone(), client, source, target);
-                    tokio::spawn(async move {
-                        // An error only means that one end has gone.
-                        let _ = forward.await;
-                        drop(permit);
-                    });
+                if let Some(&source) = network.sources.get(&address.ip())
+                    && let Some(permit) = network.admit_connection(source, target).await
+                {
+                    // An error only means that one end has gone.
+                    let network = network.clone();
+                    tokio::spawn(connection::forward_connection(
+                        network, client, permit, source, target,
+                    ));
                 }
             }
             Err(error) => {

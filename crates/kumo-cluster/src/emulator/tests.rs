@@ -99,6 +99,23 @@ async fn partition_stalls_bytes_and_closes_until_the_heal() {
 }
 
 #[tokio::test]
+async fn stalled_dials_have_their_own_limit_and_delay_no_other_connection() {
+    let fixture = Fixture::start("rtt_ms=0").await;
+    let network = &fixture.emulator.network;
+    for permits in [&network.connection_permits, &network.stalled_dial_permits] {
+        permits.forget_permits(permits.available_permits() - 1);
+    }
+    fixture.emulator.set_partition(&[vec![1]]);
+    let mut stalled = fixture.dial_hub(1).await;
+    stalled.write_u8(1).await.unwrap();
+    assert_eq!(read_all(fixture.dial_hub(1).await).await, b"");
+    drop(fixture.connect_to_hub(2).await);
+    fixture.emulator.set_partition(&[]);
+    let (mut hub, _) = fixture.hub_listener.accept().await.unwrap();
+    assert_eq!(hub.read_u8().await.unwrap(), 1);
+}
+
+#[tokio::test]
 async fn partition_stalls_new_connections_of_other_sides_only() {
     let fixture = Fixture::start("rtt_ms=0").await;
     fixture.emulator.set_partition(&[vec![1]]);
