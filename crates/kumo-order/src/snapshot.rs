@@ -174,31 +174,42 @@ impl TailSnapshot {
         self.chain.confirmed_length() + counts.sum::<u64>()
     }
 
-    /// Returns this snapshot with the checkpoints of a `later` one, but none of its other new entries.
+    /// The number of held entries that `chain`, which is not behind this snapshot's, does not confirm.
+    pub fn count_entries_after(&self, chain: &ChainState) -> u64 {
+        let tails = self.iter_tails();
+        let tails = tails.filter(|tail| tail.lengths.held > tail.lengths.confirmed);
+        tails
+            .map(|tail| (tail.lengths.held).saturating_sub(chain.get_log_length(&tail.id)))
+            .sum()
+    }
+
+    /// Returns this snapshot with the checkpoints of `chain`, but no other new entries. `chain` is that of a
+    /// `later` snapshot, or one between the two.
     ///
     /// There is none if membership or a held entry changed in between.
-    pub fn with_checkpoints_of(&self, later: &Self) -> Option<Self> {
+    pub fn with_checkpoints(&self, chain: &ChainState, later: &Self) -> Option<Self> {
         if !self.is_of_same_graph(later)
             || self.generation != later.generation
-            || self.chain.last_effect_count() != later.chain.last_effect_count()
+            || self.chain.last_effect_count() != chain.last_effect_count()
         {
             return None;
         }
         let mut next = self.clone();
-        next.chain = later.chain.clone();
-        for serial in self.anchors.serials() {
-            if later.anchors.get(serial).is_none() && next.anchors.get(serial).is_some() {
-                next.anchors.remove(serial);
-            }
-        }
+        next.chain = chain.clone();
         for tail in self.iter_tails() {
-            let state = later.chain.logs().get(&tail.id);
+            let state = chain.logs().get(&tail.id);
             if let Some(state) = state.filter(|state| state.length > tail.lengths.confirmed) {
                 let tail = next.get_tail_mut(tail.slot);
                 tail.raise_confirmed_length(state.length, state.hash);
                 if tail.lengths.held == state.length && tail.lengths.stored == state.length {
                     tail.runs = RunIndex::default();
                 }
+            }
+        }
+        for serial in self.anchors.serials() {
+            let node = self.anchors.get(serial);
+            if node.is_some_and(|node| node.id.index < next.get_tail(node.slot).lengths.confirmed) {
+                next.anchors.remove(serial);
             }
         }
         Some(next)

@@ -140,6 +140,12 @@ impl ViewReader {
         Ok(self.get_receipts(id.log, indexes)?.pop())
     }
 
+    /// Whether the receipt of `id` may take tens of milliseconds, because the entry is in an anchored or
+    /// spilled part of the unconfirmed tail. Other receipts take microseconds.
+    pub fn is_receipt_slow(&self, id: EntryId) -> bool {
+        self.published.base.order.is_search_slow(id)
+    }
+
     /// The receipts of the entries of `log` in `indexes`, up to the log's length in this view.
     pub fn get_receipts(&self, log: LogId, indexes: Range<u64>) -> Result<Vec<Receipt>, ViewError> {
         let items = self.read_outcomes(log, indexes.clone())?;

@@ -292,7 +292,9 @@ pub async fn post_operations(
         route.wait.map(|_| read.timeout()),
     )
     .await?;
-    let cost = Cost::heavy_if(saved.entry_count > MAX_LIGHT_RECEIPT_COUNT);
+    let cost = Cost::heavy_if(
+        saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
+    );
     let mut response = match is_ndjson {
         true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await?,
         false => {
@@ -373,7 +375,8 @@ pub async fn get_receipt(
             })
             .await?;
     }
-    respond_from_view(reader, Cost::Light, move |reader| {
+    let cost = Cost::heavy_if(reader.is_receipt_slow(id));
+    respond_from_view(reader, cost, move |reader| {
         read_receipt(reader, id).map(Receipt::from)
     })
     .await

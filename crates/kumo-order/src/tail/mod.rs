@@ -19,7 +19,7 @@ pub use mark::OrderMark;
 pub use reader::{OrderReader, OrderedEntries, OrderedId};
 pub use tracker::OrderTracker;
 
-use crate::{LoadError, TailSnapshot};
+use crate::{LoadError, TailSnapshot, log_tail::LogTail};
 use item_list::ItemList;
 use segments::SegmentList;
 
@@ -61,12 +61,17 @@ impl TailOrder {
         OrderReader::new(self, position)
     }
 
+    /// Whether [`find_position`](Self::find_position) may order a segment or decode a block, which can take
+    /// tens of milliseconds.
+    pub fn is_search_slow(&self, id: EntryId) -> bool {
+        self.find_log_with(id).is_some_and(|tail| {
+            id.index < tail.lengths.anchored || tail.get_run(id.index).1.batch.is_spilled()
+        })
+    }
+
     /// The position of the entry `id`, if it is held and unconfirmed.
     pub fn find_position(&self, id: EntryId) -> Result<Option<u64>, LoadError> {
-        let tail = self.snapshot.find_tail(&id.log);
-        let Some(tail) =
-            tail.filter(|tail| (tail.lengths.confirmed..tail.lengths.held).contains(&id.index))
-        else {
+        let Some(tail) = self.find_log_with(id) else {
             return Ok(None);
         };
         let (start, items) = if id.index >= tail.lengths.anchored {
@@ -83,5 +88,11 @@ impl TailOrder {
             timestamp_ms: slice.entries.get(0).timestamp_ms,
         };
         Ok(items.find_offset(item).map(|offset| start + offset))
+    }
+
+    /// The log of the entry `id`, if that is held and unconfirmed.
+    fn find_log_with(&self, id: EntryId) -> Option<&LogTail> {
+        let tail = self.snapshot.find_tail(&id.log);
+        tail.filter(|tail| (tail.lengths.confirmed..tail.lengths.held).contains(&id.index))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A round works towards one target: it applies the new checkpoints, reorders the overlay, applies the
 //! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
-//! round are coalesced into the next one.
+//! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
 mod activity;
 mod confirm;

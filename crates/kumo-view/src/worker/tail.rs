@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Event, ViewError,
     overlay::OutcomeChanges,
-    published::{Published, WorkerView},
+    published::{LocalWrite, Published, WorkerView},
 };
 
 /// Unconfirmed entries are read and applied in batches of this size.
@@ -35,17 +35,29 @@ impl ViewWorker {
             self.pacing.record_late_entries();
         }
         self.get_round().phase = Phase::Deferred;
-        self.check_deferral(now)
+        // A deferred round may be followed at once by one for more checkpoints.
+        self.check_deferral(now).map(|_| Step::Busy)
     }
 
     /// Starts applying the tail, unless the reorder should wait for more late entries.
     pub(super) fn check_deferral(&mut self, now: Duration) -> Result<Step, ViewError> {
         let length = self.get_order().length();
-        if !self.pacing.is_due(now, length - self.overlay.end(), length) {
+        if !self.pacing.is_due(now, self.count_undone_entries(), length) {
             return self.run_maintenance(now, self.pacing.deadline());
         }
         self.get_round().phase = Phase::Apply;
         self.advance_tail(now)
+    }
+
+    /// An estimate of the published entries that are neither confirmed nor in the overlay. It is 0 if there
+    /// are few, and lower if the overlay has unpublished entries.
+    fn count_undone_entries(&self) -> u64 {
+        let order = self.get_order();
+        let is_deep = order.length() - self.overlay.end() > SHALLOW_ENTRY_COUNT;
+        let published = self.shared.get_published().filter(|_| is_deep);
+        let chain = order.snapshot().chain();
+        let unconfirmed_count = published.map_or(0, |view| view.tail.count_entries_after(chain));
+        unconfirmed_count.saturating_sub(self.overlay.end() - order.confirmed_length())
     }
 
     /// Applies the next unconfirmed entries, and publishes once there are no more.
@@ -152,46 +164,66 @@ impl ViewWorker {
     }
 
     /// Publishes the overlay, after adding the local writes that the round's target lacks.
+    ///
+    /// Local writes wait only while the view is replaced, unless they keep overtaking the worker.
     fn publish_view(&mut self, now: Duration) -> Result<(), ViewError> {
         let shared = self.shared.clone();
-        let mut held_lock = None;
+        let (mut held_lock, mut compared_count) = (None, 0);
+        let mut previous = shared.get_published();
         for attempt in 1.. {
+            // Spilling waits for the disk, so it is not done while local writes wait.
+            let may_spill = held_lock.is_none() && self.maintenance.can_write(now);
+            self.apply_local_writes(previous.as_deref(), may_spill, now)?;
             let next = self.build_published();
+            if let Some(previous) = &previous {
+                // A write depends on the earlier ones, so it moves none of them.
+                let writes = previous.local_writes.iter().skip(compared_count);
+                compare_local_writes(writes, &next, self.overlay.changes_mut())?;
+                compared_count = previous.local_writes.len();
+            }
             let lock = held_lock.take().unwrap_or_else(|| shared.write_lock.lock());
-            let previous = shared.get_published();
-            let round = self.get_round();
-            let writes = previous
-                .as_ref()
-                .map(|view| view.local_writes.skip(round.local_write_count));
-            let writes = writes.unwrap_or_default();
-            if writes.is_empty() || !shared.is_supported(next.chain()) {
-                let events = self.list_events(previous.as_deref(), &next)?;
-                let (length, confirmed_length) =
-                    (next.digest.length, next.base.point.digest.length);
-                self.pacing
-                    .record_publication(now, length, length - confirmed_length);
-                self.status.last_error = None;
-                self.share_status();
-                shared.publish(next, events);
-                drop(lock);
+            previous = shared.get_published();
+            if previous.as_ref().map_or(0, |view| view.local_writes.len()) == compared_count {
+                self.replace_published(previous.as_deref(), next);
                 break;
             }
             held_lock = Some(lock).filter(|_| attempt >= MAX_UNLOCKED_ATTEMPTS);
-            for write in &writes {
-                round.target = round.target.with_local(write.header, &write.slice);
-            }
-            round.local_write_count += writes.len();
-            self.update_order()?;
-            // Spilling waits for the disk, so it is not done while local writes wait.
-            self.apply_tail(
-                u64::MAX,
-                held_lock.is_none() && self.maintenance.can_write(now),
-                now,
-            )?;
         }
         self.round = None;
         shared.notify_listener();
         Ok(())
+    }
+
+    /// Adds the local writes of `published` that the round's target lacks, to it and to the overlay.
+    fn apply_local_writes(
+        &mut self,
+        published: Option<&Published>,
+        may_spill: bool,
+        now: Duration,
+    ) -> Result<(), ViewError> {
+        let round = self.round.as_mut().expect("a round is in progress");
+        let writes = published.map(|view| view.local_writes.skip(round.local_write_count));
+        let writes = writes.unwrap_or_default();
+        if writes.is_empty() || !self.shared.is_supported(round.target.chain()) {
+            return Ok(());
+        }
+        for write in &writes {
+            round.target = round.target.with_local(write.header, &write.slice);
+        }
+        round.local_write_count += writes.len();
+        self.update_order()?;
+        self.apply_tail(u64::MAX, may_spill, now).map(drop)
+    }
+
+    /// The caller holds the write lock.
+    fn replace_published(&mut self, previous: Option<&Published>, next: Published) {
+        let events = self.list_events(previous, &next);
+        let length = next.digest.length;
+        self.pacing
+            .record_publication(length, length - next.base.point.digest.length);
+        self.status.last_error = None;
+        self.share_status();
+        self.shared.publish(next, events);
     }
 
     fn build_published(&mut self) -> Published {
@@ -214,16 +246,11 @@ impl ViewWorker {
         }
     }
 
-    fn list_events(
-        &mut self,
-        previous: Option<&Published>,
-        next: &Published,
-    ) -> Result<Vec<Event>, ViewError> {
-        let mut changes = std::mem::take(self.overlay.changes_mut());
+    fn list_events(&mut self, previous: Option<&Published>, next: &Published) -> Vec<Event> {
+        let changes = std::mem::take(self.overlay.changes_mut());
         let Some(previous) = previous else {
-            return Ok(Vec::new());
+            return Vec::new();
         };
-        compare_local_writes(previous, next, &mut changes)?;
         let mut events = Vec::new();
         if let Some(position) = changes
             .first_undone
@@ -248,7 +275,7 @@ impl ViewWorker {
             next.base.point.digest.length,
         );
         events.extend((start < end).then_some(Event::Confirmed { start, end }));
-        Ok(events)
+        events
     }
 
     fn get_round(&mut self) -> &mut Round {
@@ -263,13 +290,13 @@ impl ViewWorker {
     }
 }
 
-/// Records where the local writes of `previous` have another position or outcome in `next`.
-fn compare_local_writes(
-    previous: &Published,
+/// Records where local `writes` have another position or outcome in `next`.
+fn compare_local_writes<'a>(
+    writes: impl Iterator<Item = &'a LocalWrite>,
     next: &Published,
     changes: &mut OutcomeChanges,
 ) -> Result<(), ViewError> {
-    for write in &previous.local_writes {
+    for write in writes {
         let slice = &write.slice;
         let items = next.locate_entries(slice.log, slice.start..slice.end())?;
         for (offset, &outcome) in write.outcomes.iter().enumerate() {

@@ -22,6 +22,9 @@ const MAX_JUMP_DELAY: Duration = Duration::from_secs(20);
 /// This many confirmed entries never wait for more.
 const FULL_BATCH_ENTRIES: u64 = 65_536;
 
+/// One round confirms the entries of at most this many steps, or one checkpoint.
+const MAX_ROUND_STEPS: u64 = 2;
+
 /// Unconfirmed entries that the node holds, and that the view does not have yet.
 #[derive(Clone, Copy)]
 pub(super) struct Withholding {
@@ -102,6 +105,12 @@ impl ViewWorker {
         drop(inbox);
 
         let previous = self.withholding.take();
+        if let Some(round) =
+            (published.as_deref()).and_then(|view| self.plan_partial_round(view, &target))
+        {
+            self.round = Some(round);
+            return;
+        }
         let base = published.as_deref().filter(|_| may_withhold);
         if let Some((partial, withholding)) =
             base.and_then(|base| withhold_entries(base, &target, previous, (min_count, delay), now))
@@ -124,6 +133,34 @@ impl ViewWorker {
             local_write_count: published.map_or(0, |view| view.local_writes.len()),
             phase: Phase::Confirm,
         });
+    }
+
+    /// Returns a round for the first checkpoints of `target` if it has too many for one, so that a view that
+    /// lags publishes its progress. The round adds no unconfirmed entry.
+    fn plan_partial_round(&self, published: &Published, target: &TailSnapshot) -> Option<Round> {
+        let (base, local_write_count) = match &self.round {
+            Some(round) => (&round.target, round.local_write_count),
+            None => (&published.tail, published.local_writes.len()),
+        };
+        let point = self.confirmed.point();
+        let end = point.digest.length.max(base.chain().confirmed_length())
+            + MAX_ROUND_STEPS * self.config.step_entry_count as u64;
+        if end >= target.chain().confirmed_length() {
+            return None;
+        }
+        // The whole round reports a history that cannot be read.
+        let history = &self.shared.history;
+        let min_count = point.checkpoint_count.max(base.chain().checkpoint_count()) + 1;
+        let checkpoint_count = history.find_checkpoint(end).ok()??.max(min_count);
+        if checkpoint_count >= target.chain().checkpoint_count() {
+            return None;
+        }
+        let chain = history.load_chain(checkpoint_count).ok()?;
+        Some(Round {
+            target: base.with_checkpoints(&chain, target)?,
+            local_write_count,
+            phase: Phase::Confirm,
+        })
     }
 
     /// While a reorder waits, new unconfirmed entries are ordered only at each deadline.
@@ -177,7 +214,7 @@ fn withhold_entries(
         deadline,
         restart_length: confirmed_length + min_count,
     });
-    let partial = published.tail.with_checkpoints_of(target)?;
+    let partial = published.tail.with_checkpoints(target.chain(), target)?;
     let is_large = length >= partial.count_entries() + min_count;
     (is_large && now < withholding.deadline).then_some((partial, withholding))
 }

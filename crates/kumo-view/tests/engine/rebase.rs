@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_view::{RebaseStrategy, ViewConfig, ViewKind};
+use kumo_view::{RebaseStrategy, Step, ViewConfig, ViewKind};
 
 use crate::{
     application::{ADD, TAKE},
@@ -98,7 +98,7 @@ fn a_stream_of_late_batches_costs_at_most_three_applies_per_entry() {
 
 #[test]
 fn thirty_late_backlogs_up_to_seconds_apart_cost_at_most_three_applies_per_entry() {
-    for interval_ms in [200, 1000, 3000] {
+    for interval_ms in [200, 1000, 3000, 6000] {
         let mut world = World::new(ViewConfig::default());
         world.append_operations(2, 0, &generate_operations(10_000));
         world.run_until_published();
@@ -183,6 +183,69 @@ fn the_lighter_side_of_a_heal_replays_its_spilled_tail_behind_the_other() {
     }
     check_converged(&mut world);
     assert!(count_applied(&world) <= 3 * 15_002);
+}
+
+/// Confirms the order of `side` in checkpoints of 500 entries, and then sets one target. Returns the confirmed
+/// length of each view that is published, with a local write after each.
+fn list_published_lengths(world: &mut World, side: usize) -> Vec<u64> {
+    while world.confirm_entries(side, 500) {}
+    world.set_target();
+    let mut lengths = vec![0];
+    while lengths.last() != Some(&world.chain().confirmed_length()) {
+        if let Step::Idle { deadline } = world.worker.step(world.now) {
+            world.now = deadline.unwrap();
+        }
+        let length = world.read(ViewKind::Latest).confirmed_length();
+        if lengths.last() != Some(&length) {
+            lengths.push(length);
+            world.write_locally(30_000, &[[ADD, 1, 1]]).unwrap();
+        }
+    }
+    lengths
+}
+
+#[test]
+fn a_lagging_view_publishes_its_progress_and_executes_nothing_again() {
+    let mut world = World::new(create_spilling_config());
+    for timestamp_ms in [0, 5000] {
+        world.append_operations(2, timestamp_ms, &generate_operations(4999));
+        world.append_anchor(NEAR, timestamp_ms);
+    }
+    world.run_until_published();
+    let lengths = list_published_lengths(&mut world, NEAR);
+    assert_eq!(lengths, [0, 2000, 4000, 6000, 8000, 10_000]);
+    check_converged(&mut world);
+    assert_eq!(count_applied(&world), 10_005);
+}
+
+#[test]
+fn the_lighter_side_of_a_heal_publishes_once_checkpoints_have_paid_for_its_tail() {
+    let mut world = World::new(create_spilling_config());
+    world.append_operations(2, 0, &generate_operations(3000));
+    world.append_anchor(NEAR, 3000);
+    world.append_operations(3, 0, &generate_operations(20_000));
+    world.append_anchor(FAR, 20_000);
+    world.run_until_published();
+    let lengths = list_published_lengths(&mut world, FAR);
+    let max_step = lengths.windows(2).map(|pair| pair[1] - pair[0]).max();
+    assert!(max_step <= Some(2 * 3000 + 2000), "{lengths:?}");
+    check_converged(&mut world);
+    assert!(count_applied(&world) <= 3 * 23_002);
+}
+
+#[test]
+fn only_the_receipts_of_anchored_entries_are_slow() {
+    let mut world = World::new(ViewConfig::default());
+    let confirmed = world.append_operations(2, 0, &generate_operations(1));
+    world.confirm_everything();
+    let anchored = world.append_operations(2, 1, &generate_operations(1));
+    world.append_anchor(NEAR, 2);
+    let loose = world.append_operations(2, 3, &generate_operations(1));
+    world.run_until_published();
+    let (local, _) = world.write_locally(4, &[[ADD, 1, 1]]).unwrap();
+    let reader = world.read(ViewKind::Latest);
+    let actual = [confirmed, anchored, loose, local].map(|id| reader.is_receipt_slow(id));
+    assert_eq!(actual, [false, true, false, false]);
 }
 
 #[test]

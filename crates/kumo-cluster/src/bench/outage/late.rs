@@ -30,7 +30,8 @@ pub struct LateArgs {
     /// Trials of each kind. Each has its own device, whose writes precede everything before.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=30))]
     trials: u8,
-    /// Seconds before each trial. Below 5, the view takes them for a stream, and waits for more.
+    /// Seconds before each trial. Once the tail's credit for reorders is spent, trials less than 20 s
+    /// apart count as a stream, and wait for more.
     #[arg(long, default_value_t = 6)]
     interval_seconds: u16,
     #[command(flatten)]
