@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
 use serde::Deserialize;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, interval};
 
@@ -21,6 +21,9 @@ use crate::verify::SavedOperations;
 use crate::workload::StandardWorkload;
 
 const READ_INTERVAL: Duration = Duration::from_millis(10);
+/// The most writes that wait for their confirmation in a request. A node refuses its 4,097th request, which
+/// an outage of a few minutes would reach.
+const MAX_CONFIRMATION_REQUESTS: usize = 3072;
 
 /// What a latency was measured for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +132,7 @@ async fn run_probes(
     let mut read_timer = interval(READ_INTERVAL);
     let (mut generator, mut streams, mut tasks) =
         (ChaCha8Rng::seed_from_u64(0), HashMap::new(), JoinSet::new());
+    let permits = Arc::new(Semaphore::new(MAX_CONFIRMATION_REQUESTS));
     while let Some(&node) = config.nodes.choose(&mut generator) {
         let client = cluster.get_client(node).clone();
         tokio::select! {
@@ -136,7 +140,7 @@ async fn run_probes(
             _ = write_timer.tick(), if config.write_rate > 0 => {
                 let stream = streams.entry(node).or_insert_with(|| config.workload.generate_live(node));
                 let operation = stream.next().unwrap_or_default();
-                tasks.spawn(probe_write(client, node, operation, config.saved.clone()));
+                tasks.spawn(probe_write(client, node, operation, config.saved.clone(), permits.clone()));
             }
             _ = read_timer.tick() => {
                 tasks.spawn(probe_read(client, node, stock_keys.choose(&mut generator).cloned()));
@@ -174,10 +178,12 @@ async fn probe_write(
     node: usize,
     operation: String,
     saved: SavedOperations,
+    confirmation_permits: Arc<Semaphore>,
 ) -> anyhow::Result<Vec<Measurement>> {
     let start = Instant::now();
     let receipt = write_with_retry(&client, &operation, &saved).await?;
     let write = Measurement::finish(ProbeKind::Write, node, start);
+    let _permit = confirmation_permits.acquire().await?;
     client.wait_for_confirmation(&receipt.id).await?;
     Ok(vec![
         write,
