@@ -2,6 +2,7 @@
 
 use kumo_log::{EntryId, Payload, PublicKey};
 use kumo_order::{EntryLocation, LogSlot, OrderedId, TailSnapshot};
+use prefetch_index::prefetch_index;
 
 use super::{Record, Version, Window};
 use crate::{
@@ -179,19 +180,22 @@ impl Window {
     }
 
     /// Counts the next record of each log in `order` as applied, copies it to `records` with its offset in
-    /// the log, and loads its first slot into the cache.
+    /// the log, and loads its slots into the cache.
     #[inline]
     fn take_next_records(&mut self, order: &[u32], records: &mut Vec<(usize, Record)>) {
         records.clear();
         records.extend(order.iter().map(|&log_index| {
             let log = &mut self.logs[log_index as usize];
             log.applied_count += 1;
-            (log.applied_count - 1, log.records[log.applied_count - 1])
+            let record = log.records[log.applied_count - 1];
+            prefetch_index(&self.versions, record.first_version as usize);
+            (log.applied_count - 1, record)
         }));
-        let versions = records
-            .iter()
-            .filter_map(|(_, record)| self.versions.get(record.first_version as usize));
-        versions.for_each(|version| self.executor.table.prefetch_state(Some(version.slot)));
+        for (_, record) in records {
+            for version in &self.versions[record.get_version_range()] {
+                self.executor.table.prefetch_state(Some(version.slot));
+            }
+        }
     }
 
     /// Whether each slot of `record` has the value that it had at the last execution.
