@@ -353,3 +353,104 @@ pub(crate) fn complete_pack<'a>(
         .then_some(pack.bytes)
         .ok_or(IntakeError::Incomplete(checkpoint.index))
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    };
+
+    use kumo_chain::LogUpdate;
+    use kumo_log::{Hash, batch::Batch};
+    use kumo_order::{BatchId, BatchLoader};
+
+    use super::*;
+    use crate::test_support::{STOLEN, append_run, create_graph, open_log};
+
+    fn create_checkpoint(index: u64, logs: Vec<LogUpdate>) -> Checkpoint {
+        Checkpoint {
+            index,
+            parent: Hash::default(),
+            confirmed_length: 0,
+            logs,
+            inner_cuts: Vec::new(),
+            pack_hash: Hash::default(),
+            effects: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn the_memory_of_waiting_checkpoints_follows_those_that_are_dropped() {
+        let mut chain = UncertifiedChain::default();
+        for index in 10..20 {
+            chain.push(create_checkpoint(index, Vec::new()).into(), "pack".into());
+        }
+        for (start, end, expected) in [(0, 30, 10..20), (12, 18, 12..18), (16, 14, 0..0)] {
+            chain.retain_range(start..end);
+            assert!(
+                chain
+                    .iter()
+                    .map(|checkpoint| checkpoint.index)
+                    .eq(expected.clone())
+            );
+            assert_eq!(
+                chain.memory_bytes,
+                expected.count() * (RECORD_OVERHEAD_BYTES + 4)
+            );
+        }
+    }
+
+    struct CountingLoader(Bytes, Arc<AtomicUsize>);
+
+    impl BatchLoader for CountingLoader {
+        fn load(&self) -> std::io::Result<Bytes> {
+            self.1.fetch_add(1, Ordering::Relaxed);
+            Ok(self.0.clone())
+        }
+    }
+
+    #[test]
+    fn a_partial_pack_that_names_more_than_a_pack_loads_no_stored_entry() {
+        let (mut graph, load_count) = (create_graph(), Arc::<AtomicUsize>::default());
+        let mut log = open_log(&graph, STOLEN, 0);
+        let runs: Vec<_> = (0..20)
+            .map(|_| append_run(&mut log, &[], &vec![0; 1_000_000]))
+            .collect();
+        for (id, run) in (0..).zip(&runs) {
+            graph
+                .insert(Batch::encode(vec![run.clone()]), BatchId(id))
+                .unwrap();
+        }
+        while let Some(plan) = graph.plan_spill(0) {
+            let block = plan.encode();
+            let loader = CountingLoader(block.bytes.clone(), load_count.clone());
+            graph.finish_spill(&block, Arc::new(loader));
+        }
+        let complete_prefix = |length, pack_hash| {
+            let update = LogUpdate {
+                log: log.head().log,
+                length,
+                hash: Hash::default(),
+                header: None,
+            };
+            let checkpoint = Checkpoint {
+                pack_hash,
+                ..create_checkpoint(0, vec![update])
+            };
+            complete_pack(
+                &graph.snapshot(),
+                [].iter(),
+                &checkpoint,
+                &pack::encode(&[]).bytes,
+            )
+            .ok()
+        };
+        assert_eq!(complete_prefix(20, Hash::default()), None);
+        assert_eq!(load_count.load(Ordering::Relaxed), 0);
+
+        let expected = pack::encode(&[kumo_log::Run::concatenate(&runs[..16]).slice]);
+        assert_eq!(complete_prefix(16, expected.hash), Some(expected.bytes));
+        assert_ne!(load_count.load(Ordering::Relaxed), 0);
+    }
+}

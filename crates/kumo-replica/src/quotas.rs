@@ -119,7 +119,9 @@ mod tests {
     use kumo_order::BatchId;
 
     use super::*;
-    use crate::test_support::{HONEST, STOLEN, create_graph, get_keypair, write_first_run};
+    use crate::test_support::{
+        HONEST, STOLEN, append_run, create_graph, get_keypair, open_log, write_first_run,
+    };
 
     #[test]
     fn new_logs_are_limited_to_a_burst_and_then_to_a_rate() {
@@ -176,6 +178,42 @@ mod tests {
             .unwrap();
         let selection = Quotas::default().select_runs(Duration::ZERO, &graph, &[fork; 3]);
         assert_eq!(selection, [false, false, true]);
+    }
+
+    #[test]
+    fn a_fork_is_detected_wherever_the_branches_diverge_and_end() {
+        for (common_count, run_count) in
+            (0..3).flat_map(|common| (common + 1..6).map(move |count| (common, count)))
+        {
+            let mut graph = create_graph();
+            let write_branch = |count, bytes: &[u8]| -> Vec<Run> {
+                let mut log = open_log(&graph, STOLEN, 0);
+                let get_bytes = |index| {
+                    if index < common_count {
+                        b"common"
+                    } else {
+                        bytes
+                    }
+                };
+                (0..count)
+                    .map(|index| append_run(&mut log, &[], get_bytes(index)))
+                    .collect()
+            };
+            let (stored, mut fork) = (write_branch(3, b"stored"), write_branch(run_count, b"fork"));
+            graph.insert(Batch::encode(stored), BatchId(0)).unwrap();
+            let directory: Vec<_> = fork.iter().map(RunInfo::from).collect();
+            let mut selection = Quotas::default()
+                .select_runs(Duration::ZERO, &graph, &directory)
+                .into_iter();
+            fork.retain(|_| selection.next().unwrap());
+            let insertion = graph.insert(Batch::encode(fork), BatchId(1)).unwrap();
+            // The run that continues the stored length contradicts it too, and replaces the earlier evidence.
+            let evidence_end = insertion.forks.last().map(|run| run.slice.end());
+            assert_eq!(
+                (evidence_end, insertion.stored),
+                (Some(run_count.min(4)), Vec::new())
+            );
+        }
     }
 
     #[test]

@@ -27,7 +27,17 @@ pub fn create_graph() -> Graph {
     Graph::new(&ChainState::new(genesis).unwrap())
 }
 
+pub fn open_log(graph: &Graph, seed: u8, nonce: u64) -> LogWriter {
+    let nonce = u128::from(nonce).to_le_bytes();
+    LogWriter::new(get_keypair(seed), *graph.chain().database(), nonce)
+}
+
 pub fn write_first_run(graph: &Graph, seed: u8, nonce: u64, heads: &[Head], bytes: &[u8]) -> Run {
+    append_run(&mut open_log(graph, seed, nonce), heads, bytes)
+}
+
+/// Appends one operation.
+pub fn append_run(log: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> Run {
     let mut builder = EntriesBuilder::default();
     let payload = Payload::Operation {
         bytes,
@@ -39,8 +49,5 @@ pub fn write_first_run(graph: &Graph, seed: u8, nonce: u64, heads: &[Head], byte
         heads,
         payload,
     });
-    let nonce = u128::from(nonce).to_le_bytes();
-    LogWriter::new(get_keypair(seed), *graph.chain().database(), nonce)
-        .append(&builder.finish())
-        .remove(0)
+    log.append(&builder.finish()).remove(0)
 }

@@ -1,9 +1,11 @@
 //! What a transport reports.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kumo_log::PublicKey;
 use kumo_sync::topology::{Lane, LinkId, LinkKind};
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A report from the transport. A link's events lie between its `LinkUp` and its `LinkDown`.
 #[derive(Debug)]
@@ -54,4 +56,15 @@ pub enum Event {
 pub struct Permit {
     pub(crate) _link_share: OwnedSemaphorePermit,
     pub(crate) _unknown_key_share: Option<OwnedSemaphorePermit>,
+}
+
+impl Permit {
+    /// A share of no budget, for an event that did not come from a link.
+    pub fn create_empty() -> Self {
+        let share = Arc::new(Semaphore::new(1)).try_acquire_owned();
+        Self {
+            _link_share: share.expect("the new semaphore has a permit"),
+            _unknown_key_share: None,
+        }
+    }
 }

@@ -1,5 +1,7 @@
 //! Changes of roles and of the confirmer set (Autobase, etcd, raft-rs).
 
+use std::time::Duration;
+
 use kumo_chain::Role;
 use kumo_replica::RequestError;
 use kumo_sim::{Cluster, ClusterConfig, Violation, WriteState};
@@ -217,4 +219,37 @@ fn a_crash_at_any_call_of_a_confirmer_change_leaves_one_set() -> TestResult {
         assert_eq!(cluster.chain().confirmers().keys.len(), 3);
     }
     Ok(())
+}
+
+#[test]
+fn a_lagging_device_learns_that_a_key_from_an_earlier_update_was_removed() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        spare_count: 1,
+        ..ClusterConfig::new(1, 1)
+    })?;
+    let (key, checkpoint_count) = (
+        cluster.get_keypair(2).public_key(),
+        get_status(&cluster, 1).checkpoint_count,
+    );
+    // An update first lists the members that are linked to the confirmer.
+    cluster.block_direction(1, 2);
+    run_seconds(&mut cluster, 5)?;
+    cluster.stall_bulk_lane(0);
+    for (roles, is_member) in [
+        (&[Role::Writer][..], true),
+        (&[], false),
+        (&[Role::Writer], true),
+    ] {
+        let change = cluster.change_membership(0, build_changes(&cluster, &[(2, roles)]))?;
+        wait_until_confirmed(&mut cluster, change)?;
+        if cluster.chain().checkpoint_count() == checkpoint_count + 1 {
+            // Updates are sent only on a link that opens while the device lags.
+            cluster.reset_links(1);
+        }
+        cluster.run_until(Duration::from_secs(5), |cluster| {
+            cluster.get_members(1).unwrap().members.contains(&key) == is_member
+        })?;
+    }
+    assert_eq!(get_status(&cluster, 1).checkpoint_count, checkpoint_count);
+    finish_scenario(&mut cluster)
 }
