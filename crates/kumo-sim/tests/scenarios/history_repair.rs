@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use kumo_replica::ReplayLimits;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_store::StoreError;
 
+use crate::snapshots::{count_jumps, write_history};
 use crate::support::*;
 
 const HUB: NodeId = 0;
@@ -20,6 +22,18 @@ fn start_relayed_cluster(mut config: ClusterConfig) -> Result<Cluster, Violation
     cluster.block_direction(HUB, DEVICE);
     write_checkpoints(&mut cluster)?;
     Ok(cluster)
+}
+
+/// Nodes make and use snapshots after a few entries, and prune nothing.
+fn create_snapshot_config(hub_count: usize, device_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig::new(hub_count, device_count);
+    config.storage.history_segment_checkpoints = 2;
+    config.snapshots.interval = 16;
+    config.snapshots.replay_limits = ReplayLimits {
+        margin_bytes: 0,
+        streaming_margin_bytes: 0,
+    };
+    config
 }
 
 fn write_checkpoints(cluster: &mut Cluster) -> TestResult {
@@ -58,13 +72,7 @@ fn a_relay_refetches_a_deleted_segment_that_no_snapshot_replaces_and_supplies_it
 
 #[test]
 fn a_device_discards_damaged_history_that_only_a_removed_peer_still_has() -> TestResult {
-    let mut config = ClusterConfig::new(1, 3);
-    config.snapshots.interval = 16;
-    config.snapshots.replay_limits = ReplayLimits {
-        margin_bytes: 0,
-        streaming_margin_bytes: 0,
-    };
-    let mut cluster = start_relayed_cluster(config)?;
+    let mut cluster = start_relayed_cluster(create_snapshot_config(1, 3))?;
     let removed = 3;
     [HUB, RELAY]
         .into_iter()
@@ -117,4 +125,100 @@ fn two_hubs_that_swap_the_confirmer_role_do_not_both_prune() -> TestResult {
         assert!((0..2).any(has_all_history), "seed {seed}");
     }
     Ok(())
+}
+
+#[test]
+fn a_device_discards_damaged_history_that_its_only_peer_offers_but_cannot_supply() -> TestResult {
+    let mut cluster = start_relayed_cluster(create_snapshot_config(1, 2))?;
+    run_seconds(&mut cluster, 310)?;
+    cluster.isolate_nodes(&[RELAY, DEVICE]);
+    cluster.truncate_file(RELAY, FIRST_SEGMENT);
+    damage_first_segment(&mut cluster);
+    cluster.run_until(TIMEOUT, is_history_readable)?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn damage_before_a_snapshot_jump_counts_as_pruned() -> TestResult {
+    let mut cluster = start_relayed_cluster(create_snapshot_config(1, 2))?;
+    cluster.isolate_nodes(&[DEVICE]);
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(count_jumps(&cluster, DEVICE), 1);
+    let read_first_segment = |cluster: &Cluster| {
+        let history = cluster.get_storage(DEVICE).unwrap().history();
+        (0..2).try_for_each(|index| history.read_record(index).map(drop))
+    };
+    assert!(read_first_segment(&cluster).is_ok());
+    cluster.truncate_file(DEVICE, FIRST_SEGMENT);
+    let result = read_first_segment(&cluster);
+    assert!(
+        matches!(result, Err(StoreError::MissingCheckpoint { .. })),
+        "{result:?}"
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn confirmers_fetch_history_that_a_former_confirmer_keeps_behind_its_jump() -> TestResult {
+    let (mut cluster, former) = (start_cluster_with(create_snapshot_config(3, 0))?, 2);
+    write_checkpoints(&mut cluster)?;
+    cluster.isolate_nodes(&[former]);
+    run_seconds(&mut cluster, 5)?;
+    confirm_roles(&mut cluster, HUB, &[(former, ADMIN_ROLES)])?;
+    write_history(&mut cluster, 40)?;
+    for hub in 0..former {
+        cluster.delete_file(hub, FIRST_SEGMENT);
+        restart_node(&mut cluster, hub, false)?;
+    }
+    // The only copy cannot leave `former` before it has jumped.
+    cluster.heal_network();
+    cluster.stall_bulk_lane(former);
+    cluster.run_until(TIMEOUT, |cluster| count_jumps(cluster, former) == 1)?;
+    run_seconds(&mut cluster, 5)?;
+    cluster.reset_links(former);
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| {
+        (0..former).all(|hub| {
+            cluster
+                .get_storage(hub)
+                .unwrap()
+                .history()
+                .read_record(0)
+                .is_ok()
+        })
+    })?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_that_lost_its_view_and_early_history_refetches_it_while_no_snapshot_exists()
+-> TestResult {
+    let mut cluster = start_relayed_cluster(ClusterConfig::new(1, 2))?;
+    run_seconds(&mut cluster, 310)?;
+    cluster.delete_file(DEVICE, FIRST_SEGMENT);
+    cluster.corrupt_view(DEVICE);
+    cluster.start_node(DEVICE)?;
+    let write = confirm_write(&mut cluster, HUB)?;
+    finish_scenario(&mut cluster)?;
+    assert!(find_receipt(&cluster, DEVICE, write).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_device_builds_its_snapshot_at_once_when_its_view_needs_one() -> TestResult {
+    let mut config = create_snapshot_config(1, 2);
+    config.snapshots.device_delay = Duration::from_secs(3600);
+    let mut cluster = start_relayed_cluster(config)?;
+    assert_eq!(get_status(&cluster, DEVICE).snapshot_length, 0);
+    cluster.isolate_nodes(&[DEVICE]);
+    damage_first_segment(&mut cluster);
+    cluster.run_until(TIMEOUT, is_history_readable)?;
+    cluster.corrupt_view(DEVICE);
+    cluster.heal_network();
+    confirm_write(&mut cluster, HUB)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, DEVICE).snapshot_length > 0
+    })?;
+    finish_scenario(&mut cluster)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kumo_log::LogWriter;
 use kumo_sim::{ClusterConfig, WriteState};
 
 use crate::support::*;
@@ -183,4 +184,62 @@ fn a_retry_after_a_clock_jump_and_the_hourly_sweep_saves_nothing() -> TestResult
     finish_scenario(&mut cluster)?;
     assert_eq!(sum_stock(&cluster, 0, "north"), 1);
     Ok(())
+}
+
+#[test]
+fn a_cloned_process_skips_the_incarnation_that_its_twin_has_opened() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    let clone = cluster.fork_node(1)?;
+    run_seconds(&mut cluster, 6)?;
+    let first = confirm_write(&mut cluster, 1)?;
+    run_seconds(&mut cluster, 1)?;
+    // The clone finds its log in use, and opens the incarnation with the next nonce.
+    confirm_write(&mut cluster, clone)?;
+    run_seconds(&mut cluster, 1)?;
+    let WriteState::Saved(id) = *cluster.get_write_state(first) else {
+        panic!("{first:?} is not saved");
+    };
+    let (chain, keypair) = (cluster.chain(), cluster.get_keypair(1).clone());
+    let mut fork = LogWriter::new(
+        keypair,
+        *chain.database(),
+        chain.logs()[&id.log].header.nonce,
+    );
+    cluster.isolate_nodes(&[1]);
+    assert_eq!(
+        cluster.import_batch(1, &sign_operation(&mut fork, &[], b"fork"))?,
+        Ok(())
+    );
+    let last = save_operations(&mut cluster, 1, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    assert!(cluster.is_confirmed(last));
+    Ok(())
+}
+
+#[test]
+fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestResult {
+    let mut cluster = start_cluster(1, 2)?;
+    let (clone, carrier) = (cluster.fork_node(1)?, 2);
+    run_seconds(&mut cluster, 6)?;
+    cluster.isolate_nodes(&[1]);
+    save_operations(&mut cluster, 1, &[PUT])?;
+    let winning = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    wait_until_confirmed(&mut cluster, winning)?;
+    run_seconds(&mut cluster, 1)?;
+    // Node 1 learns that its branch lost, and then gets a later entry of the other one.
+    cluster.isolate_nodes(&[0]);
+    let relayed = save_operations(&mut cluster, clone, &[PUT])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, carrier, relayed).is_some()
+    })?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[1, carrier]);
+    cluster.isolate_nodes(&[clone]);
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, 1, relayed).is_some()
+    })?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[0, 1]);
+    wait_until_confirmed(&mut cluster, relayed)?;
+    finish_scenario(&mut cluster)
 }

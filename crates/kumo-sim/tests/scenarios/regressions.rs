@@ -86,3 +86,66 @@ fn a_rebooted_sole_confirmer_does_not_wait_for_a_checkpoint_that_it_accepted() -
     }
     Ok(())
 }
+
+#[test]
+fn a_candidate_that_cannot_save_its_promise_does_not_delay_the_election() -> TestResult {
+    for (seed, full) in (0..3).flat_map(|seed| (0..3).map(move |full| (seed, full))) {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(3, 0)
+        })?;
+        confirm_write(&mut cluster, 0)?;
+        cluster.set_free_bytes(full, Some(0));
+        (0..3).for_each(|hub| cluster.isolate_nodes(&[hub]));
+        run_seconds(&mut cluster, 6)?;
+        cluster.heal_network();
+        // Waiting for the silent candidate would take an election timeout, which is 1.5 s by now.
+        let (follower, full_name) = ((full + 1) % 3, format!("node-{full}"));
+        cluster.run_until(Duration::from_secs(1), |cluster| {
+            get_status(cluster, follower)
+                .leader
+                .is_some_and(|name| name != full_name)
+        })?;
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_waits_for_heavier_anchors_proposes_after_a_short_loss_of_its_quorum() -> TestResult
+{
+    let (writer, idle, heavy) = (0, 1, 2);
+    let mut is_covered = false;
+    for seed in 0..16 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(3, 0)
+        })?;
+        (0..3).for_each(|hub| cluster.isolate_nodes(&[hub]));
+        let write = save_operations(&mut cluster, writer, &[PUT])?;
+        save_operations(&mut cluster, heavy, &[PUT; 10])?;
+        run_seconds(&mut cluster, 10)?;
+        // The leader learns of the heavier anchors, and never gets them.
+        cluster.heal_network();
+        cluster.stall_bulk_lane(heavy);
+        step_until(&mut cluster, |cluster| {
+            get_status(cluster, idle).leader.is_some()
+        })?;
+        if find_leader_of(&cluster, idle) != idle {
+            continue;
+        }
+        cluster.run_for(Duration::from_millis(500))?;
+        is_covered |= !cluster.is_confirmed(write);
+        [idle, heavy]
+            .into_iter()
+            .for_each(|hub| cluster.pause_node(hub));
+        run_seconds(&mut cluster, 1)?;
+        [idle, heavy]
+            .into_iter()
+            .try_for_each(|hub| cluster.resume_node(hub))?;
+        wait_until_confirmed(&mut cluster, write)?;
+        finish_scenario(&mut cluster)?;
+    }
+    assert!(is_covered, "hub {idle} waited as the leader in no run");
+    Ok(())
+}

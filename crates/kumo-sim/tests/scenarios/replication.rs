@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use kumo_chain::Role;
-use kumo_log::batch::Batch;
-use kumo_log::{DatabaseId, EntriesBuilder, EntryFields, Head, LogWriter, Payload};
+use kumo_log::{DatabaseId, Head, LogWriter};
 use kumo_replica::RequestError;
 use kumo_sim::{Cluster, ClusterConfig, NodeId};
 use kumo_view::{Outcome, Reason};
@@ -13,20 +12,6 @@ use crate::support::*;
 
 fn open_log(cluster: &Cluster, node: NodeId, database: DatabaseId, nonce: u8) -> LogWriter {
     LogWriter::new(cluster.get_keypair(node).clone(), database, [nonce; 16])
-}
-
-fn sign_operation(writer: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> Batch {
-    let mut builder = EntriesBuilder::default();
-    builder.push(&EntryFields {
-        timestamp_ms: 0,
-        checkpoint_count: 0,
-        heads,
-        payload: Payload::Operation {
-            bytes,
-            writer_applied: false,
-        },
-    });
-    Batch::encode(writer.append(&builder.finish()))
 }
 
 #[test]

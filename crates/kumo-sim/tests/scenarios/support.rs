@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kumo_chain::{Change, Role};
 use kumo_ledger::query::{self, PageRequest};
+use kumo_log::{EntriesBuilder, EntryFields, Head, LogWriter, Payload, batch::Batch};
 use kumo_replica::Status;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
 use kumo_view::{Receipt, ViewKind, ViewReader};
@@ -134,4 +135,19 @@ pub fn find_leader(cluster: &Cluster) -> usize {
 pub fn find_leader_of(cluster: &Cluster, follower: NodeId) -> usize {
     let name = get_status(cluster, follower).leader.unwrap();
     name.strip_prefix("node-").unwrap().parse().unwrap()
+}
+
+/// Appends one operation to `writer`.
+pub fn sign_operation(writer: &mut LogWriter, heads: &[Head], bytes: &[u8]) -> Batch {
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: 0,
+        heads,
+        payload: Payload::Operation {
+            bytes,
+            writer_applied: false,
+        },
+    });
+    Batch::encode(writer.append(&builder.finish()))
 }
