@@ -65,21 +65,48 @@ an error, and the second counts as a damaged frame.
 ## What reading found and fuzzing could not
 
 A fuzzer's inputs are a few kilobytes, so it never shows a cost that grows with the size of a message. Two reviews traced every
-handler for that. None of these was reproduced; each fix has a test of its limit, except the three marked with a star.
+handler for that. None of these was reproduced; each fix has a test of its limit.
 
 | Who | How | Fix |
 | --- | --- | --- |
 | A stolen key | 400 bytes of partial pack made the receiver build and keep 15 MiB, and the limit was checked only after the whole message | At most 4 partial packs in a message |
 | A non-member | A message of kilobyte packs that each decompress to 16 MiB, with one index repeated | Consecutive indexes, and limits on items and decompressed bytes; no partial packs or jobs for non-members |
 | A non-member | An empty cut is 1 byte encoded and 24 decoded | It does not decode, and waiting checkpoints count by their decoded size |
-| A stolen key | A partial pack that names gigabytes of stored entries, or one log 131,072 times | The sizes of stored runs and the order of logs are checked first * |
+| A stolen key | A partial pack that names gigabytes of stored entries, or one log 131,072 times | The sizes of stored runs and the order of logs are checked first |
 | A stolen key | 12,000 runs in one batch, each of which made the node hash a stored run of 1 MiB | Only a log's last stored run is compared |
-| A stolen key | Each reconnection left a queue of jobs behind | A closed link gets no new job * |
+| A stolen key | Each reconnection left a queue of jobs behind | A closed link gets no new job |
 | A stolen key | More probes than a node remembers circulated in the mesh | A rate per link |
-| A removed key | A later member update omitted a key that an earlier one had added | Updates list every key whose access changed * |
+| A removed key | A later member update omitted a key that an earlier one had added | Updates list every key whose access changed |
+| A stolen key | The return path of a signed outcome reply is not signed, so one replayed reply could name millions of hops | At most as many hops as a request makes (no test) |
 
-Left: a list of membership changes can still decode to about 30 times its size, and is freed at once. Bounding that needs either a
-decoder with a budget or a length prefix in the format.
+### A memory budget for records
+
+A membership change can have 2 bytes in a checkpoint and takes 64 in memory, so a message of 20 MiB from a non-member decoded to about
+640 MiB. The fix for empty cuts had been a special case of this, and so were a return path (8 times) and the body of a membership entry.
+
+| Option | Result |
+| --- | --- |
+| A count limit on each list | Not built. Lists nest, so the limits multiply: 4,096 items of 131,072 effects of 20,000 changes. Each new list needs its own. |
+| Keep the changes encoded, behind a length prefix | Not built. It changes the format and covers one list. |
+| A budget proportional to the input alone | Not built. A valid removal of a member takes 27 times its size, and a checkpoint that a node cannot decode would stop it for good. |
+| A serde adapter that charges every item and string against 32 MiB plus twice the input | Chosen. It covers every record on the wire and the disk, and leaves room for 400,000 removals in one message. |
+
+That message now raises the peak RSS of a real node by 92 MiB, the message included (`stolen_key.rs`, one run). The budget depends on the sizes
+of Rust types, so no rule of the chain may depend on it: a membership entry's change count is checked before its list is decoded.
+
+The decoders that do not use serde were read again. A pack, a batch and a snapshot chunk can grow from a kilobyte, but only up to constants:
+21 MiB of content, 32 MiB of dictionaries, 42 MiB of their offsets and 16 MiB of entries for a pack, and 32 MiB for a chunk. A non-member
+reaches only the first of these. Outcomes take 8 times their size, after a confirmer's signature has been verified.
+
+### Evidence of a fork
+
+Comparing only a log's last stored run was suspected of keeping less of a losing branch. It does not: each contradicting run of a batch
+had always replaced the one before as the evidence, and the last one's hash covers them all. A test now tries every point of divergence.
+The review found another fault. Of a replaced local branch the node kept the first batch, 12,000 runs or 16 MiB, which can be common to both
+branches and then proves nothing. It now keeps the first batch that reaches the confirmed length.
+
+A device cannot report a losing branch that ends below the confirmed length, since confirmers keep no chain hash there. Such a fork removes
+the writer only if a confirmer held the losing branch.
 
 ## What did not work at first
 

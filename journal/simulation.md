@@ -46,7 +46,7 @@ The simulator misses the last two. The tests of `kumo-order` and of `kumo-store`
 ## Bugs found
 
 A seed reproduces a run only on the commit that it was found on. The seeds stay in `tests/seeds.rs`, but other tests
-guard the bugs marked with an asterisk.
+guard the bugs marked with an asterisk, and those under [Directed tests](#directed-tests-for-nine-stalls).
 
 | Seed | Effect | Cause and fix |
 | --- | --- | --- |
@@ -87,6 +87,21 @@ function inside a `tracing` macro.
 
 The tests for the seeds from 5,000,000 on were run with their fixes removed. Two passed all the same, because an unflushed view
 kept the history in use; they now wait for the flush.
+
+## Directed tests for nine stalls
+
+Nine stalls had only their seeds, and six earlier scripts had passed without the fix. One build with every fix behind an environment variable
+made an attempt take seconds. Each test below fails with its fix disabled.
+
+| Seed | Test file | What the script needed |
+| --- | --- | --- |
+| 1666 | `identity.rs` | The twin opens the next incarnation first; a signed fork then closes the node's own. |
+| 101363 | `identity.rs` | The losing branch is shorter, so no proof removes the writer, and the node writes nothing afterwards. |
+| 104891, 1009665, 1040052 | `history_repair.rs` | A flushed view, so that the damaged history is not in use. |
+| 1035401 | `history_repair.rs` | The former confirmer's bulk lane is stalled until it has jumped. |
+| 155747 | `history_repair.rs` | The device has given up the damaged range before its view fails. |
+| 2000982 | `regressions.rs` | The leader has no entry of its own, and is paused for 1 s while it waits for heavier anchors. |
+| 129672 | `regressions.rs` | Both this fix and that of 5071261 disabled: the later one ends the candidacy too. The election then takes 1.8 s instead of 0.4. |
 
 ## The stall with 8 of 15 hubs
 
