@@ -189,6 +189,10 @@ mod tests {
             write_varint(&mut bytes, value);
             assert_eq!(read_varint(&mut bytes.as_slice()), Ok(value));
             assert_eq!(encode_zigzag(decode_zigzag(value)), value);
+            for rest in [&[][..], &[0xff; 8], &[0x7f; 8]] {
+                let mut input = &[&bytes, rest].concat()[..];
+                assert_eq!((read_valid_varint(&mut input), input), (Ok(value), rest));
+            }
         }
     }
 

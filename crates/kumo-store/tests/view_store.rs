@@ -169,6 +169,21 @@ fn disk_store_matches_model_and_reopens() {
     }
 }
 
+/// Pages of 2 KiB have a skip index and a filter, and most of 16 KiB have too many rows for a filter.
+#[test]
+fn large_pages_match_model_and_reopen() {
+    for page_bytes in [2048, 16_384] {
+        let directory = tempdir().unwrap();
+        let open = || DiskViewStore::open_with_page_size(directory.path(), page_bytes).unwrap();
+        let rows = run_random_history(&mut open(), 1);
+        let snapshot = open().snapshot();
+        assert!(rows.len() > 1000, "{} rows", rows.len());
+        for (key, expected) in &rows {
+            assert_eq!(snapshot.get(key).unwrap().as_ref(), Some(expected));
+        }
+    }
+}
+
 /// A table's filter has a second partition only above about 3,000 pages.
 #[test]
 fn every_row_is_found_in_tables_with_several_filter_and_index_partitions() {

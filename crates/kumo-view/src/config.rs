@@ -32,7 +32,7 @@ impl Default for ViewConfig {
             overlay_bytes: 64 << 20,
             unflushed_bytes: 16 << 20,
             cache_bytes: 16 << 20,
-            step_entry_count: 131_072,
+            step_entry_count: 65_536,
             withheld_entry_count: 1024,
             rebase_strategy: RebaseStrategy::default(),
         }
