@@ -77,7 +77,7 @@ handler for that. None of these was reproduced; each fix has a test of its limit
 | A stolen key | Each reconnection left a queue of jobs behind | A closed link gets no new job |
 | A stolen key | More probes than a node remembers circulated in the mesh | A rate per link |
 | A removed key | A later member update omitted a key that an earlier one had added | Updates list every key whose access changed |
-| A stolen key | The return path of a signed outcome reply is not signed, so one replayed reply could name millions of hops | At most as many hops as a request makes (no test) |
+| A stolen key | The return path of a signed outcome reply is not signed, so one replayed reply could name millions of hops | At most as many hops as a request makes |
 
 ### A memory budget for records
 

@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Receiver};
 
 use bytes::Bytes;
 use kumo_node::Identity;
+use kumo_sync::replication::Message;
 use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport, TransportConfig};
 use tokio::runtime::Runtime;
 
@@ -12,6 +13,7 @@ use crate::support::{TIMEOUT, TestNode};
 pub struct MockPeer {
     transport: Transport,
     events: Receiver<Event>,
+    messages: Receiver<Bytes>,
     link: LinkId,
     _runtime: Runtime,
 }
@@ -26,10 +28,11 @@ impl MockPeer {
             ..TransportConfig::new(identity.database, identity.keypair.clone(), listen)
         };
         let (runtime, (sender, events)) = (Runtime::new().unwrap(), mpsc::channel());
-        let forward_event = move |event| {
-            if !matches!(event, Event::Message { .. } | Event::LinkKindChanged { .. }) {
-                sender.send(event).ok();
-            }
+        let (message_sender, messages) = mpsc::channel();
+        let forward_event = move |event| match event {
+            Event::Message { bytes, .. } => drop(message_sender.send(bytes)),
+            Event::LinkKindChanged { .. } => {}
+            event => drop(sender.send(event)),
         };
         let node_key = serde_json::from_value(node.identity["public_key"].clone()).unwrap();
         let members = MemberSet {
@@ -45,6 +48,7 @@ impl MockPeer {
         Self {
             transport,
             events,
+            messages,
             link,
             _runtime: runtime,
         }
@@ -55,6 +59,12 @@ impl MockPeer {
         self.transport.send(self.link, Lane::Bulk, message);
         let event = self.events.recv_timeout(TIMEOUT);
         assert!(matches!(event, Ok(Event::BulkDrained { .. })), "{event:?}");
+    }
+
+    /// Skips the node's messages up to the first that `predicate` accepts, and returns that.
+    pub fn receive_message(&self, predicate: impl Fn(&Message) -> bool) -> Message {
+        let receive = || Message::decode(&self.messages.recv_timeout(TIMEOUT).unwrap()).unwrap();
+        std::iter::repeat_with(receive).find(predicate).unwrap()
     }
 
     /// Sends `message`, and waits until the node closes the link. It has then handled every earlier message.

@@ -9,6 +9,7 @@ use kumo_log::{
 };
 use kumo_node::Identity;
 use kumo_sync::replication::{Message, PROTOCOL_VERSION};
+use kumo_sync::snapshot::SnapshotMessage;
 use kumo_transport::MAX_MESSAGE_BYTES;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -214,6 +215,40 @@ fn staged_entries_beyond_the_quota_are_not_stored_and_honest_writes_confirm() {
         hub.get_items("/v1/stock")[0]["quantity"],
         SENT_ENTRY_COUNT / ENTRIES_PER_HONEST_WRITE + 1
     );
+}
+
+#[test]
+fn a_replayed_outcome_reply_with_a_long_return_path_is_not_forwarded() {
+    let hub = TestNode::start_founder();
+    let peer = MockPeer::connect(&StolenKey::enrol(&hub).identity, &hub);
+    let is_reply = |message: &_| {
+        matches!(
+            message,
+            Message::Snapshot(SnapshotMessage::OutcomeReply { .. })
+        )
+    };
+    let (return_path, ranges) = (Vec::new(), Vec::new());
+    peer.send_message(
+        Message::Snapshot(SnapshotMessage::OutcomeRequest {
+            return_path,
+            ranges,
+        })
+        .encode(),
+    );
+    let reply = peer.receive_message(is_reply);
+    // One of the hub's first link ids is the peer's, so that reply comes back if it is forwarded.
+    for (hop_count, link) in [1000, 1]
+        .into_iter()
+        .flat_map(|count| (0..4).map(move |link| (count, link)))
+    {
+        let mut replayed = reply.clone();
+        if let Message::Snapshot(SnapshotMessage::OutcomeReply { return_path, .. }) = &mut replayed
+        {
+            *return_path = vec![link; hop_count];
+        }
+        peer.send_message(replayed.encode());
+    }
+    assert_eq!(peer.receive_message(is_reply), reply);
 }
 
 /// A `Checkpoints` message with `change_count` changes, of 2 bytes each in the message and 64 in memory.
