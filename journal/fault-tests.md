@@ -19,7 +19,12 @@ The promises also had to be checked by somebody who wrote none of that code, fro
 The first version compared orders with `kumo_order::reference` on one thread. Its cost is entries times logs, and with 345
 writers a record of 1.05 million entries took 84 s to load and check. Those comparisons now run on all cores: 46 s on 8 cores, one run each.
 
-The check does not cover stolen keys, the event stream, bundles or `trust-disk`. `order_hash` is compared between nodes,
+A second reading of the documents against the check found two promises that it did not record: the event stream and
+`min_confirmed_length`. It also accepted every 403, 404, 409, 410 and 422, and `catching_up` for any read, so a node that
+never regained its writer role, or stopped answering reads during a snapshot jump, would have passed. From 4eb41ab on, eight more
+clients move between nodes, and each refusal needs a fitting request and a cause. The other clients' draws are unchanged.
+
+The check does not cover stolen keys, `outcome` events, bundles or `trust-disk`. `order_hash` is compared between nodes,
 not recomputed. Locally, no unsynced write is dropped.
 
 ## Runs
@@ -137,7 +142,8 @@ written, and each was run with its fix reverted.
 | Cached pages after a failed fsync | 7d60c0d | `kumo-store`'s `failed_sync.rs`. A seccomp filter fails `fdatasync`. It shows that the kernel is asked to drop the pages, not that it does. |
 
 Scripts for seeds 1666, 104891, 129672, 155747, 1009665 and 2000982 passed without the fix too, and were discarded. None was
-written for 101363, 1035401 and 1040052. All nine are stalls that lose no data, and only random runs guard them.
+written at first for 101363, 1035401 and 1040052. All nine are stalls that lose no data. A later attempt gave each a test that fails
+without its fix ([simulation](simulation.md#directed-tests-for-nine-stalls)).
 
 ## Promises outside P1 to P5
 
