@@ -1,156 +1,23 @@
 //! Paginated reads of the ledger's rows. Filters are normalized to NFC, as names are.
 
+mod items;
+mod page;
+
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
 use kumo_log::{DecodeError, EntryId};
 use kumo_view::{Conflict, Rows, ViewError};
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
-use utoipa::ToSchema;
 
+pub use self::items::{
+    ConflictItem, HandoffItem, LossItem, ReservationItem, SiteItem, StockItem, TaskItem, ValueItem,
+};
+pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
+use self::page::{PageBuilder, decode_cursor, list_rows};
 use crate::application::contains_operation;
 use crate::json::normalize_name;
 use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 use crate::{Ledger, format_operation};
-
-/// A page ends early once its rows have this many bytes, so that large values cannot exhaust memory.
-pub const MAX_PAGE_BYTES: usize = 8 << 20;
-
-/// Which part of a list to return.
-#[derive(Clone, Copy, Debug)]
-pub struct PageRequest<'a> {
-    /// The previous page's [`Page::next`].
-    pub after: Option<&'a str>,
-    /// The most items to return; 0 counts as 1.
-    pub limit: usize,
-}
-
-/// Part of a list, in ascending order of names.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Page<T> {
-    /// The items.
-    pub items: Vec<T>,
-    /// The cursor of the next page, if there are more items.
-    pub next: Option<String>,
-}
-
-/// A query failed.
-#[derive(Debug, thiserror::Error)]
-pub enum QueryError {
-    /// The parameter `after` was not returned by this list.
-    #[error("parameter `after` is {0:?}, which is not a cursor of this list")]
-    InvalidCursor(String),
-    /// The rows could not be read.
-    #[error(transparent)]
-    View(#[from] ViewError),
-}
-
-/// The stock of one lot at one site.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct StockItem {
-    /// The site.
-    pub site: String,
-    /// The item.
-    pub item: String,
-    /// The lot, which may be empty.
-    pub lot: String,
-    /// The quantity on hand, `reserved` included. Never 0.
-    pub quantity: u64,
-    /// The sum of the open reservations.
-    pub reserved: u64,
-}
-
-/// A site that has stock.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct SiteItem {
-    /// The site.
-    pub site: String,
-}
-
-/// The total that handoffs of one lot to one site lost in transit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct LossItem {
-    /// The destination.
-    pub site: String,
-    /// The item.
-    pub item: String,
-    /// The lot, which may be empty.
-    pub lot: String,
-    /// The quantity that was offered and not accepted.
-    pub quantity: u64,
-}
-
-/// A task that is not completed.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct TaskItem {
-    /// The task's name.
-    pub task: String,
-    /// The site.
-    pub site: String,
-    /// The title.
-    pub title: String,
-    /// The owner's member name, if the task is claimed.
-    pub owner: Option<String>,
-}
-
-/// Stock in transit.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct HandoffItem {
-    /// The handoff's name.
-    pub handoff: String,
-    /// The site that the stock left.
-    pub from: String,
-    /// The destination.
-    pub to: String,
-    /// The item.
-    pub item: String,
-    /// The lot, which may be empty.
-    pub lot: String,
-    /// The offered quantity.
-    pub quantity: u64,
-}
-
-/// Stock that is set aside for one member.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct ReservationItem {
-    /// The reservation's name.
-    pub reservation: String,
-    /// The name of the member that may use it.
-    pub holder: String,
-    /// The site.
-    pub site: String,
-    /// The item.
-    pub item: String,
-    /// The lot, which may be empty.
-    pub lot: String,
-    /// The quantity that is left. Never 0.
-    pub quantity: u64,
-}
-
-/// An operation that its writer saw applied and that the view rejects.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ConflictItem {
-    /// The entry's id, as `LOG:INDEX`.
-    pub id: String,
-    /// The writer's member name.
-    pub writer: String,
-    /// The operation as it was written.
-    #[schema(value_type = Object)]
-    pub operation: Box<RawValue>,
-    /// Why it is rejected.
-    pub reason: String,
-}
-
-/// A key and its value.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ValueItem {
-    /// The key.
-    pub key: String,
-    /// Any JSON, with its numbers as they were written.
-    #[schema(value_type = Value)]
-    pub value: Box<RawValue>,
-}
 
 /// Lists stock by site, item and lot.
 pub fn list_stock(
@@ -422,96 +289,6 @@ fn list_item_at_each_site<T>(
         page.scan_prefix(rows, &prefix, &start, &decode)?;
     }
     Ok(page.page)
-}
-
-/// Lists the rows whose keys start with `prefix`, and for which `decode` returns an item.
-fn list_rows<T>(
-    rows: &dyn Rows,
-    prefix: &[u8],
-    request: PageRequest<'_>,
-    decode: impl Fn(&[u8], &[u8]) -> Result<Option<T>, DecodeError>,
-) -> Result<Page<T>, QueryError> {
-    let mut page = PageBuilder::new(request);
-    page.scan_prefix(rows, prefix, &decode_cursor(prefix[0], request)?, &decode)?;
-    Ok(page.page)
-}
-
-/// Returns the smallest key that the page may contain. A cursor is the last returned key, in hex.
-fn decode_cursor(table: u8, request: PageRequest<'_>) -> Result<Vec<u8>, QueryError> {
-    let Some(cursor) = request.after else {
-        return Ok(vec![table]);
-    };
-    match hex::decode(cursor) {
-        Ok(key) if key.first() == Some(&table) => Ok([&key[..], &[0]].concat()),
-        _ => Err(QueryError::InvalidCursor(cursor.into())),
-    }
-}
-
-struct PageBuilder<T> {
-    page: Page<T>,
-    limit: usize,
-    byte_count: usize,
-    /// The cursor of the item that filled the page. It is returned only if another item follows.
-    last_cursor: Option<String>,
-}
-
-impl<T> PageBuilder<T> {
-    fn new(request: PageRequest<'_>) -> Self {
-        Self {
-            page: Page {
-                items: Vec::new(),
-                next: None,
-            },
-            limit: request.limit,
-            byte_count: 0,
-            last_cursor: None,
-        }
-    }
-
-    fn push(
-        &mut self,
-        item: T,
-        byte_count: usize,
-        encode_cursor: impl FnOnce() -> String,
-    ) -> ControlFlow<()> {
-        if self.last_cursor.is_some() {
-            self.page.next = self.last_cursor.clone();
-            return ControlFlow::Break(());
-        }
-        self.page.items.push(item);
-        self.byte_count += byte_count;
-        if self.page.items.len() >= self.limit || self.byte_count >= MAX_PAGE_BYTES {
-            self.last_cursor = Some(encode_cursor());
-        }
-        ControlFlow::Continue(())
-    }
-
-    fn scan_prefix(
-        &mut self,
-        rows: &dyn Rows,
-        prefix: &[u8],
-        start: &[u8],
-        decode: &impl Fn(&[u8], &[u8]) -> Result<Option<T>, DecodeError>,
-    ) -> Result<(), ViewError> {
-        // No key contains the byte 0xff.
-        let (start, end) = (start.max(prefix), [prefix, &[0xff]].concat());
-        let mut result = Ok(());
-        if *start < *end {
-            rows.scan(
-                start,
-                Some(&end),
-                &mut |key, value| match decode(key, value) {
-                    Ok(None) => ControlFlow::Continue(()),
-                    Ok(Some(item)) => self.push(item, value.len(), || hex::encode(key)),
-                    Err(error) => {
-                        result = Err(error.into());
-                        ControlFlow::Break(())
-                    }
-                },
-            )?;
-        }
-        result
-    }
 }
 
 fn matches_filter(filter: &Option<Cow<'_, str>>, name: Option<&[u8]>) -> bool {
