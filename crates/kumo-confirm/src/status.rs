@@ -116,15 +116,6 @@ impl Confirmer {
             .is_some_and(|seen_at| now < seen_at + timeout)
     }
 
-    /// The confirmers heard within the election timeout, this one included, by ascending key. While a
-    /// leader works, its followers hear only the leader.
-    pub fn get_reachable_confirmers(&self, now: Duration) -> Vec<PublicKey> {
-        let indexes = self
-            .get_reachable_peers(now)
-            .map(|(index, _)| usize::from(index));
-        indexes.map(|index| self.confirmers.keys[index]).collect()
-    }
-
     /// Why this confirmer confirms nothing, or `None` if it has a quorum or is no confirmer.
     pub fn get_wait_reason(&self, now: Duration) -> Option<WaitReason> {
         if self.is_halted {

@@ -35,7 +35,7 @@ pub trait BatchLoader: Send + Sync {
     fn load(&self) -> io::Result<Bytes>;
 }
 
-/// A spilled batch cannot be read. [`Graph::discard_batch`](crate::Graph::discard_batch) recovers.
+/// A spilled batch cannot be read.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("cannot load spilled batch {}: {reason}", batch.0)]
 pub struct LoadError {

@@ -308,19 +308,9 @@ impl Storage {
         self.durable.sequence
     }
 
-    /// The confirmed length that survives a power loss.
-    pub fn durable_confirmed_length(&self) -> u64 {
-        self.durable.confirmed_length
-    }
-
     /// The error that ended all writes, if there was one.
     pub fn stop_cause(&self) -> Option<&str> {
         self.stop_cause.as_deref()
-    }
-
-    /// The bytes that the WAL takes on disk.
-    pub fn get_wal_bytes(&self) -> u64 {
-        self.wal.get_total_bytes()
     }
 
     /// Whether there are changes that no sync job covers. Disk space is reclaimed only by syncs,

@@ -33,7 +33,6 @@ pub(crate) struct SyncPoint {
     /// The checkpoint count of the newest chain state in the history.
     pub state_index: u64,
     pub checkpoint_count: u64,
-    pub confirmed_length: u64,
 }
 
 /// Makes every change before [`Storage::begin_sync`](crate::Storage::begin_sync) durable.

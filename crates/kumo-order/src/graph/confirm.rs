@@ -4,7 +4,7 @@ use kumo_chain::{ChainState, Checkpoint};
 use kumo_log::{Hash, LogHeader, LogId, Run, Slice, extend_chain, pack};
 
 use super::Graph;
-use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail};
+use crate::{LoadError, LogSlot, log_tail::LogTail};
 
 /// Unconfirmed runs that contradict the confirmed branch of their log.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +50,7 @@ impl Graph {
         self.state.chain = chain_after.clone();
         let mut is_withdrawn = false;
         for branch in &losing_branches {
-            is_withdrawn |= self.truncate_log(&branch.log, 0, None);
+            is_withdrawn |= self.truncate_log(&branch.log);
         }
         for update in &checkpoint.logs {
             if let Some(slot) = self.state.find_slot(&update.log) {
@@ -90,7 +90,7 @@ impl Graph {
 
         self.state.chain = chain.clone();
         for branch in &losing_branches {
-            self.truncate_log(&branch.log, 0, None);
+            self.truncate_log(&branch.log);
         }
         for (log, slot, state) in states {
             self.confirm_prefix(slot, state.length, state.hash);
@@ -101,28 +101,6 @@ impl Graph {
         self.withdraw_held_entries();
         self.hold_ready_entries()?;
         Ok(losing_branches)
-    }
-
-    /// Drops an unreadable batch, and the runs that follow it in its logs, so that peers can supply
-    /// them again. The error, if any, names another unreadable batch.
-    pub fn discard_batch(&mut self, id: BatchId) -> Result<(), LoadError> {
-        let mut truncations = Vec::new();
-        for tail in self.iter_active_tails() {
-            let mut runs = tail.iter_runs_from(0);
-            if let Some((end, _)) = runs.find(|(_, run)| run.batch.id == id) {
-                let previous_end = tail.runs.find_previous_end(end);
-                let length = previous_end.unwrap_or(tail.lengths.confirmed);
-                truncations.push((tail.id, length, tail.compute_hash_at(length)));
-            }
-        }
-        for (log, length, hash) in truncations {
-            match hash {
-                Ok(hash) => self.truncate_log(&log, length, hash),
-                Err(_) => self.truncate_log(&log, 0, None),
-            };
-        }
-        self.withdraw_held_entries();
-        self.hold_ready_entries()
     }
 
     fn find_active_tail(&self, log: &LogId) -> Option<&LogTail> {
@@ -146,7 +124,7 @@ impl Graph {
 
     /// Ends `log` at its confirmed length. Returns whether that dropped a held entry.
     fn close_log(&mut self, log: LogId) -> bool {
-        let is_withdrawn = self.truncate_log(&log, 0, None);
+        let is_withdrawn = self.truncate_log(&log);
         if let Some(slot) = self.state.find_slot(&log) {
             self.update_log(slot, |tail| tail.is_closed = true);
         }
@@ -154,17 +132,14 @@ impl Graph {
         is_withdrawn
     }
 
-    /// Drops the runs of `log` that end after `length`, where the chain hash is `hash`; without a
-    /// hash, all of them. Returns whether an entry was held, so that its dependents must be withdrawn.
-    fn truncate_log(&mut self, log: &LogId, length: u64, hash: Option<Hash>) -> bool {
+    /// Drops the unconfirmed runs of `log`. Returns whether an entry was held, so that its dependents
+    /// must be withdrawn.
+    fn truncate_log(&mut self, log: &LogId) -> bool {
         let Some(tail) = self.find_active_tail(log) else {
             return false;
         };
         let (slot, was_held) = (tail.slot, tail.lengths.held > tail.lengths.confirmed);
-        let (length, hash) = match hash {
-            Some(hash) => (length, hash),
-            None => (tail.lengths.confirmed, tail.confirmed_hash),
-        };
+        let (length, hash) = (tail.lengths.confirmed, tail.confirmed_hash);
         self.waits.remove(slot);
         self.withdraw_log(slot);
         let runs = self.update_log(slot, |tail| {

@@ -1,9 +1,6 @@
 //! Turns staged entries into held ones as their dependencies are met.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::BTreeSet;
 
 use hashbrown::HashMap;
 use kumo_chain::Roles;
@@ -71,13 +68,6 @@ impl Waits {
 }
 
 impl Graph {
-    /// The entries that are not stored and that a staged entry directly depends on.
-    pub fn find_missing_ranges(&self) -> BTreeMap<LogId, Range<u64>> {
-        let heads = self.waits.by_head.iter().map(|(head, _)| head);
-        let ranges = heads.map(|head| (head.log, self.get_stored_length(&head.log)..head.length));
-        ranges.filter(|(_, indexes)| !indexes.is_empty()).collect()
-    }
-
     /// The writer of each staged entry that waits for `log`, with the length that it waits for.
     pub fn iter_waiting_writers(&self, log: &LogId) -> impl Iterator<Item = (PublicKey, u64)> {
         let waits = self.waits.iter_by_head(*log, u64::MAX);

@@ -63,7 +63,7 @@ struct BatchRecord {
 ///
 /// A run is stored if it extends its log. Its entries are staged, then held as their dependencies
 /// are met. After a [`LoadError`] the graph is consistent, but may hold less than it could until
-/// [`Graph::discard_batch`] is called.
+/// it is rebuilt from storage.
 pub struct Graph {
     state: TailSnapshot,
     /// The logs that have an unconfirmed entry.

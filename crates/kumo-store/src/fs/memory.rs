@@ -28,7 +28,6 @@ struct Disk {
     free_bytes: Option<u64>,
     fails_next_sync: bool,
     ignores_syncs: bool,
-    call_count: u64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -86,11 +85,6 @@ impl MemoryFileSystem {
     /// Returns whether the crash set by [`crash_after_calls`](Self::crash_after_calls) happened.
     pub fn has_crashed(&self) -> bool {
         self.disk.lock().has_crashed
-    }
-
-    /// Returns the number of mutating calls so far.
-    pub fn get_call_count(&self) -> u64 {
-        self.disk.lock().call_count
     }
 
     /// Ends a crash and cancels a scheduled one. Unsynced data stays visible and unsynced.
@@ -200,7 +194,6 @@ impl Disk {
 
     fn count_mutating_call(&mut self) -> io::Result<()> {
         self.check_running()?;
-        self.call_count += 1;
         match &mut self.calls_until_crash {
             Some(0) => self.has_crashed = true,
             Some(remaining) => *remaining -= 1,

@@ -196,7 +196,6 @@ impl History {
         point.state_index = active.map_or(self.durable_state_index, |(info, _)| info.indexes.start);
         if let Some(chain) = &self.chain {
             point.checkpoint_count = chain.checkpoint_count();
-            point.confirmed_length = chain.confirmed_length();
         }
     }
 

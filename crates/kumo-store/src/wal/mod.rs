@@ -152,10 +152,6 @@ impl Wal {
             .map(|(key, record)| (key, &record.value))
     }
 
-    pub fn get_total_bytes(&self) -> u64 {
-        self.total_bytes
-    }
-
     /// Records that later writes depend on `checkpoint_count` checkpoints of the history.
     pub fn set_checkpoint_count(&mut self, checkpoint_count: u64) {
         self.checkpoint_count = checkpoint_count;

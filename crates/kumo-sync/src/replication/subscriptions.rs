@@ -147,12 +147,6 @@ impl Subscriptions {
         replace_source(&mut self.auxiliary_source, None, peers);
     }
 
-    /// Ends both subscriptions. The next [`Self::advance`] opens them again.
-    pub fn end_all(&mut self, peers: &mut Peers) {
-        replace_source(&mut self.standing_source, None, peers);
-        self.end_auxiliary(peers);
-    }
-
     /// Chooses the sources. Returns when to call again.
     pub fn advance(&mut self, now: Duration, peers: &mut Peers) -> Duration {
         let local = *peers.local_status();
