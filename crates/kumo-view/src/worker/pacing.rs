@@ -21,7 +21,7 @@ const POLL_NANOS_PER_ENTRY: u64 = 400;
 /// A stream of late entries that never pauses delays a reorder for this many quiet intervals, within limits.
 const MAX_QUIET_INTERVALS: u32 = 16;
 const MIN_DELAY_LIMIT: Duration = Duration::from_secs(10);
-const MAX_DELAY_LIMIT: Duration = Duration::from_secs(60);
+const MAX_DELAY_LIMIT: Duration = Duration::from_secs(120);
 /// Late entries that are further apart belong to different streams.
 const MAX_STREAM_PAUSE: Duration = Duration::from_secs(20);
 
