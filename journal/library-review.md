@@ -56,3 +56,17 @@ check of a snapshot's epoch proofs.
 | A removed WAL segment is closed on another thread | Its removal, and the order of syncs, are unchanged. |
 | `prefetch-index`, `sched_setattr` | A prefetch never dereferences its address. The call's failure costs only latency. |
 | `mimalloc` | Only its Rust wrappers were read, not the allocator. |
+
+## Changes after 6247aba
+
+Again read by a model that wrote none of the code, this time with the allocator's C source. There was no mismatch that affects
+durability.
+
+| Library | Assumption | In the source |
+| --- | --- | --- |
+| `mimalloc` 3.7.3 | `collect` may run on any thread at any time. | It frees the calling thread's empty pages, and purges the arenas of the whole process. Another thread's empty pages stay until that thread calls it. |
+| | A remap threshold of 256 KiB, instead of 32 MiB, is safe. | The value is in KiB. Such a buffer reserves twice its size and grows in place; only otherwise does it use `mremap`. Before Linux 6.17, a failed `mremap` leaves the destination unmapped until the allocator maps it again, and another thread's `mmap` could take that range. In a test, the buffer was in the allocator's own address range, from 2 TiB on, which an `mmap` without a hint does not reach. `strace` showed no `mremap` in a 30 s fault check. |
+| | `no_thp` affects the allocator. | It turns off transparent huge pages for the whole process, and so for a program that embeds a node. |
+| `lsm-tree` | Its Bloom filter can describe a page. | The builder panics for no keys, which the caller excludes. The filter is stored in a checksummed block. The interface is not a documented one, and the version is pinned exactly. |
+| | A compaction deletes nothing that a restart needs. | The new version file and `current` are synced first. A table is removed only when its last reader drops it. |
+| | The store's directory is durable. | The library syncs it, but not its parent. If a power loss drops the directory, the view is rebuilt from the snapshot and the history. |
