@@ -20,6 +20,10 @@ const TABLET_HASHES: [&str; 2] = [
     "e95bc91cc5f12bd20481c6dd33322e1d",
     "52d6cf658a6dc023391d01930f8a5624",
 ];
+const HUB_BUNDLE_HASHES: [&str; 2] = [
+    "3219dc5fb90247eea9a912055a22dfca",
+    "096657b53fd791f2443495da1a3b67a4",
+];
 
 fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
@@ -91,4 +95,15 @@ fn a_hub_opens_with_its_history_and_snapshot_and_confirms_a_bundle() {
     wait_until("the bundle's entry is confirmed", || {
         get_hashes(&hub, "confirmed")[1] == TABLET_HASHES[1]
     });
+}
+
+#[test]
+fn a_bundle_with_every_operation_type_gives_the_view_of_its_writer() {
+    let tablet = start_fixture("tablet");
+    let path = get_fixture_path("hub.bundle");
+    tablet.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    wait_until("the bundle's checkpoints are applied", || {
+        tablet.get("/v1/status").expect_ok()["confirmed_length"] == 70_188
+    });
+    assert_eq!(get_hashes(&tablet, "confirmed"), HUB_BUNDLE_HASHES);
 }
