@@ -128,6 +128,17 @@ Two workloads that nothing was tuned to were verified with 34 processes, at the 
 70 bytes and notes in five scripts, the view thread took 0.8 s and an operation 17.5 bytes. With key-value rows of which 2% have 3 to
 40 KB, it took 1.8 s and 129 bytes, and a truck device peaked at 352 MiB.
 
+## A view of realistic size
+
+The fleet's merge cost a device 0.41 s, and the same merge with nothing missed 0.31 s. Part of the difference is heads, and part is the
+[open tasks in the view](view-store.md#filters-and-a-skip-index). `callgrind` counted about 5,400 instructions per operation, with no
+function above 650. Timed as above, alone:
+
+| Change | Apply, ms | Peak MiB |
+| --- | --- | --- |
+| Varints of valid entries read as one word; prefetches per 12 entries instead of per slot; no per-entry buffers in the ordering | 301 to 282 | |
+| Steps of 50,000 entries instead of 100,000 (the limit is now 65,536) | 328 to 319 | 46 to 35 |
+
 ## Tried without gain
 
 | Attempt | Result |
@@ -136,13 +147,16 @@ Two workloads that nothing was tuned to were verified with 34 processes, at the 
 | Never returning memory between batches | 237 to 244 ms |
 | One batch of 240,000 instead of two | 168 to 169 ms, and 59 MiB instead of 35. Page faults cost what the second pass over the store does. |
 | Fat LTO with one code generation unit | 179 to 184 ms, 1 MB less code, and a build several times as long |
-| A scheduler slice of 50 ms for the whole process | 346 to 315 ms in consecutive runs, which is within their noise |
+| A scheduler slice of 40 ms instead of 4, or of 1 | 328 to 314, and 323, which is within the noise |
+| Keeping each entry's parsed payload between declaring and executing | 275 to 281 ms together with the skip index, and 7 MiB more |
+| A hash index on each large layer, in place of the galloping search | 135 to 200 ns per operation under sustained writes: the search walks memory in order, and the index does not |
 
 ## Not tried
 
 - Resolving a pack's dictionaries straight to slots. By the profile it would save at most 200 ns per operation over the
   changes above, and every `Application` would have to read columns as well as bytes.
-- Restart points inside a page. The linear search is about 6 ms of each pass over the store.
+- Decompressing a pack once on a device. The core thread does so to check its hash, which covers the content so that it does not depend on
+  the version of zstd, and the view does so again: 7 ms each.
 
 ## Wrong guesses
 

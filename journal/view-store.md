@@ -73,6 +73,28 @@ Reading the library's source showed three things that its documentation does not
 
 Pages are now 8 KiB and not compressed; [the truck merge](truck-merge.md) has the measurements.
 
+## Filters and a skip index
+
+After four days the standard view has 162,000 open tasks and handoffs, which are 10 of its 19 MB. A merge creates tens of thousands
+more, with random names, and each batch read every one of their pages to find that the names were unused. The component benchmark had
+hidden that: its view had only the initial stock. With the open rows appended to its setup, reading rows was a quarter of the view thread.
+
+Each change was timed against its predecessor with `view_benchmark merge`, 16 processes of each at the same time on 8 cores, twice. Cells
+are median CPU milliseconds, and only the two figures in one cell compare. "Large" batches have 100,000 entries, as on a LAN; "small" ones
+have about 5,000, as on a field link.
+
+| Change | Apply, large | Apply, small | Flush | Cost |
+| --- | --- | --- | --- | --- |
+| **A Bloom filter for each page of at most 256 rows**, kept in memory | 337 to 319 | 689 to 583 | 62 to 77 | 1.5 bytes of memory per such row |
+| **A skip index at the end of each page** | No gain | 576 to 499 | 88 to 103 | 9% more disk |
+| Keeping up to 12 MiB of pages while the view is busy | No gain | 499 to 444 | | 15 MiB more peak memory |
+
+The page cache is `experiments/view-store/page-cache.patch`. It lost because it would take a device past 64 MiB, and because
+a first read into fresh memory costs about as much as reading the page twice. Apply it for devices with memory to spare on slow links.
+
+The filter and the index move work from the merge into the flush, which follows 4 s later and which the merge's CPU figure does not count.
+On a LAN their sum is therefore no gain in energy, only in latency. On a field link it is both.
+
 ## Rejected
 
 - **Memory mapping.** Mapped pages count as resident memory, against a goal of 20 MiB idle, and an I/O error would become
@@ -83,5 +105,5 @@ Pages are now 8 KiB and not compressed; [the truck merge](truck-merge.md) has th
 
 ## Limits
 
-Page boundaries and table indexes stay in memory: about 100 bytes per page. A commit writes 8 KiB for each page that it
+Page boundaries and table indexes stay in memory: about 100 bytes per page, and up to 400 more for its filter. A commit writes 8 KiB for each page that it
 touches, so scattered changes to a view of many gigabytes are written with a high amplification.
