@@ -275,16 +275,7 @@ pub async fn post_operations(
         .node
         .write_operations(operations, options)
         .await
-        .map_err(|error| {
-            let line = match &error {
-                NodeError::Request(
-                    RequestError::Rejected { index, .. }
-                    | RequestError::EntryTooLarge { index, .. },
-                ) => lines.get(*index),
-                _ => None,
-            };
-            ApiError::from(error).with_line(line.copied())
-        })?;
+        .map_err(|error| convert_write_error(error, &lines))?;
     drop(body);
     let reader = wait_for_saved_entry(
         &state.node,
@@ -292,6 +283,25 @@ pub async fn post_operations(
         route.wait.map(|_| read.timeout()),
     )
     .await?;
+    respond_with_receipts(reader, saved, is_ndjson).await
+}
+
+/// `lines` has the line number of each operation of an NDJSON body.
+fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
+    let line = match &error {
+        NodeError::Request(
+            RequestError::Rejected { index, .. } | RequestError::EntryTooLarge { index, .. },
+        ) => lines.get(*index).copied(),
+        _ => None,
+    };
+    ApiError::from(error).with_line(line)
+}
+
+async fn respond_with_receipts(
+    reader: ViewReader,
+    saved: SavedEntries,
+    is_ndjson: bool,
+) -> ApiResult {
     let cost = Cost::heavy_if(
         saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
     );
