@@ -56,6 +56,7 @@ impl SnapshotStore {
     /// Makes `snapshot` and its chunks durable, and replaces the committed one. If a chunk is damaged,
     /// it is removed and the call fails.
     pub fn commit(&self, snapshot: &CertifiedSnapshot) -> Result<(), StoreError> {
+        self.create_directory()?;
         for hash in snapshot.manifest.iter_chunks() {
             self.read_compressed(hash)?;
             FrameFile::open(&*self.file_system, &format_path(hash))?.sync()?;
@@ -84,13 +85,16 @@ impl SnapshotStore {
 
     /// Stores the result of [`Chunk::compress`], which the caller has checked against `hash`.
     pub fn write_compressed(&self, hash: &Hash, bytes: &[u8]) -> Result<(), StoreError> {
-        self.file_system
-            .create_directory(DIRECTORY)
-            .context("create", DIRECTORY)?;
         let mut frames = FrameBuffer::new(0);
         frames.push_frame(CHUNK_FRAME, &[bytes])?;
-        let result = FrameFile::create(&*self.file_system, &format_path(hash))?.append(&frames);
-        result
+        let create_file = || FrameFile::create(&*self.file_system, &format_path(hash));
+        let file = match create_file() {
+            Err(error) if error.is_not_found() => {
+                self.create_directory().and_then(|()| create_file())?
+            }
+            result => result?,
+        };
+        file.append(&frames)
             .map(drop)
             .or_else(|error| self.remove_chunk(hash).and(Err(error)))
     }
@@ -137,6 +141,12 @@ impl SnapshotStore {
             true => Ok(chain),
             false => Err(DecodeError::Invalid("checkpoint_count of a snapshot").into()),
         }
+    }
+
+    /// Costs a sync even if the directory exists.
+    fn create_directory(&self) -> Result<(), StoreError> {
+        let creation = self.file_system.create_directory(DIRECTORY);
+        creation.context("create", DIRECTORY)
     }
 }
 
