@@ -7,8 +7,11 @@ use kumo_store::{StoreError, SyncResult};
 
 use crate::{Job, JobResult, Output, Replica, Reply, RequestId};
 
-/// How long data that peers can supply again may stay unsynced.
+/// How long changes that nothing waits for may stay unsynced.
 const BACKGROUND_SYNC_DELAY: Duration = Duration::from_secs(5);
+/// The same for checkpoints on a device that can fetch them again from a hub. Each device extends it by a
+/// fraction of its own, so that devices that share a disk do not sync at once. See `journal/core-thread.md`.
+const REPLACEABLE_HISTORY_SYNC_DELAY: Duration = Duration::from_secs(30);
 /// The delay before storage maintenance that failed is tried again.
 const MAINTENANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -32,7 +35,8 @@ pub(crate) struct Durability {
     /// Each waiter and the storage sequence number that it needs, in ascending order.
     waiters: VecDeque<(u64, Waiter)>,
     is_syncing: bool,
-    background_sync_at: Option<Duration>,
+    /// When the oldest change that no sync covers was noticed.
+    first_unsynced_at: Option<Duration>,
     maintain_at: Duration,
 }
 
@@ -63,13 +67,11 @@ impl Replica {
     pub(crate) fn advance_durability(&mut self) {
         self.release_waiters();
         if !self.durability.is_syncing && self.storage.needs_sync() {
-            let delayed = self.now() + BACKGROUND_SYNC_DELAY;
-            let sync_at = *self.durability.background_sync_at.get_or_insert(delayed);
-            if !self.durability.waiters.is_empty() || self.is_due(sync_at) {
-                (
-                    self.durability.is_syncing,
-                    self.durability.background_sync_at,
-                ) = (true, None);
+            let now = self.now();
+            let changed_at = *self.durability.first_unsynced_at.get_or_insert(now);
+            if self.is_sync_awaited() || self.is_due(changed_at + self.get_sync_delay()) {
+                self.durability.is_syncing = true;
+                self.durability.first_unsynced_at = None;
                 self.counters.sync_count += 1;
                 self.outputs
                     .push_back(Output::Sync(self.storage.begin_sync()));
@@ -78,6 +80,25 @@ impl Replica {
         if self.storage.stop_cause().is_none() && self.is_due(self.durability.maintain_at) {
             self.maintain_storage();
         }
+    }
+
+    /// Whether a waiter or a flush of the view needs the next sync.
+    fn is_sync_awaited(&self) -> bool {
+        !self.durability.waiters.is_empty()
+            || self.view.get_status().awaited_checkpoint_count
+                > self.storage.history().durable_checkpoint_count()
+    }
+
+    /// How long the unsynced changes may stay so if nothing waits for them.
+    fn get_sync_delay(&self) -> Duration {
+        let is_replaceable = !self.storage.has_unsynced_wal()
+            && !self.is_confirmer_key(&self.key)
+            && self.is_in_hub_contact();
+        if !is_replaceable {
+            return BACKGROUND_SYNC_DELAY;
+        }
+        let fraction = f64::from(self.key.0[0]) / f64::from(u8::MAX);
+        REPLACEABLE_HISTORY_SYNC_DELAY.mul_f64(1.0 + fraction)
     }
 
     fn maintain_storage(&mut self) {

@@ -15,3 +15,4 @@ mod replication;
 mod restart;
 mod snapshots;
 mod support;
+mod syncing;

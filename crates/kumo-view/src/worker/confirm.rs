@@ -38,6 +38,10 @@ impl ViewWorker {
         {
             return Ok(self.retry_later(now));
         }
+        if is_behind {
+            // The flush after the previous batch may have had to wait for the history's sync.
+            self.enforce_budgets(now)?;
+        }
         let batch = is_behind
             .then(|| self.load_checkpoints(&chain))
             .transpose()?;

@@ -58,7 +58,7 @@ impl ViewWorker {
     /// Commits the confirmed view, so that a restart replays nothing. Call it before a clean shutdown, once
     /// the history is durable; it does nothing if the history is not.
     pub fn flush(&mut self) -> Result<(), ViewError> {
-        if self.needs_reload || !self.is_history_durable() {
+        if self.needs_reload || !self.request_durable_history() {
             return Ok(());
         }
         if self.maintenance.first_change.is_some() {
@@ -82,9 +82,7 @@ impl ViewWorker {
         if self.confirmed.cache_bytes() > self.config.cache_bytes {
             self.confirmed.drop_cache();
         }
-        let is_over_budget = self.confirmed.unflushed_bytes() > self.config.unflushed_bytes
-            || self.confirmed.unflushed_entry_count() > MAX_UNFLUSHED_ENTRIES;
-        if is_over_budget && self.maintenance.can_write(now) {
+        if self.is_over_budget() && self.maintenance.can_write(now) {
             self.run_write(now, Self::flush)?;
             if self.maintenance.uncompacted_commit_count >= MAX_UNCOMPACTED_COMMITS {
                 while self.run_write(now, Self::compact_stores)? {}
@@ -112,7 +110,7 @@ impl ViewWorker {
             .find_flush_time(settle_time)
             .map(|time| time.max(retry_time));
         if flush_time.is_some_and(|time| now >= time) {
-            if self.is_history_durable() {
+            if self.request_durable_history() {
                 self.run_write(now, Self::flush)?;
                 // Publishing again releases the flushed layers.
                 self.restart_round();
@@ -151,8 +149,17 @@ impl ViewWorker {
         })
     }
 
+    fn is_over_budget(&self) -> bool {
+        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes
+            || self.confirmed.unflushed_entry_count() > MAX_UNFLUSHED_ENTRIES
+    }
+
     fn find_flush_time(&self, settle_time: Duration) -> Option<Duration> {
-        let age_limit = self.maintenance.first_change? + MAX_UNFLUSHED_AGE;
+        let first_change = self.maintenance.first_change?;
+        if self.is_over_budget() {
+            return Some(first_change);
+        }
+        let age_limit = first_change + MAX_UNFLUSHED_AGE;
         let is_worthwhile = self.maintenance.has_imported_outcomes
             || self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
             || self.confirmed.unflushed_bytes() >= SETTLED_BYTES;
@@ -163,8 +170,14 @@ impl ViewWorker {
         })
     }
 
-    fn is_history_durable(&self) -> bool {
-        self.shared.history.durable_count() >= self.confirmed.point().checkpoint_count
+    /// Returns whether the applied checkpoints are durable. If they are not, the status asks for a sync.
+    fn request_durable_history(&mut self) -> bool {
+        let checkpoint_count = self.confirmed.point().checkpoint_count;
+        let is_durable = self.shared.history.durable_count() >= checkpoint_count;
+        if !is_durable {
+            self.status.awaited_checkpoint_count = checkpoint_count;
+        }
+        is_durable
     }
 
     /// Runs one step of compaction, and returns whether there was any to do.

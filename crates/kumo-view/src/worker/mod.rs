@@ -114,12 +114,15 @@ impl ViewWorker {
     /// Failures are retried, and reported in [`ViewStatus::last_error`].
     pub fn step(&mut self, now: Duration) -> Step {
         let needed_snapshot = self.status.needs_snapshot;
+        let awaited_count = self.status.awaited_checkpoint_count;
         let step = self.try_step(now).unwrap_or_else(|error| {
             self.handle_error(&error);
             self.retry_later(now)
         });
         self.share_status();
-        if self.status.needs_snapshot && !needed_snapshot {
+        if (self.status.needs_snapshot && !needed_snapshot)
+            || self.status.awaited_checkpoint_count != awaited_count
+        {
             self.shared.notify_listener();
         }
         step
