@@ -24,6 +24,10 @@ A second reading of the documents against the check found two promises that it d
 never regained its writer role, or stopped answering reads during a snapshot jump, would have passed. From 4eb41ab on, eight more
 clients move between nodes, and each refusal needs a fitting request and a cause. The other clients' draws are unchanged.
 
+One new rule was wrong at first: it allowed no 410 for a node's own receipt. Local seed 411 failed it with three such answers, from
+two wiped devices that had jumped to a snapshot and were still fetching the outcomes of their writes from before the wipe. No
+document promises those receipts, and a 404 was already allowed there. A 410 now needs the same lost disk as a 404.
+
 The check does not cover stolen keys, `outcome` events, bundles or `trust-disk`. `order_hash` is compared between nodes,
 not recomputed. Locally, no unsynced write is dropped.
 

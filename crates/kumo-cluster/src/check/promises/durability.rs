@@ -194,7 +194,9 @@ fn check_later_requests(index: &Index<'_>, report: &mut Report) {
                 let first = index.attempts.get(key).map(|all| all[0].interval.start);
                 (Promise::Idempotency, first)
             }
-            (Request::Receipt { id }, Err(failure)) if failure.status == Some(404) => {
+            (Request::Receipt { id }, Err(failure))
+                if matches!(failure.status, Some(404 | 410)) =>
+            {
                 (Promise::P1, start_times.get(id).copied())
             }
             _ => continue,

@@ -121,7 +121,7 @@ impl FailedRequest<'_> {
             | (History, _, "pruned")
             | (BoundedDigest { .. }, _, "timeout") => true,
             // `durability` checks whether the node may have forgotten the entry.
-            (Receipt { .. }, Some(404), _) => true,
+            (Receipt { .. }, Some(404 | 410), _) => true,
             _ => false,
         }
     }

@@ -206,6 +206,19 @@ fn lost_changed_invented_or_repeated_entry_violates_p1() {
 }
 
 #[test]
+fn own_receipt_may_be_pruned_only_after_a_disk_loss() {
+    let fail_receipt = |kind| {
+        move |record: &mut Record| {
+            let id = create_id(HUB, 1);
+            record.add_failure(Request::Receipt { id }, Some(410), "pruned");
+            record.add_fault(kind, 150.0, 151.0);
+        }
+    };
+    assert_passes(fail_receipt(FaultKind::Wipe));
+    assert_violates(Promise::P1, fail_receipt(FaultKind::PowerLoss));
+}
+
+#[test]
 fn only_a_later_disk_loss_of_an_unconfirmed_write_is_exempt_from_p1() {
     let lose_write = |kind, start: f64, backup_time| {
         move |record: &mut Record| {
