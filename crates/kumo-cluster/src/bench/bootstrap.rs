@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
+use rustix::thread::CpuSet;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -43,6 +44,10 @@ pub struct BootstrapArgs {
     /// Empty devices that join each camp, all at once.
     #[arg(long, default_value_t = 1)]
     joiners_per_camp: usize,
+    /// Runs the joining devices on these cores, as FIRST-LAST. Under `taskset` with other cores, they then
+    /// take no CPU time from the hubs and the residents, as on separate machines.
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_cores)]
+    joiner_cores: Option<CpuSet>,
     /// Number of items. The view has 450 stock rows per item.
     #[arg(long, default_value_t = 2_000)]
     items: usize,
@@ -83,7 +88,10 @@ struct RunReport {
     camp_join: JoinReport,
     /// Empty devices in a camp that has no other, so that everything crosses its uplink.
     uplink_join: JoinReport,
+    confirm_latency_ms_p50: f64,
     confirm_latency_ms_p99: f64,
+    /// The part of that latency until the write is durable at the resident.
+    write_latency_ms_p99: f64,
     warmup_confirm_latency_ms_p99: f64,
     /// From the start of a killed process until it serves the view that it had.
     device_restart_seconds: f64,
@@ -141,7 +149,10 @@ impl BootstrapArgs {
         };
         let report = run_on_new_cluster(config, self.timeout_seconds, async |cluster| {
             let is_resident = |node: &usize| (node - self.confirmers).is_multiple_of(camp_size);
-            let (residents, joiners) = cluster.list_devices().partition(is_resident);
+            let (residents, joiners): (_, Vec<_>) = cluster.list_devices().partition(is_resident);
+            if let Some(cores) = self.joiner_cores {
+                (joiners.iter()).for_each(|&node| cluster.set_cores(node, cores));
+            }
             let benchmark = Benchmark {
                 args: &self,
                 cluster: cluster.clone(),
@@ -209,11 +220,10 @@ impl Benchmark<'_> {
         let camp_join = self.measure_join(&self.joiners, history_length).await?;
         let join_period = join_start..Instant::now();
         let latencies = probes.finish().await?;
-        let get_p99 = |period| {
-            latencies
-                .select_latencies(ProbeKind::Confirmation, period, None)
-                .get_percentile(99)
-        };
+        let select = |kind, period: &_| latencies.select_latencies(kind, period, None);
+        let confirmations = select(ProbeKind::Confirmation, &join_period);
+        let writes = select(ProbeKind::Write, &join_period);
+        let warmup = select(ProbeKind::Confirmation, &(warmup_start..join_start));
 
         print_step("one camp's devices are wiped, and join through the uplink");
         let camp_joiners = &self.joiners[..self.args.joiners_per_camp];
@@ -236,8 +246,10 @@ impl Benchmark<'_> {
             is_shaped,
             camp_join,
             uplink_join,
-            confirm_latency_ms_p99: get_p99(&join_period),
-            warmup_confirm_latency_ms_p99: get_p99(&(warmup_start..join_start)),
+            confirm_latency_ms_p50: confirmations.get_percentile(50),
+            confirm_latency_ms_p99: confirmations.get_percentile(99),
+            write_latency_ms_p99: writes.get_percentile(99),
+            warmup_confirm_latency_ms_p99: warmup.get_percentile(99),
             device_restart_seconds,
             hub_restart_seconds,
             resident_disk_bytes,
@@ -341,6 +353,19 @@ impl Benchmark<'_> {
     fn measure_disk(&self, node: usize) -> u64 {
         measure_directory(&self.cluster.get_nodes()[node].data_directory)
     }
+}
+
+fn parse_cores(text: &str) -> anyhow::Result<CpuSet> {
+    let (first, last) = text.split_once('-').context("expected FIRST-LAST")?;
+    let (first, last): (usize, usize) = (first.parse()?, last.parse()?);
+    ensure!(
+        first <= last && last < CpuSet::MAX_CPU,
+        "expected FIRST <= LAST < {}",
+        CpuSet::MAX_CPU
+    );
+    let mut cores = CpuSet::new();
+    (first..=last).for_each(|core| cores.set(core));
+    Ok(cores)
 }
 
 /// Starts `node`, and returns the seconds until it serves a confirmed view of `length` entries.

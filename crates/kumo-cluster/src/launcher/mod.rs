@@ -28,6 +28,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use kumo_chain::Genesis;
 use rustix::process::Signal;
+use rustix::thread::CpuSet;
 
 use files::ClusterDirectory;
 pub use files::{read_json, write_json};
@@ -254,6 +255,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// Makes the later processes of `node` run on `cores`, instead of those of the launcher.
+    pub fn set_cores(&self, node: usize, cores: CpuSet) {
+        *self.nodes[node].cores.lock() = Some(cores);
+    }
+
     /// Removes the boot marker of the stopped `node`, as a reboot of its machine would.
     pub fn remove_boot_marker(&self, node: usize) {
         self.nodes[node].remove_boot_marker(&self.genesis);
@@ -330,9 +336,13 @@ impl Cluster {
             format!("--clock-offset-seconds={offset_seconds}").into(),
         ];
         let log_path = self.directory.get_log_path(&node.name);
-        let result = self
-            .processes
-            .spawn(index, &self.executable, &arguments, &log_path);
+        let result = self.processes.spawn(
+            index,
+            &self.executable,
+            &arguments,
+            &log_path,
+            *node.cores.lock(),
+        );
         result.with_context(|| {
             format!(
                 "cannot start {} from {}",

@@ -7,6 +7,8 @@ use std::sync::atomic::AtomicI64;
 use kumo_chain::Genesis;
 use kumo_log::Keypair;
 use kumo_node::{DataDirectory, Identity, Settings};
+use parking_lot::Mutex;
+use rustix::thread::CpuSet;
 
 use super::ClusterPlan;
 use super::placement::Addresses;
@@ -30,6 +32,8 @@ pub struct Node {
     pub(super) keypair: Keypair,
     pub(super) addresses: Addresses,
     pub(super) clock_offset_seconds: AtomicI64,
+    /// The CPU affinity of its next processes, unless that is the launcher's.
+    pub(super) cores: Mutex<Option<CpuSet>>,
 }
 
 impl Node {
@@ -52,6 +56,7 @@ impl Node {
             keypair: plan.derive_keypair(index),
             addresses,
             clock_offset_seconds: AtomicI64::new(0),
+            cores: Mutex::new(None),
         }
     }
 

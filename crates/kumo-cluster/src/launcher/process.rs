@@ -11,10 +11,11 @@ use std::{fs, io, thread};
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use rustix::process::{self, Pid, Resource, Rlimit, Signal};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
+type SpawnRequest = (Command, Option<CpuSet>, mpsc::Sender<io::Result<Child>>);
 
 /// At most one child per node. Children are killed when this is dropped or the process dies.
 pub(super) struct Processes {
@@ -30,9 +31,9 @@ impl Processes {
         thread::Builder::new()
             .name("spawner".into())
             .spawn(move || {
-                for (mut command, reply) in requests {
+                for (command, cores, reply) in requests {
                     // The requester waits for the reply, so the send cannot fail.
-                    let _ = reply.send(command.spawn());
+                    let _ = reply.send(spawn_on_cores(command, cores));
                 }
             })?;
         Ok(Processes {
@@ -42,13 +43,14 @@ impl Processes {
     }
 
     /// Runs `executable` with `arguments` as the process of `node`, unless that has one.
-    /// Returns whether it started a process.
+    /// `cores` replaces the launcher's CPU affinity. Returns whether it started a process.
     pub(super) fn spawn(
         &self,
         node: usize,
         executable: &Path,
         arguments: &[OsString],
         log_path: &Path,
+        cores: Option<CpuSet>,
     ) -> io::Result<bool> {
         let mut child = self.children[node].lock();
         if child.is_some() {
@@ -75,7 +77,7 @@ impl Processes {
             .process_group(0);
         let (reply, result) = mpsc::channel();
         self.spawner
-            .send((command, reply))
+            .send((command, cores, reply))
             .map_err(|_| io::Error::other("the spawner thread has ended"))?;
         *child = Some(result.recv().map_err(io::Error::other)??);
         Ok(true)
@@ -132,6 +134,18 @@ impl Drop for Processes {
     fn drop(&mut self) {
         self.kill(0..self.children.len());
     }
+}
+
+/// A child inherits the affinity of the spawning thread, so it has `cores` before it starts any thread.
+fn spawn_on_cores(mut command: Command, cores: Option<CpuSet>) -> io::Result<Child> {
+    let Some(cores) = cores else {
+        return command.spawn();
+    };
+    let own_cores = sched_getaffinity(None)?;
+    sched_setaffinity(None, &cores)?;
+    let child = command.spawn();
+    sched_setaffinity(None, &own_cores)?;
+    child
 }
 
 /// Replaces this process by `command_line`, which gets SIGKILL when the process `parent` dies.
