@@ -11,7 +11,11 @@ mod outcomes;
 mod pruning;
 mod transfer;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use kumo_log::Hash;
 use kumo_store::{Storage, snapshot::SnapshotStore};
@@ -77,6 +81,8 @@ pub(crate) struct Snapshots {
     config: SnapshotConfig,
     store: SnapshotStore,
     stored_chunks: BTreeSet<Hash>,
+    /// How often this process has read each of them for a peer, up to 255.
+    chunk_read_counts: BTreeMap<Hash, u8>,
     /// The snapshot that is durable on this node.
     committed: Option<SharedSnapshot>,
     /// Whether a chunk of that one is lost.
@@ -123,6 +129,7 @@ impl Snapshots {
             config,
             store,
             stored_chunks: BTreeSet::new(),
+            chunk_read_counts: BTreeMap::new(),
             newest: committed.clone(),
             outcomes: OutcomeRepair::default(),
             committed,
@@ -198,6 +205,7 @@ impl Snapshots {
     /// Reads which chunks are on disk, after a job or a failure has changed that.
     fn list_chunks(&mut self) {
         self.stored_chunks = self.store.list_chunks().unwrap_or_default();
+        (self.chunk_read_counts).retain(|hash, _| self.stored_chunks.contains(hash));
         self.is_committed_damaged = self
             .committed
             .as_ref()

@@ -31,13 +31,8 @@ impl Snapshots {
     fn send_chunks(&mut self, peers: &mut Peers) {
         let mut messages = BTreeMap::<Hash, Bytes>::new();
         while let Some((link, hash)) = self.uploads.poll_chunk(peers, &self.stored_chunks) {
-            let read_message = || {
-                let bytes = self.store.read_compressed(&hash)?;
-                Ok::<_, StoreError>(
-                    Message::Snapshot(SnapshotMessage::Chunk { hash, bytes }).encode(),
-                )
-            };
-            match messages.get(&hash).cloned().map_or_else(read_message, Ok) {
+            let message = messages.get(&hash).cloned();
+            match message.map_or_else(|| self.read_chunk_message(hash), Ok) {
                 Ok(message) => {
                     messages.insert(hash, message.clone());
                     peers.send_encoded(link, Lane::Bulk, message);
@@ -50,6 +45,18 @@ impl Snapshots {
                 }
             }
         }
+    }
+
+    /// A peer that rejects a chunk asks for it again, and may have no other source. The second read therefore
+    /// verifies the hash, which the file's checksum does not if the bytes were bad when they were written.
+    fn read_chunk_message(&mut self, hash: Hash) -> Result<Bytes, StoreError> {
+        let read_count = self.chunk_read_counts.entry(hash).or_default();
+        *read_count = read_count.saturating_add(1);
+        if *read_count == 2 {
+            self.store.read_chunk(&hash)?;
+        }
+        let bytes = self.store.read_compressed(&hash)?;
+        Ok(Message::Snapshot(SnapshotMessage::Chunk { hash, bytes }).encode())
     }
 
     /// The copy target, if this node has the view to build it from.
