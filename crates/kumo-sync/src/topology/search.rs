@@ -13,6 +13,10 @@ use super::{
 const SITE_DELAY: Duration = Duration::from_secs(1);
 /// How long a device with no hub waits for a relay of its site before it dials a hub itself.
 const HUB_DELAY: Duration = Duration::from_millis(150);
+/// How long an empty device dials nobody while a node of its site claims a route to a majority. It can verify
+/// that only after downloading the membership from that node. A link to a hub costs the site's uplink about
+/// 15 KB, which delays the site's confirmations if many devices start together.
+const UNVERIFIED_ROUTE_DELAY: Duration = Duration::from_secs(15);
 /// How long a device stays with a hub that has lost its majority before it dials other hubs.
 const MINORITY_HUB_DELAY: Duration = Duration::from_secs(2);
 /// How long a node with no majority dials only hubs and its own site.
@@ -119,6 +123,13 @@ impl Topology {
             .get_or_insert_with(|| self.targets.list_hubs(self.node.site));
         let shortcut = self.find_shortcut(now);
         let mut purposes = self.list_purposes();
+        if let Some(time) = self
+            .find_unverified_route_deadline()
+            .filter(|time| now < *time)
+        {
+            purposes.clear();
+            self.schedule_update_at(time);
+        }
         if shortcut.is_some() {
             purposes.insert(Purpose::Shortcut, Duration::ZERO);
         }
@@ -176,6 +187,21 @@ impl Topology {
             purposes.insert(Purpose::Hub, delay);
         }
         purposes
+    }
+
+    /// Until when this node relies on a peer of its site that it does not know as a member yet, if it does.
+    fn find_unverified_route_deadline(&self) -> Option<Duration> {
+        let started_at = self.search.started_at?;
+        let statuses = self
+            .links
+            .iter()
+            .filter_map(|(_, link)| link.received.as_ref());
+        let mut routes = statuses.filter_map(|status| status.route.as_ref());
+        let has_route = !self.members.members.contains(&self.node.key)
+            && routes.any(|route| {
+                route.group == Group::Majority && route.find_relay(self.node.site).is_some()
+            });
+        has_route.then_some(started_at + UNVERIFIED_ROUTE_DELAY)
     }
 
     /// The address of a node that would be a better upstream peer than the current one.

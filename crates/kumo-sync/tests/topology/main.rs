@@ -345,6 +345,23 @@ fn bootstrapping_devices_leave_the_uplink_to_one_that_is_not() {
 }
 
 #[test]
+fn an_empty_device_beside_a_relay_links_to_a_hub_only_if_it_learns_no_members() {
+    for seed in list_seeds(10) {
+        let mut network = Network::start(seed, 3, 1, 2);
+        network.crash(4);
+        network.run_for(MINUTE);
+        let mut genesis_members = network.members.clone();
+        genesis_members.members = genesis_members.confirmers.clone();
+        network.restart(4);
+        network.set_own_members(4, genesis_members);
+        let uplink_up_count = network.uplink_up_count;
+        network.run_for(MINUTE / 6);
+        assert_eq!(network.uplink_up_count, uplink_up_count);
+        network.run_until(10.0, |network| find_hub(network, 4..5).is_some());
+    }
+}
+
+#[test]
 fn camps_of_failed_hubs_spread_over_the_remaining_ones() {
     let mut network = start_settled(0, 15, 90, 1);
     (8..15).for_each(|hub| network.crash(hub));

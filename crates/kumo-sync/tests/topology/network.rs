@@ -185,6 +185,11 @@ impl Network {
             is_bootstrapping,
             ..self.members.clone()
         };
+        self.set_own_members(index, members);
+    }
+
+    /// Replaces the members that the running node `index` knows.
+    pub fn set_own_members(&mut self, index: usize, members: MemberSet) {
         self.nodes[index]
             .topology
             .as_mut()
