@@ -27,6 +27,10 @@ const MAX_BLOCK_LOGS: usize = MAX_BATCH_RUNS - 1000;
 /// The fewest entries per run and per batch for which a batch is a block by itself.
 const MIN_UNMERGED_RUN_ENTRIES: u64 = 32;
 const MIN_UNMERGED_BATCH_ENTRIES: u64 = 16_384;
+/// A batch of one entry takes about ten times the memory of that entry in a block. Small batches therefore
+/// spill below the budget, once they make a block with long runs.
+const MAX_BATCHES_PER_LOG: usize = 256;
+const MIN_MERGED_BATCHES: usize = 4096;
 
 /// The batches for the next block. It borrows nothing, so another thread can encode it.
 pub struct SpillPlan {
@@ -90,7 +94,8 @@ impl SpillPlan {
 }
 
 impl Graph {
-    /// Chooses the oldest batches in memory for one block, if all of them exceed `memory_budget` bytes.
+    /// Chooses the oldest batches in memory for one block, if all of them exceed `memory_budget` bytes
+    /// or there are very many.
     pub fn plan_spill(&self, memory_budget: usize) -> Option<SpillPlan> {
         self.plan_spill_before(memory_budget, BatchId(u64::MAX))
     }
@@ -98,7 +103,10 @@ impl Graph {
     /// Like [`plan_spill`](Self::plan_spill), but leaves the batches from `end_id` on in memory.
     pub fn plan_spill_before(&self, memory_budget: usize, end_id: BatchId) -> Option<SpillPlan> {
         let first_id = *self.memory_batch_ids.first()?;
-        if self.memory_bytes <= memory_budget || first_id >= end_id {
+        let max_batch_count =
+            (MAX_BATCHES_PER_LOG * self.active_logs.len()).max(MIN_MERGED_BATCHES);
+        let is_fragmented = self.memory_batch_ids.len() > max_batch_count;
+        if (self.memory_bytes <= memory_budget && !is_fragmented) || first_id >= end_id {
             return None;
         }
         let mut plan = SpillPlan {
