@@ -22,6 +22,8 @@ use crate::{
 pub struct TailSnapshot {
     pub(crate) chain: ChainState,
     pub(crate) generation: u64,
+    /// The first generation whose held entries are all still held or confirmed.
+    pub(crate) first_intact_generation: u64,
     pub(crate) anchors: AnchorTable,
     /// By slot. A slot that another snapshot allocated is `None`.
     logs: Vector<Option<Arc<LogTail>>>,
@@ -34,6 +36,7 @@ impl TailSnapshot {
         Self {
             chain: chain.clone(),
             generation: 0,
+            first_intact_generation: 0,
             anchors: AnchorTable::default(),
             logs: Vector::new(),
             slots: Arc::default(),
@@ -186,16 +189,25 @@ impl TailSnapshot {
     /// Returns this snapshot with the checkpoints of `chain`, but no other new entries. `chain` is that of a
     /// `later` snapshot, or one between the two.
     ///
-    /// There is none if membership or a held entry changed in between.
+    /// There is none if a held entry was withdrawn or its log closed in between, or if an anchor would have to
+    /// be judged again after a jump or a membership change.
     pub fn with_checkpoints(&self, chain: &ChainState, later: &Self) -> Option<Self> {
+        let is_newly_closed = |tail: &LogTail| {
+            let state = chain.logs().get(&tail.id);
+            !tail.is_closed && state.is_some_and(|state| state.is_closed)
+        };
+        let has_anchor =
+            || (self.anchors.serials()).any(|serial| self.anchors.get(serial).is_some());
+        let needs_check = self.generation != later.generation
+            || self.chain.last_effect_count() != chain.last_effect_count();
         if !self.is_of_same_graph(later)
-            || self.generation != later.generation
-            || self.chain.last_effect_count() != chain.last_effect_count()
+            || !(later.first_intact_generation..=later.generation).contains(&self.generation)
+            || (needs_check && (has_anchor() || self.iter_tails().any(is_newly_closed)))
         {
             return None;
         }
         let mut next = self.clone();
-        next.chain = chain.clone();
+        (next.chain, next.generation) = (chain.clone(), later.generation);
         for tail in self.iter_tails() {
             let state = chain.logs().get(&tail.id);
             if let Some(state) = state.filter(|state| state.length > tail.lengths.confirmed) {

@@ -133,9 +133,8 @@ impl Replica {
         self.view.set_quorum(has_quorum);
         let has_anchor =
             || (self.storage.graph()).is_some_and(|graph| graph.get_max_anchor_weight() > 0);
-        self.view.set_hubless(
-            !self.is_in_hub_contact() && !self.confirmation.is_confirmer() && !has_anchor(),
-        );
+        self.view
+            .set_hubless(!has_quorum && !self.confirmation.is_confirmer() && !has_anchor());
         if let Some(chain) = self.storage.chain() {
             self.peers.supply_genesis(chain.genesis());
         }

@@ -214,8 +214,8 @@ impl ViewHandle {
         });
     }
 
-    /// Says whether the node is a device with no route to a hub and no anchor. A very large batch of other writers' entries
-    /// then waits a few seconds, in case a hub is about to answer.
+    /// Says whether the node is a device with no route to a majority and no anchor. A very large batch of other
+    /// writers' entries then waits a few seconds, in case a hub is about to answer.
     pub fn set_hubless(&self, is_hubless: bool) {
         self.update_flag(|inbox| &mut inbox.is_hubless, is_hubless);
     }

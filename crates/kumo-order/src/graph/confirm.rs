@@ -89,16 +89,19 @@ impl Graph {
         }
 
         self.state.chain = chain.clone();
+        let mut is_withdrawn = false;
         for branch in &losing_branches {
-            self.truncate_log(&branch.log);
+            is_withdrawn |= self.truncate_log(&branch.log);
         }
         for (log, slot, state) in states {
             self.confirm_prefix(slot, state.length, state.hash);
-            if state.is_closed {
-                self.close_log(log);
-            }
+            is_withdrawn |= state.is_closed && self.close_log(log);
         }
+        let first_intact_generation = self.state.first_intact_generation;
         self.withdraw_held_entries();
+        if !is_withdrawn {
+            self.state.first_intact_generation = first_intact_generation;
+        }
         self.hold_ready_entries()?;
         Ok(losing_branches)
     }

@@ -96,6 +96,7 @@ impl Graph {
     /// Stages every unconfirmed entry again, because one that was held is gone or means something else.
     pub(super) fn withdraw_held_entries(&mut self) {
         self.state.generation += 1;
+        self.state.first_intact_generation = self.state.generation;
         self.state.anchors.clear();
         self.log_anchors.clear();
         self.waits = Waits::default();

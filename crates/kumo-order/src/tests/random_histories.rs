@@ -165,7 +165,22 @@ impl History {
 
     fn jump_to_last_checkpoint(&mut self, index: usize) {
         let node = &mut self.fleet.nodes[index];
+        let earlier = node.graph.snapshot();
         node.graph.reset(&self.fleet.chain).unwrap();
+        let later = node.graph.snapshot();
+        if let Some(partial) = earlier.with_checkpoints(later.chain(), &later) {
+            for tail in partial.iter_tails() {
+                let indexes = tail.lengths.confirmed..tail.lengths.held;
+                assert!(indexes.end <= later.get_held_length(&tail.id));
+                let load = |snapshot: &crate::TailSnapshot| {
+                    snapshot.load_slice(&tail.id, indexes.clone()).unwrap()
+                };
+                assert!(indexes.is_empty() || load(&partial) == load(&later));
+            }
+            let expected_length = partial.count_entries();
+            let tracker = OrderTracker::new(partial).unwrap();
+            assert_eq!(tracker.order().length(), expected_length);
+        }
         node.delete_released_batches();
     }
 

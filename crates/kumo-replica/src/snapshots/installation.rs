@@ -83,6 +83,7 @@ impl Replica {
                 let mut hashes = snapshot.manifest.row_chunks.iter();
                 hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
             }),
+            keeps_outcomes: !self.snapshots.needs_repair,
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
         self.wake_at(self.now() + POLL_INTERVAL);

@@ -12,6 +12,7 @@ pub use segment::check_segment;
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use hashbrown::HashMap;
 use kumo_chain::ChainState;
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_order::{OrderReader, TailOrder};
@@ -41,11 +42,14 @@ pub(crate) struct OutcomeChanges {
     pub outcomes: BTreeMap<EntryId, OutcomeCode>,
     /// Whether `outcomes` may lack a change.
     pub is_incomplete: bool,
+    /// For each log whose records were freed, the index of the first one and their outcomes.
+    released: HashMap<LogId, (u64, Vec<Option<OutcomeCode>>), foldhash::fast::RandomState>,
 }
 
 impl OutcomeChanges {
     #[inline]
     pub fn record_outcome(&mut self, id: EntryId, old: Option<OutcomeCode>, new: OutcomeCode) {
+        let old = old.or_else(|| self.find_released_outcome(id));
         if old.is_some_and(|old| old != new && !(old.is_applied() && new.is_applied())) {
             if self.outcomes.len() < MAX_LISTED_CHANGES || self.outcomes.contains_key(&id) {
                 self.outcomes.insert(id, new);
@@ -53,6 +57,12 @@ impl OutcomeChanges {
                 self.is_incomplete = true;
             }
         }
+    }
+
+    #[inline]
+    fn find_released_outcome(&self, id: EntryId) -> Option<OutcomeCode> {
+        let (first_index, outcomes) = self.released.get(&id.log)?;
+        *outcomes.get(id.index.checked_sub(*first_index)? as usize)?
     }
 
     pub fn record_undo(&mut self, position: u64) {
@@ -168,10 +178,14 @@ impl Overlay {
     /// Applies a confirmed `batch` to `confirmed`, and moves the overlay behind it. The longest prefix that
     /// the overlay has executed in the same order is not executed again. Returns the outcomes, and the
     /// number of executed entries.
+    ///
+    /// With `frees_records`, a batch that displaces the overlay frees its records instead of keeping them for
+    /// the next reorder.
     pub fn confirm_batch(
         &mut self,
         batch: &OrderedBatch,
         confirmed: &mut ConfirmedView,
+        frees_records: bool,
     ) -> Result<(Vec<OutcomeCode>, u64), ViewError> {
         let has_other_roles = |writer: &Writer| {
             self.writers
@@ -192,7 +206,20 @@ impl Overlay {
             return Ok((outcomes, 0));
         }
         self.undo_to(position, position)?;
+        if frees_records {
+            for (first, outcomes) in self.window.iter_outcomes() {
+                let released = self.changes.released.entry(first.log);
+                released.or_insert((first.index, outcomes));
+            }
+            self.window = self.window.clone_empty(position);
+        }
         let changes = confirmed.execute_batch(batch, &mut outcomes)?;
+        if !self.changes.released.is_empty() {
+            for (&item, &outcome) in batch.order.iter().zip(&outcomes) {
+                self.changes
+                    .record_outcome(batch.get_id(item), None, outcome);
+            }
+        }
         self.window
             .skip_batch(batch, &outcomes, &changes.layer, &mut self.changes);
         self.outcomes = OutcomeList::new(self.window.start());

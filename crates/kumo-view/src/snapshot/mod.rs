@@ -8,7 +8,7 @@ mod tests;
 use std::sync::Arc;
 
 use kumo_chain::Checkpoint;
-use kumo_store::view_store::{IngestionMode, ViewStoreError};
+use kumo_store::view_store::{Ingestion, IngestionMode, ViewStoreError};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::builder::{BuiltRows, RowChunkBuilder};
@@ -71,15 +71,18 @@ pub struct SnapshotImport {
     pub point: ConfirmedPoint,
     /// The rows.
     pub read_rows: RowSource,
+    /// Whether the view's confirmed outcomes stay. Those of a view that has diverged may be wrong.
+    pub keeps_outcomes: bool,
     /// Gets the result. After an error, the view is unchanged.
     pub handle_result: Box<dyn FnOnce(Result<(), ViewError>) + Send>,
 }
 
-/// Replaces the rows in the store of `confirmed`, and keeps its receipts. The caller then reloads it.
+/// Replaces the rows in the store of `confirmed`. The caller then reloads it.
 pub(crate) fn replace_rows(
     confirmed: &mut ConfirmedView,
     point: &ConfirmedPoint,
     read_rows: RowSource,
+    keeps_outcomes: bool,
 ) -> Result<(), ViewError> {
     let old_rows = confirmed.build_stack();
     let mut ingestion = confirmed
@@ -97,6 +100,14 @@ pub(crate) fn replace_rows(
     if actual != expected {
         return Err(ViewError::SnapshotMismatch { expected, actual });
     }
+    if keeps_outcomes {
+        copy_receipts(&old_rows, &mut *ingestion)?;
+    }
+    ingestion.write(METADATA_KEY, Some(&point.encode()))?;
+    Ok(ingestion.commit()?)
+}
+
+fn copy_receipts(old_rows: &RowStack, ingestion: &mut dyn Ingestion) -> Result<(), ViewError> {
     let mut written = Ok(());
     let scanned = old_rows.scan(
         &[RECEIPT_PREFIX],
@@ -112,9 +123,8 @@ pub(crate) fn replace_rows(
     );
     written?;
     // Receipts can be fetched again, so damage to them does not prevent the repair of the view.
-    if !matches!(scanned, Err(ViewError::Store(ViewStoreError::Corrupt(_)))) {
-        scanned?;
+    match scanned {
+        Err(ViewError::Store(ViewStoreError::Corrupt(_))) => Ok(()),
+        result => result,
     }
-    ingestion.write(METADATA_KEY, Some(&point.encode()))?;
-    Ok(ingestion.commit()?)
 }

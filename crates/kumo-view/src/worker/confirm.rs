@@ -56,7 +56,6 @@ impl ViewWorker {
         }
         match batch {
             Some(batch) => self.apply_checkpoints(&batch, now).map(|()| Step::Busy),
-            None if self.is_tail_postponed(now) => Ok(self.retry_later(now)),
             None => self.start_tail(now),
         }
     }
@@ -133,9 +132,14 @@ impl ViewWorker {
         let entries = &batch.entries;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
+        let is_backlog = self.has_backlog && self.overlay.end() > entries.start;
         let (mut outcomes, executed_count) =
-            self.overlay.confirm_batch(entries, &mut self.confirmed)?;
+            self.overlay
+                .confirm_batch(entries, &mut self.confirmed, is_backlog)?;
         self.needs_reload = false;
+        if is_backlog && executed_count > 0 {
+            self.pacing.record_displaced_backlog();
+        }
         for (outcome, &item) in outcomes.iter_mut().zip(&entries.order) {
             if *outcome == OutcomeCode::PENDING_CHANGE {
                 let id = entries.get_id(item);

@@ -22,7 +22,6 @@ const MAX_UNCOMPACTED_COMMITS: u32 = 4;
 pub(super) struct Maintenance {
     /// The checkpoint count of the snapshot that this process installed. Earlier targets are skipped.
     pub installed_count: u64,
-    pub installed_at: Option<Duration>,
     /// Whether corruption has already been answered by discarding the overlay.
     pub has_discarded_overlay: bool,
     /// When the oldest unflushed change was made.

@@ -50,6 +50,7 @@ pub fn open_view(
         withholding: None,
         retry_deadline: None,
         tail_settles_at: Duration::ZERO,
+        has_backlog: false,
         pacing: ReorderPacing::default(),
         maintenance: Maintenance::default(),
         status: ViewStatus::default(),
@@ -75,6 +76,16 @@ struct Round {
     /// How many of the published view's local writes `target` includes.
     local_write_count: usize,
     phase: Phase,
+}
+
+impl Round {
+    fn new(target: TailSnapshot, local_write_count: usize) -> Self {
+        Self {
+            target,
+            local_write_count,
+            phase: Phase::Confirm,
+        }
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -103,6 +114,8 @@ pub struct ViewWorker {
     retry_deadline: Option<Duration>,
     /// When no large batch of unconfirmed entries will have been applied for a while.
     tail_settles_at: Duration,
+    /// Whether the published tail is long, and has been since the node had no quorum.
+    has_backlog: bool,
     pacing: ReorderPacing,
     maintenance: Maintenance,
     status: ViewStatus,
@@ -164,7 +177,6 @@ impl ViewWorker {
                 self.withholding.map(|withholding| withholding.deadline),
             ),
             Some(Phase::Confirm) => self.advance_confirmed(now),
-            Some(_) if self.is_tail_postponed(now) => Ok(self.retry_later(now)),
             Some(Phase::Deferred) => self.check_deferral(now),
             Some(Phase::Apply) => self.advance_tail(now),
         }
@@ -175,22 +187,24 @@ impl ViewWorker {
         if let Some(round) = &mut self.round {
             round.phase = Phase::Confirm;
         } else if let Some(published) = self.shared.get_published() {
-            self.round = Some(Round {
-                target: published.tail.clone(),
-                local_write_count: published.local_writes.len(),
-                phase: Phase::Confirm,
-            });
+            self.round = Some(Round::new(
+                published.tail.clone(),
+                published.local_writes.len(),
+            ));
         }
     }
 
     fn run_command(&mut self, command: Command, now: Duration) -> Result<(), ViewError> {
         match command {
             Command::InstallSnapshot(import) => {
-                let result =
-                    snapshot::replace_rows(&mut self.confirmed, &import.point, import.read_rows);
+                let result = snapshot::replace_rows(
+                    &mut self.confirmed,
+                    &import.point,
+                    import.read_rows,
+                    import.keeps_outcomes,
+                );
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
-                    self.maintenance.installed_at = Some(now);
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
                     self.store_generation += 1;

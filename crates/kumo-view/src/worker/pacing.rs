@@ -18,6 +18,8 @@ const UNPUBLISHED_ENTRIES_PER_APPLY: u64 = 2;
 /// A waiting reorder looks for late entries at this interval, or at the time per entry if that is longer.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const POLL_NANOS_PER_ENTRY: u64 = 400;
+/// The least wait once checkpoints have displaced a backlog, since those that confirm it are about to follow.
+const BACKLOG_QUIET_INTERVAL: Duration = Duration::from_secs(1);
 /// A stream of late entries that never pauses delays a reorder for this many quiet intervals, within limits.
 const MAX_QUIET_INTERVALS: u32 = 16;
 const MIN_DELAY_LIMIT: Duration = Duration::from_secs(10);
@@ -32,6 +34,8 @@ pub(super) struct ReorderPacing {
     published_length: u64,
     /// The applies since the last publication.
     spent: u64,
+    /// Whether checkpoints have displaced a backlog since then.
+    is_backlog_displaced: bool,
     last_arrival: Option<Duration>,
     /// The longest time between two arrivals of the current stream.
     longest_pause: Duration,
@@ -62,6 +66,11 @@ impl ReorderPacing {
         }
     }
 
+    /// Makes the next deep reorder wait, whatever the credit.
+    pub fn record_displaced_backlog(&mut self) {
+        (self.is_backlog_displaced, self.credit) = (true, 0);
+    }
+
     pub fn record_publication(&mut self, length: u64, unconfirmed_count: u64) {
         let earned = APPLIES_PER_ENTRY * length.saturating_sub(self.published_length);
         let max_credit = MAX_CREDIT.min((APPLIES_PER_ENTRY - 1) * unconfirmed_count);
@@ -69,6 +78,7 @@ impl ReorderPacing {
             .saturating_sub(self.spent)
             .min(max_credit);
         (self.published_length, self.spent, self.wait) = (length, 0, None);
+        self.is_backlog_displaced = false;
     }
 
     /// Whether to apply `redo_count` published entries again now, for an order of `length`.
@@ -90,7 +100,8 @@ impl ReorderPacing {
         }
         let poll_interval =
             MIN_POLL_INTERVAL.max(Duration::from_nanos(redo_count * POLL_NANOS_PER_ENTRY));
-        let quiet_interval = poll_interval + self.longest_pause * 3 / 2;
+        let quiet_interval = (poll_interval + self.longest_pause * 3 / 2)
+            .max(BACKLOG_QUIET_INTERVAL * u32::from(self.is_backlog_displaced));
         let quiet_end = self.last_arrival.unwrap_or(now) + quiet_interval;
         if now >= quiet_end {
             self.longest_pause = Duration::ZERO;

@@ -45,6 +45,10 @@ impl ViewWorker {
         if !self.pacing.is_due(now, self.count_undone_entries(), length) {
             return self.run_maintenance(now, self.pacing.deadline());
         }
+        if self.has_backlog && length - self.overlay.end() > SHALLOW_ENTRY_COUNT {
+            // The window and the cache would otherwise reach their sizes together.
+            self.confirmed.drop_cache();
+        }
         self.get_round().phase = Phase::Apply;
         self.advance_tail(now)
     }
@@ -219,8 +223,10 @@ impl ViewWorker {
     fn replace_published(&mut self, previous: Option<&Published>, next: Published) {
         let events = self.list_events(previous, &next);
         let length = next.digest.length;
-        self.pacing
-            .record_publication(length, length - next.base.point.digest.length);
+        let unconfirmed_count = length - next.base.point.digest.length;
+        self.pacing.record_publication(length, unconfirmed_count);
+        self.has_backlog = unconfirmed_count > SHALLOW_ENTRY_COUNT
+            && (self.has_backlog || !self.shared.inbox.lock().has_quorum);
         self.status.last_error = None;
         self.share_status();
         self.shared.publish(next, events);

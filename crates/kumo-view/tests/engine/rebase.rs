@@ -302,6 +302,7 @@ fn a_large_batch_is_not_executed_while_a_snapshot_is_on_its_way() {
         (1, 0)
     );
     world.handle.set_jumping(false);
+    world.now += Duration::from_secs(1);
     world.run_until_idle();
     assert_eq!(world.read(ViewKind::Latest).length(), 3001);
 }

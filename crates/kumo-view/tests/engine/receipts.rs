@@ -60,6 +60,37 @@ fn a_write_that_a_merge_rejects_is_a_conflict_until_it_is_resolved() {
 }
 
 #[test]
+fn a_displaced_backlog_is_freed_and_its_changed_outcomes_are_still_listed() {
+    let mut world = World::new(ViewConfig::default());
+    world.append_operations(2, 0, &[[ADD, 1, 1], [ADD, 2, 1]]);
+    world.confirm_everything();
+    let first_id = world.append_operations(2, 10, &[[TAKE, 1, 1]]);
+    world.append_operations(2, 20, &[[ADD, 3, 1]; 3000]);
+    let last_id = world.append_operations(2, 5000, &[[TAKE, 2, 1]]);
+    world.run_until_published();
+    let (sequence, status) = (
+        world.handle.next_event_sequence(),
+        world.handle.get_status(),
+    );
+
+    world.append_operations(3, 5, &[[TAKE, 1, 1], [TAKE, 2, 1]]);
+    world.deliver_runs(NEAR, 1);
+    world.confirm_entries(NEAR, 100);
+    world.set_target();
+    world.run_until_idle();
+    assert!(world.handle.get_status().overlay_bytes < status.overlay_bytes / 10);
+    assert_eq!(world.read(ViewKind::Latest).confirmed_length(), 2);
+
+    world.now += std::time::Duration::from_secs(1);
+    world.run_until_idle();
+    let events = world.handle.read_events(sequence, 10).events;
+    let outcome = Outcome::Rejected(INSUFFICIENT);
+    let expected = [first_id, last_id].map(|id| Event::OutcomeChanged { id, outcome });
+    assert_eq!(events[1..3], expected);
+    crate::check::check_converged(&mut world);
+}
+
+#[test]
 fn entries_after_the_removal_of_their_writer_are_rejected() {
     let mut world = World::new(ViewConfig::default());
     world.append_changes(NEAR, &[Change::Remove("member-2".into())]);

@@ -206,10 +206,42 @@ fn install_capture(
                 .skip(skipped_count)
                 .try_for_each(|(key, value)| sink(key, value))
         }),
+        keeps_outcomes: true,
         handle_result: Box::new(move |result| sender.send(result).unwrap()),
     });
     world.run_until_idle();
     receiver.try_recv().unwrap()
+}
+
+#[test]
+fn a_jump_is_published_at_once_with_the_earlier_tail_and_without_new_backlogs() {
+    let (mut source, mut world) = (
+        World::new(ViewConfig::default()),
+        World::new(ViewConfig::default()),
+    );
+    let observer = CaptureAtIndex(0, Arc::default());
+    source.handle.set_observer(observer.clone());
+    source.append_operations(3, 0, &[[ADD, 1, 1]; 10]);
+    source.confirm_entries(crate::world::FAR, 10);
+    source.run_until_published();
+    let capture = observer.1.lock().unwrap().take().unwrap();
+
+    world.append_operations(2, 0, &[[ADD, 2, 1]; 2000]);
+    world.run_until_published();
+    world.handle.set_quorum(true);
+    world.append_operations(4, 0, &[[ADD, 3, 1]; 3000]);
+    world.graphs[NEAR].reset(source.chain()).unwrap();
+    world.history.0.lock().unwrap().first_index = 1;
+    world.set_target();
+    world.run_until_idle();
+    assert!(world.handle.get_status().needs_snapshot);
+    install_capture(&mut world, &capture, 0).unwrap();
+    let view = world.read(ViewKind::Latest);
+    assert_eq!((view.confirmed_length(), view.length()), (10, 2010));
+
+    world.now += std::time::Duration::from_secs(1);
+    world.run_until_idle();
+    assert_eq!(world.read(ViewKind::Latest).length(), 5010);
 }
 
 #[test]

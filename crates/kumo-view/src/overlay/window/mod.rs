@@ -180,6 +180,14 @@ impl Window {
         order.map(|&index| self.logs[index as usize].first.log)
     }
 
+    /// For each log, its first entry that has a record, and the last outcome of each record.
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = (EntryId, Vec<Option<OutcomeCode>>)> {
+        self.logs.iter().map(|log| {
+            let outcomes = log.records.iter().map(|record| record.outcome);
+            (log.first, outcomes.collect())
+        })
+    }
+
     /// Moves the first `count` entries into the base, and returns their changes to it.
     pub fn take_prefix(&mut self, count: usize) -> RowChanges {
         self.remove_prefix(count, |slots, _, version| {
