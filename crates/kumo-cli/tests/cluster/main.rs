@@ -3,4 +3,5 @@
 mod benchmarks;
 mod commands;
 mod fault_check;
+mod snapshots;
 mod support;

@@ -12,5 +12,6 @@ mod operations;
 mod reads;
 mod recipes;
 mod replication;
+mod snapshots;
 mod stolen_key;
 mod support;

@@ -1,0 +1,80 @@
+//! Empty devices.
+
+use std::sync::Arc;
+
+use kumo_store::{DiskFileSystem, snapshot::SnapshotStore};
+
+use super::{HUB, TestCluster};
+
+const RESIDENT: usize = 1;
+const JOINER: usize = 2;
+
+/// Returns a cluster whose joiner has bootstrapped beside the resident, and the size of the snapshot.
+fn join_beside_resident() -> (TestCluster, u64) {
+    let test = TestCluster::start(1, 1, 2);
+    test.start_node(RESIDENT);
+    test.wait_for_same_view(RESIDENT);
+    let snapshot_bytes = test.write_wide_view();
+    test.wait_for_same_view(RESIDENT);
+    test.start_node(JOINER);
+    test.wait_for_same_view(JOINER);
+    (test, snapshot_bytes)
+}
+
+#[test]
+fn an_empty_device_downloads_from_its_camp_and_then_works_offline() {
+    let (test, snapshot_bytes) = join_beside_resident();
+    assert_eq!(test.count_jumps(JOINER), 1);
+    let uplink_bytes = test.cluster.get_emulator().get_node_uplink_bytes(JOINER);
+    assert!(uplink_bytes < snapshot_bytes / 10, "{uplink_bytes}");
+
+    let list_rows = |node| test.run_task(test.cluster.get_client(node).list_items("/v1/kv"));
+    let expected: Vec<serde_json::Value> = list_rows(HUB);
+    test.cluster.stop_nodes(test.cluster.list_nodes());
+    test.start_node(JOINER);
+    test.get_confirmed_digest(JOINER);
+    assert!(list_rows(JOINER) == expected);
+    let receipt = test.write_operation(JOINER, &super::build_increment("count"));
+    assert_eq!(
+        (&*receipt.status, &*receipt.outcome),
+        ("tentative", "applied")
+    );
+}
+
+#[test]
+fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
+    let (test, _) = join_beside_resident();
+    let file_system = DiskFileSystem::open(&test.get_data_path(RESIDENT, "")).unwrap();
+    let store = SnapshotStore::new(Arc::new(file_system));
+    test.wait_for_snapshot(RESIDENT, 1);
+    let hashes = store.read_committed().unwrap().unwrap().manifest.row_chunks;
+    for has_valid_checksum in [false, true] {
+        test.wipe_node(JOINER);
+        if has_valid_checksum {
+            let other_bytes = store.read_compressed(&hashes[0]).unwrap();
+            store.write_compressed(&hashes[1], &other_bytes).unwrap();
+        } else {
+            let path = test.get_data_path(RESIDENT, &format!("snapshot/{}", hashes[1]));
+            let mut bytes = std::fs::read(&path).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            std::fs::write(path, bytes).unwrap();
+        }
+        test.start_node(JOINER);
+        test.wait_for_same_view(JOINER);
+        assert_eq!(test.count_jumps(JOINER), 1);
+    }
+}
+
+#[test]
+fn thirty_empty_devices_download_once_between_them() {
+    let test = TestCluster::start(1, 1, 30);
+    let snapshot_bytes = test.write_wide_view();
+    test.cluster.get_emulator().set_shaping(true);
+    test.run_task(test.cluster.start_nodes(test.cluster.list_devices()));
+    (test.cluster.list_devices()).for_each(|device| test.wait_for_same_view(device));
+    let received_bytes = (test.cluster.get_emulator().get_uplink_bytes("camp-00")).received;
+    assert!(
+        (snapshot_bytes / 10 * 9..snapshot_bytes * 2).contains(&received_bytes),
+        "{received_bytes} for a snapshot of {snapshot_bytes}"
+    );
+}
