@@ -205,6 +205,8 @@ impl ViewWorker {
                 );
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
+                    // Only compaction removes the replaced rows from the disk.
+                    self.maintenance.record_commit();
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
                     self.store_generation += 1;
