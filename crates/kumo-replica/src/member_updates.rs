@@ -100,6 +100,9 @@ impl Replica {
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
         }
+        set.is_bootstrapping |= !self.readiness.has_view()
+            && set.members.contains(&self.key)
+            && !set.confirmers.contains(&self.key);
         self.peers
             .update_access(|key| updates.get_access(Some(chain), key));
         self.outputs.push_back(Output::MembershipChanged(set));

@@ -119,6 +119,7 @@ impl Replica {
                 tracing::warn!("cannot record that the node has a view: {error}");
             }
             self.readiness.has_view = true;
+            self.report_members();
         }
         // A device must work offline, so it serves its old view if no peer can supply a newer one.
         if is_regained || (is_alone && !self.is_confirmer_key(&self.key)) {

@@ -111,14 +111,16 @@ impl DialPlan<'_> {
     }
 
     /// Orders the targets of one purpose. The devices of a site agree on the order of its
-    /// addresses, so that they meet at the first one that answers.
+    /// addresses, so that they meet at the first one that answers. Empty devices cannot serve each other,
+    /// and each has its own order.
     fn rank_target(
         &self,
         purpose: Purpose,
         address: &Address,
         target: &Target,
     ) -> impl Ord + use<> {
-        let shuffle_key = (purpose == Purpose::Probe).then_some(target.shuffle_key);
+        let shuffle_key =
+            (purpose == Purpose::Probe || !self.is_enrolled).then_some(target.shuffle_key);
         let hub_index = self.find_hub_index(address, target);
         let key = (target.key.is_none(), target.key);
         (target.attempt_count, hub_index, shuffle_key, key)

@@ -40,8 +40,8 @@ pub struct MemberSet {
     pub members: BTreeSet<PublicKey>,
     /// The confirmers of the current epoch.
     pub confirmers: BTreeSet<PublicKey>,
-    /// Whether only a confirmer's update lists this node, and none of its checkpoints. It can then
-    /// relay nothing, and leaves its site's uplink to any node that can.
+    /// Whether this node is a member that started empty and has not caught up. It can then relay
+    /// nothing, and leaves its site's uplink to any node that can.
     pub is_bootstrapping: bool,
 }
 

@@ -176,7 +176,13 @@ impl LinkTable {
             links.map(|(link, state)| (*link, state.connected_at))
         };
         if let Some((link, _)) = list_unknown(true).nth(MAX_UNKNOWN_OUTBOUND_LINKS) {
-            return Some(link);
+            // A link to an empty peer only lingers, and the newest may lead to a member.
+            let is_empty = |link: &LinkId| {
+                let status = self.by_id[link].received.as_ref();
+                status.is_some_and(|status| !status.is_enrolled && status.route.is_none())
+            };
+            let mut links = list_unknown(true).map(|(link, _)| link);
+            return Some(links.find(is_empty).unwrap_or(link));
         }
         let (newest, _) = list_unknown(false).nth(MAX_UNKNOWN_INBOUND_LINKS)?;
         let (oldest, connected_at) = list_unknown(false).next()?;

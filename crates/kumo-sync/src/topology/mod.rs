@@ -209,10 +209,14 @@ impl Topology {
         if !is_valid {
             return self.close_link(now, link);
         }
+        let is_empty_peer = !status.is_enrolled;
         let is_first = state.received.replace(status).is_none();
         self.learn_route_addresses(link);
         if is_first {
             self.delay_dials_after_unrecognized(now, link);
+            if is_empty_peer {
+                self.handle_empty_peer(link);
+            }
             while let Some(loser) = self.links.find_duplicate(link, self.node.key) {
                 self.close_link(now, loser);
             }

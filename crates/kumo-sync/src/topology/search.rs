@@ -6,6 +6,7 @@ use super::{
     Address, Group, LinkId, LinkKind, Topology,
     dialer::{DialPlan, Purpose},
     link_table::Link,
+    targets::DialResult,
 };
 
 /// How long a new relay that has links waits for the rest of its site to dial it, unless it is
@@ -32,8 +33,11 @@ const DELEGATION_DELAY: Duration = Duration::from_millis(1_500);
 const DELEGATION_PERIOD: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));
 /// How long an uplink is kept before the preferred hub is dialed instead.
 const REBALANCE_DELAY: Duration = Duration::from_secs(300);
-/// The pause in dialing after an answer from which one end does not know the other as a member.
+/// The pause in dialing after an answer from which one end does not know the other as a member. A search that
+/// is younger than four times this pauses for a quarter of its age.
 const UNRECOGNIZED_DELAY: Duration = Duration::from_secs(1);
+/// How long an empty device that has met another searches its site for a member before it dials a hub.
+const EMPTY_SITE_HUB_DELAY: Duration = Duration::from_secs(1);
 
 /// The timers of a node's search.
 #[derive(Debug, Default)]
@@ -42,6 +46,8 @@ pub(super) struct Search {
     started_at: Option<Duration>,
     /// The downstream link whose peer also searches.
     pub delegate: Option<LinkId>,
+    /// Whether this node is not enrolled, and has dialed another such node of its site.
+    has_met_empty_peer: bool,
     next_delegation_at: Duration,
     rebalance_at: Duration,
 }
@@ -86,6 +92,7 @@ impl Topology {
     pub(super) fn delegate_search(&mut self, now: Duration) {
         if !self.is_searching() {
             (self.search.started_at, self.search.delegate) = (None, None);
+            self.search.has_met_empty_peer = false;
             return;
         }
         if self.search.started_at.is_none() {
@@ -114,7 +121,25 @@ impl Topology {
             && !self.is_mutual(link)
             && !self.members.is_bootstrapping
         {
-            self.dialer.delay_purpose(purpose, now + UNRECOGNIZED_DELAY);
+            let age = (self.search.started_at).map_or(Duration::MAX, |time| now - time);
+            let delay = UNRECOGNIZED_DELAY.min(age / 4);
+            self.dialer.delay_purpose(purpose, now + delay);
+        }
+    }
+
+    /// Reacts to the first status of a peer that does not know itself as a member. Empty devices often start
+    /// together and cannot tell each other where their site's relay is, so the relay dials the others.
+    pub(super) fn handle_empty_peer(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(link) else {
+            return;
+        };
+        if !self.members.members.contains(&self.node.key) {
+            self.search.has_met_empty_peer |= state.purpose == Some(Purpose::Site);
+        } else if state.dialed.is_none()
+            && self.members.members.contains(&state.peer)
+            && !self.is_confirmer()
+        {
+            self.targets.forget_results(DialResult::Failed);
         }
     }
 
@@ -182,6 +207,7 @@ impl Topology {
         if is_searching || (self.is_relay() && !is_uplink_confirmed) {
             let delay = match self.route.group {
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
+                _ if self.search.has_met_empty_peer => EMPTY_SITE_HUB_DELAY,
                 _ => HUB_DELAY,
             };
             purposes.insert(Purpose::Hub, delay);

@@ -362,6 +362,29 @@ fn an_empty_device_beside_a_relay_links_to_a_hub_only_if_it_learns_no_members() 
 }
 
 #[test]
+fn thirty_empty_devices_find_the_relay_among_them_before_they_link_to_a_hub() {
+    for seed in list_seeds(10) {
+        let mut network = Network::start(seed, 3, 1, 31);
+        let relay = 3 + seed as usize * 7 % 31;
+        let joiners = || (3..34).filter(|index| *index != relay);
+        joiners().for_each(|index| network.crash(index));
+        network.run_for(MINUTE);
+        let mut genesis_members = network.members.clone();
+        genesis_members.members = genesis_members.confirmers.clone();
+        let uplink_up_count = network.uplink_up_count;
+        for index in joiners() {
+            network.restart(index);
+            network.set_own_members(index, genesis_members.clone());
+        }
+        network.run_for(MINUTE / 120);
+        network.retransmit();
+        network.run_for(MINUTE / 12);
+        assert_eq!(network.uplink_up_count, uplink_up_count, "seed {seed}");
+        assert_eq!(network.nodes[relay].links.len(), 31);
+    }
+}
+
+#[test]
 fn camps_of_failed_hubs_spread_over_the_remaining_ones() {
     let mut network = start_settled(0, 15, 90, 1);
     (8..15).for_each(|hub| network.crash(hub));
