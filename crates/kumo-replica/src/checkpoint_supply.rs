@@ -54,8 +54,10 @@ impl Replica {
             if self.snapshots.is_replay_withheld(link) || !self.is_due(send_time) {
                 continue;
             }
-            let is_partial =
-                subscriber.allows_partial_packs && awaited_count >= MIN_OMITTED_ENTRIES;
+            // Both ends encode a partial pack again, which pays on an uplink but not on a site's LAN.
+            let is_partial = subscriber.allows_partial_packs
+                && awaited_count >= MIN_OMITTED_ENTRIES
+                && self.is_confirmer_key(&self.key);
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
             let max_bytes = self
                 .peers
