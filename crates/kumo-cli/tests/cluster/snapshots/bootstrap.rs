@@ -44,7 +44,7 @@ fn an_empty_device_downloads_from_its_camp_and_then_works_offline() {
 #[test]
 fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
     let (test, _) = join_beside_resident();
-    let file_system = DiskFileSystem::open(&test.get_data_path(RESIDENT, "")).unwrap();
+    let file_system = DiskFileSystem::open(test.get_data_path(RESIDENT, "")).unwrap();
     let store = SnapshotStore::new(Arc::new(file_system));
     test.wait_for_snapshot(RESIDENT, 1);
     let hashes = store.read_committed().unwrap().unwrap().manifest.row_chunks;
