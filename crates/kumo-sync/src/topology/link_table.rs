@@ -257,11 +257,23 @@ impl Topology {
         };
         let status = Status {
             need,
-            route: is_member.then(|| self.route.clone()),
+            route: is_member.then(|| self.build_announced_route()),
             is_enrolled,
             delegates_search: self.search.delegate == Some(link),
         };
         (status, kind)
+    }
+
+    /// This node's route, in the worst group that it can turn out to have. Before a hub's first status, its
+    /// majority is only assumed. Announcing that would draw the site away from a real route to a minority, and
+    /// make more devices dial hubs and assume the same.
+    fn build_announced_route(&self) -> Route {
+        let upstream = self.upstream.and_then(|link| self.links.get(link));
+        let mut route = self.route.clone();
+        if upstream.is_some_and(|link| link.received.is_none()) {
+            route.group = Group::Minority(PublicKey([u8::MAX; 32]));
+        }
+        route
     }
 
     /// Queues the actions for a changed `status` or `kind`, and returns when to close `link`.

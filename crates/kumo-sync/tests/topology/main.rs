@@ -332,6 +332,26 @@ fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
 }
 
 #[test]
+fn slow_camps_that_lose_their_hubs_settle_on_a_minority_with_few_statuses() {
+    for seed in list_seeds(4) {
+        let mut network = start_settled(seed, 15, 6, 30);
+        network.uplink_round_trip = Duration::from_millis(1);
+        network.max_jitter = Duration::from_secs(1);
+        network.status_count = 0;
+        (0..15).for_each(|hub| network.crash(hub));
+        network.run_for(MINUTE / 12);
+        (0..7).for_each(|hub| network.restart(hub));
+        network.retransmit();
+        for _ in 0..400 {
+            network.run_for(MINUTE / 600);
+            assert!(network.status_count < 100 * 180, "at {:?}", network.now);
+        }
+        let mut camp_starts = (15..195).step_by(30);
+        assert!(camp_starts.all(|start| find_hub(&network, start..start + 30).is_some()));
+    }
+}
+
+#[test]
 fn bootstrapping_devices_leave_the_uplink_to_one_that_is_not() {
     for seed in list_seeds(10) {
         let mut network = Network::start(seed, 3, 1, 6);

@@ -54,8 +54,11 @@ pub struct Network {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub uplink_round_trip: Duration,
+    /// Each packet is delayed by a random time up to this, as on overloaded nodes.
+    pub max_jitter: Duration,
     pub handshake_count: usize,
     pub dial_count: usize,
+    pub status_count: usize,
     pub link_up_count: usize,
     /// The times that a device started to use a link to another site.
     pub uplink_up_count: usize,
@@ -95,8 +98,10 @@ impl Network {
             now: Duration::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
             uplink_round_trip: Duration::from_millis(600),
+            max_jitter: Duration::from_micros(500),
             handshake_count: 0,
             dial_count: 0,
+            status_count: 0,
             link_up_count: 0,
             uplink_up_count: 0,
             is_reachable: Box::new(|_, _| true),
@@ -320,8 +325,10 @@ impl Network {
 
     fn send(&mut self, id: usize, end: usize, packet: Packet, half_round_trip_count: u32) {
         if let Some(connection) = self.connections.get_mut(&id) {
+            self.status_count += usize::from(matches!(packet, Packet::Status(_)));
             connection.inboxes[end].push_back(packet);
-            let jitter = Duration::from_micros(self.rng.random_range(0..500));
+            let max_micros = self.max_jitter.as_micros() as u64;
+            let jitter = Duration::from_micros(self.rng.random_range(0..max_micros));
             let delay = self.get_round_trip(id) * half_round_trip_count / 2 + jitter;
             self.schedule(delay, Step::Deliver(id, end));
         }
