@@ -45,8 +45,15 @@ fn write_checkpoints(cluster: &mut Cluster) -> TestResult {
 
 /// Truncates the first history file of `DEVICE`, and reads the damaged checkpoints.
 fn damage_first_segment(cluster: &mut Cluster) {
-    cluster.truncate_file(DEVICE, FIRST_SEGMENT);
-    assert!(!is_history_readable(cluster));
+    truncate_until(cluster, |cluster| !is_history_readable(cluster));
+}
+
+/// Truncates the first history file of `DEVICE` until `is_damaged`: a random length may cut no checkpoint.
+fn truncate_until(cluster: &mut Cluster, is_damaged: impl Fn(&Cluster) -> bool) {
+    assert!((0..20).any(|_| {
+        cluster.truncate_file(DEVICE, FIRST_SEGMENT);
+        is_damaged(cluster)
+    }));
 }
 
 /// Whether `DEVICE` can read every checkpoint that it has not pruned.
@@ -150,7 +157,7 @@ fn damage_before_a_snapshot_jump_counts_as_pruned() -> TestResult {
         (0..2).try_for_each(|index| history.read_record(index).map(drop))
     };
     assert!(read_first_segment(&cluster).is_ok());
-    cluster.truncate_file(DEVICE, FIRST_SEGMENT);
+    truncate_until(&mut cluster, |cluster| read_first_segment(cluster).is_err());
     let result = read_first_segment(&cluster);
     assert!(
         matches!(result, Err(StoreError::MissingCheckpoint { .. })),
