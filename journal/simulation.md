@@ -76,6 +76,7 @@ guard the bugs marked with an asterisk, and those under [Directed tests](#direct
 | 6904648* | **Synced checkpoints lost on a new node** | A power loss tore the history's first chain state, so recovery started from the WAL's genesis record, and then discarded that with the torn tail. The next start had neither. The record was restored only for an empty chain; now always. |
 | 8023486* | **A write ordered before an entry that its writer saw** | The fix of 2890 closed an anchor's cut over the local branch of a fork, and also removed what that added from the heads. A node with the other branch found no path to it. Only what an anchor lists now ceases to be a head. |
 | 8031794* | **Old history pruned on every node** | Two hubs swapped the confirmer role in consecutive checkpoints. Each pruned on the other's earlier report that it had everything. A report now counts only from the current epoch. |
+| 21063729* | **An honest hub's saved writes never confirmed** | Its fork proof followed its anchors of the losing branch in one log, so it waited for the closure that only it could bring. The other hub's proof was confirmed after that hub's demotion, and had no effect. A hub appended a proof once; now again whenever its entry is not held. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{
-    ForkProof, LogId, Payload, Run,
+    EntryId, ForkProof, LogId, Payload, Run,
     batch::{self, Batch},
     codec,
 };
@@ -34,8 +34,8 @@ struct Fork {
     /// An encoded batch with the branch that this node does not store.
     evidence: Bytes,
     report_at: Duration,
-    /// Whether this process has appended the proof.
-    is_proven: bool,
+    /// The entry in which this process appended the proof, while that can still take effect.
+    proof_entry: Option<EntryId>,
 }
 
 impl Forks {
@@ -63,7 +63,7 @@ impl Forks {
                 proof,
                 evidence,
                 report_at: Duration::ZERO,
-                is_proven: false,
+                proof_entry: None,
             },
         );
     }
@@ -111,7 +111,7 @@ impl Replica {
         let evidence = Batch::encode(runs).bytes().clone();
         let known = self.forks.open.get(&log);
         if known.map_or(is_over_quota, |fork| {
-            fork.is_proven || fork.evidence == evidence
+            fork.proof_entry.is_some() || fork.evidence == evidence
         }) {
             return;
         }
@@ -134,22 +134,30 @@ impl Replica {
             .open
             .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
         for (log, mut fork) in std::mem::take(&mut self.forks.open) {
-            if !fork.is_proven && self.is_due(fork.report_at) {
+            fork.proof_entry = fork.proof_entry.filter(|id| self.is_proof_pending(*id));
+            if fork.proof_entry.is_none() && self.is_due(fork.report_at) {
                 fork.report_at = self.now() + REPORT_INTERVAL;
                 self.wake_at(fork.report_at);
                 self.report_fork(&mut fork);
             }
-            fork.is_proven &= self.confirmation.is_confirmer();
             self.forks.open.insert(log, fork);
         }
+    }
+
+    /// Whether the own proof in the entry `id` can still close its log. It cannot once it is staged behind
+    /// an anchor of the losing branch, or was confirmed while this node was no confirmer.
+    fn is_proof_pending(&self, id: EntryId) -> bool {
+        let lengths = self.storage.graph().map(|graph| graph.get_lengths(&id.log));
+        self.confirmation.is_confirmer()
+            && lengths.is_some_and(|lengths| (lengths.confirmed..lengths.held).contains(&id.index))
     }
 
     fn report_fork(&mut self, fork: &mut Fork) {
         if self.confirmation.is_confirmer() {
             let body = codec::encode(&fork.proof);
-            fork.is_proven = self
+            fork.proof_entry = self
                 .write_control_entry(&[], Payload::ForkProof(&body))
-                .is_ok();
+                .ok();
             return;
         }
         // No confirmer can compare a branch that ends below the confirmed length.

@@ -243,3 +243,42 @@ fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestRes
     wait_until_confirmed(&mut cluster, relayed)?;
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_fork_proof_that_waits_behind_the_losing_branch_is_appended_again() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    let open_log = || {
+        LogWriter::new(
+            cluster.get_keypair(3).clone(),
+            *cluster.chain().database(),
+            [0; 16],
+        )
+    };
+    let (mut losing, mut winning) = (open_log(), open_log());
+    let winning_batch = sign_operation(&mut winning, &[], b"winning");
+    // Hub 0 anchors the longer branch, and then appends its proof to the log of those anchors.
+    cluster.isolate_nodes(&[0]);
+    for _ in 0..2 {
+        assert_eq!(
+            cluster.import_batch(0, &sign_operation(&mut losing, &[], b"losing"))?,
+            Ok(())
+        );
+    }
+    run_seconds(&mut cluster, 10)?;
+    for hub in [0, 1] {
+        assert_eq!(cluster.import_batch(hub, &winning_batch)?, Ok(()));
+    }
+    run_seconds(&mut cluster, 10)?;
+    // The other hubs never get the losing branch, so they cannot prove the fork.
+    cluster.heal_network();
+    cluster.stall_bulk_lane(0);
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, 0).checkpoint_count > 0
+    })?;
+    cluster.reset_links(0);
+    finish_scenario(&mut cluster)?;
+    run_seconds(&mut cluster, 10)?;
+    assert!(cluster.chain().logs()[&winning.head().log].is_closed && !cluster.is_member(3));
+    assert_eq!(get_status(&cluster, 0).staged_entry_count, 0);
+    Ok(())
+}
