@@ -35,8 +35,8 @@ pub struct ViewStatus {
     pub applied_checkpoint_count: u64,
     /// The checkpoints in the store. A restart reads the history from this index on.
     pub flushed_checkpoint_count: u64,
-    /// The checkpoints that must be durable before the latest due flush can run. The listener is called
-    /// when it changes.
+    /// The checkpoints that must be durable before a due flush can run, or 0. The listener is called when
+    /// it changes.
     pub awaited_checkpoint_count: u64,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,

@@ -1,5 +1,7 @@
 //! When a device syncs the checkpoints that it receives.
 
+use std::time::Duration;
+
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 
 use crate::support::*;
@@ -67,5 +69,23 @@ fn a_flush_of_the_view_does_not_wait_for_the_background_sync() -> TestResult {
     let status = cluster.get_view(DEVICE).unwrap().get_status();
     let applied_count = status.applied_checkpoint_count;
     assert_eq!(status.flushed_checkpoint_count, applied_count);
+    Ok(())
+}
+
+#[test]
+fn a_flush_that_is_due_by_age_costs_one_sync_in_a_stream_of_checkpoints() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    for _ in 0..720 {
+        cluster.write_operations(HUB, &[PUT], false)?;
+        cluster.run_for(Duration::from_millis(500))?;
+    }
+    let view_status = cluster.get_view(DEVICE).unwrap().get_status();
+    assert!(
+        view_status.flushed_checkpoint_count > 500,
+        "{view_status:?}"
+    );
+    let counters = get_status(&cluster, DEVICE).counters;
+    let (_, sync_count) = counters.iter().find(|(name, _)| *name == "syncs").unwrap();
+    assert!(*sync_count <= 20, "sync_count is {sync_count}");
     Ok(())
 }

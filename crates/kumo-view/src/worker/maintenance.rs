@@ -60,6 +60,7 @@ impl ViewWorker {
         if self.needs_reload || !self.request_durable_history() {
             return Ok(());
         }
+        self.status.awaited_checkpoint_count = 0;
         if self.maintenance.first_change.is_some() {
             self.confirmed.flush()?;
             self.maintenance.first_change = None;
@@ -76,12 +77,14 @@ impl ViewWorker {
         }
     }
 
-    /// Keeps the confirmed view's memory within its budgets, between batches.
+    /// Keeps the confirmed view's memory within its budgets, between batches. Also runs a flush that
+    /// waited for the history's sync.
     pub(super) fn enforce_budgets(&mut self, now: Duration) -> Result<(), ViewError> {
         if self.confirmed.cache_bytes() > self.config.cache_bytes {
             self.confirmed.drop_cache();
         }
-        if self.is_over_budget() && self.maintenance.can_write(now) {
+        let is_due = self.is_over_budget() || self.status.awaited_checkpoint_count > 0;
+        if is_due && self.maintenance.can_write(now) {
             self.run_write(now, Self::flush)?;
             if self.maintenance.uncompacted_commit_count >= MAX_UNCOMPACTED_COMMITS {
                 while self.run_write(now, Self::compact_stores)? {}
