@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::Head;
-use kumo_store::{StoreError, SyncResult};
+use kumo_store::{RemovedFiles, StoreError, SyncResult};
 
 use crate::{Job, JobResult, Output, Replica, Reply, RequestId};
 
@@ -58,10 +58,20 @@ impl Replica {
             tracing::error!("{error}");
         }
         self.release_waiters();
-        if let Some(files) = self.storage.take_removed_files() {
-            let job = Job::new(move || drop(files), |_, ()| {});
-            self.outputs.push_back(Output::Job(job));
+        let files = self.storage.take_removed_files();
+        self.close_removed_files(files);
+    }
+
+    pub(crate) fn close_removed_files(&mut self, files: RemovedFiles) {
+        if !files.is_empty() {
+            self.drop_in_job(files);
         }
+    }
+
+    /// Drops `value` on another thread, because freeing the blocks of its files can wait for the disk.
+    pub(crate) fn drop_in_job(&mut self, value: impl Send + 'static) {
+        let job = Job::new(move || drop(value), |_, ()| {});
+        self.outputs.push_back(Output::Job(job));
     }
 
     pub(crate) fn advance_durability(&mut self) {

@@ -12,6 +12,7 @@ use kumo_order::{Graph, Insertion, LosingBranch};
 use crate::error::StoreError;
 use crate::fs::FileSystem;
 use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
+use crate::removed_files::RemovedFiles;
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
 use crate::tail::{SpillJob, SpillResult, Tail};
@@ -265,7 +266,7 @@ impl Storage {
     }
 
     /// Removes checkpoints before `first_index`, in whole segments.
-    pub fn prune_history(&mut self, first_index: u64) -> Result<(), StoreError> {
+    pub fn prune_history(&mut self, first_index: u64) -> Result<RemovedFiles, StoreError> {
         self.run_write(|storage| storage.history.prune(first_index))
     }
 
@@ -359,10 +360,9 @@ impl Storage {
         Ok(sync.point.sequence)
     }
 
-    /// Takes the open handles of the files that the last sync removed. Closing such a handle frees the
-    /// file's blocks, which can wait for the disk, so drop them on another thread.
-    pub fn take_removed_files(&mut self) -> Option<impl Send + use<>> {
-        Some(std::mem::take(&mut self.wal.removed_files)).filter(|files| !files.is_empty())
+    /// Takes the open handles of the files that the last sync removed.
+    pub fn take_removed_files(&mut self) -> RemovedFiles {
+        RemovedFiles(std::mem::take(&mut self.wal.removed_files))
     }
 
     /// Makes every change durable on this thread. No other job may be outstanding.

@@ -176,18 +176,21 @@ impl Snapshots {
         (self.candidates.observed.target_count).store(target_count, Ordering::Relaxed);
     }
 
-    fn release_candidates(&mut self) {
+    /// Takes the candidates that will not be built.
+    fn take_obsolete_candidates(&mut self) -> Vec<Candidate> {
         let newest_count = self.newest.as_ref().map_or(0, get_count);
         let target_count = self.copy_target.as_ref().map(get_count);
         let list = &mut self.candidates.list;
         let last = list.last().map(Candidate::checkpoint_count);
         let last_major = list.iter().rfind(|candidate| candidate.is_major);
         let last_major = last_major.map(Candidate::checkpoint_count);
-        list.retain(|candidate| {
+        let is_needed = |candidate: &Candidate| {
             let count = candidate.checkpoint_count();
             Some(count) == target_count
                 || (count > newest_count && [last, last_major].contains(&Some(count)))
-        });
+        };
+        list.extract_if(.., |candidate| !is_needed(candidate))
+            .collect()
     }
 }
 
@@ -212,7 +215,11 @@ impl Replica {
             });
         }
         self.snapshots.select_copy_target();
-        self.snapshots.release_candidates();
+        let obsolete = self.snapshots.take_obsolete_candidates();
+        if !obsolete.is_empty() {
+            // A capture may be the last user of tables that the view has replaced.
+            self.drop_in_job(obsolete);
+        }
         let Some(target) = &self.snapshots.copy_target else {
             return;
         };

@@ -81,10 +81,12 @@ impl Replica {
         let used: BTreeSet<_> = manifests
             .flat_map(|manifest| manifest.iter_chunks())
             .collect();
-        let mut unused = snapshots
+        let unused = snapshots
             .stored_chunks
             .extract_if(.., |hash| !used.contains(hash));
-        unused.try_for_each(|hash| snapshots.store.remove_chunk(&hash))
+        let files = snapshots.store.remove_chunks(unused)?;
+        self.close_removed_files(files);
+        Ok(())
     }
 
     /// A former confirmer may have the only copy, until the present ones have fetched it.
@@ -135,8 +137,9 @@ impl Replica {
         let index = history
             .find_checkpoint_index(position)?
             .unwrap_or(history.get_first_index());
-        self.storage
-            .prune_history(index.min(flushed_count).min(get_count(snapshot)))?;
+        let first_index = index.min(flushed_count).min(get_count(snapshot));
+        let files = self.storage.prune_history(first_index)?;
+        self.close_removed_files(files);
         self.snapshots.pruned_flushed_count = flushed_count;
         if has_advanced {
             self.view.prune_outcomes(position, self.key);

@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use crate::blob::write_frames_atomically;
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
+use crate::removed_files::RemovedFiles;
 use crate::sync_job::{SyncPoint, SyncTarget};
 pub use reader::HistoryReader;
 use reader::OpenSegment;
@@ -147,7 +148,7 @@ impl History {
 
     /// Removes the segments that hold only checkpoints before `first_index`. The newest segment
     /// whose chain state is durable stays, with everything after it.
-    pub fn prune(&mut self, first_index: u64) -> Result<(), StoreError> {
+    pub fn prune(&mut self, first_index: u64) -> Result<RemovedFiles, StoreError> {
         let mut catalog = self.reader.catalog.lock();
         let limit = first_index.min(self.durable_state_index);
         let is_obsolete =
@@ -158,9 +159,7 @@ impl History {
         let first_stored = catalog.segments.first().map_or(0, |i| i.indexes.start);
         catalog.damaged_indexes.retain(|i| *i >= first_stored);
         drop(catalog);
-        let file_system = &self.reader.file_system;
-        let remove = |path: &String| file_system.remove_file(path).context("remove", path);
-        paths.iter().try_for_each(remove)
+        RemovedFiles::remove_paths(&*self.reader.file_system, paths)
     }
 
     /// Makes the next open end the chain before checkpoint `index`, as if its header were damaged.

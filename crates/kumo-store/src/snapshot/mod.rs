@@ -15,7 +15,7 @@ use kumo_chain::{CertifiedSnapshot, ChainState, Manifest};
 use kumo_log::{DecodeError, Hash, codec};
 
 use crate::{
-    FileSystem, StoreError,
+    FileSystem, RemovedFiles, StoreError,
     blob::{read_blob, write_blob},
     error::IoContext,
     frame::{FrameBuffer, FrameFile},
@@ -128,6 +128,15 @@ impl SnapshotStore {
     pub fn remove_chunk(&self, hash: &Hash) -> Result<(), StoreError> {
         let path = format_path(hash);
         self.file_system.remove_file(&path).context("remove", &path)
+    }
+
+    /// Removes those of the chunks `hashes` that exist.
+    pub fn remove_chunks(
+        &self,
+        hashes: impl IntoIterator<Item = Hash>,
+    ) -> Result<RemovedFiles, StoreError> {
+        let paths = hashes.into_iter().map(|hash| format_path(&hash));
+        RemovedFiles::remove_paths(&*self.file_system, paths)
     }
 
     /// Reads the chain state of `manifest`.

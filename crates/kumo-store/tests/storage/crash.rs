@@ -45,7 +45,7 @@ fn run_random_step(
         14 if count + 4 <= CHECKPOINT_COUNT && random.random_bool(0.3) => storage
             .install_chain_state(FIXTURE.chains[count as usize + 4].clone())
             .map(drop),
-        15 => storage.prune_history(count.saturating_sub(4)),
+        15 => storage.prune_history(count.saturating_sub(4)).map(drop),
         16..20 => storage.change_records(vec![put]),
         20..23 => storage.delete_record(&key),
         23..26 => match spill_job.take() {
