@@ -6,8 +6,6 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::Receiver;
-
 /// A step of the view that takes this long is likely to have used large buffers.
 const LARGE_STEP: Duration = Duration::from_millis(5);
 /// The wait after such a step, in which the next one can reuse the memory.
@@ -32,8 +30,8 @@ pub fn configure_allocator() {
     );
 }
 
-/// Gives up the calling thread's empty pages, at most once a second. A node's own threads do that before they
-/// wait; it is meant for the `on_thread_park` hook of the tokio runtime that the node runs on.
+/// Gives up the calling thread's empty pages, at most once a second. A node's core thread does that before it
+/// waits; it is meant for the `on_thread_park` hook of the tokio runtime that the node runs on.
 pub fn release_thread_memory() {
     thread_local!(static RELEASED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
     let now = Instant::now();
@@ -44,14 +42,6 @@ pub fn release_thread_memory() {
         RELEASED_AT.set(Some(now));
         mimalloc::collect(false);
     }
-}
-
-/// Returns the next of `jobs`. Before a long wait, it gives up the calling thread's empty pages.
-pub(super) fn receive_job<J>(jobs: &Receiver<J>) -> Option<J> {
-    jobs.recv_timeout(THREAD_RELEASE_INTERVAL).ok().or_else(|| {
-        mimalloc::collect(false);
-        jobs.recv().ok()
-    })
 }
 
 /// Decides when the view thread returns the free pages of all threads to the operating system.

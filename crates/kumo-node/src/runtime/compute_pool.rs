@@ -1,13 +1,11 @@
 //! The threads that do the replica's large computations.
 
-use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender};
 
-use super::allocator::receive_job;
 use super::inbox::LocalWork;
 use super::{Priority, Shared, spawn_thread};
 
@@ -91,9 +89,7 @@ impl ComputePool {
         let (shared, receiver) = (Arc::clone(&self.shared), self.receiver.clone());
         let unfinished_count = Arc::clone(&self.unfinished_count);
         let run_work = move || {
-            for work in
-                iter::from_fn(|| receive_job(&receiver)).take_while(|_| !shared.is_stopped())
-            {
+            for work in receiver.iter().take_while(|_| !shared.is_stopped()) {
                 let result = work();
                 unfinished_count.fetch_sub(1, Ordering::Relaxed);
                 shared.inbox.push_local(result);

@@ -16,7 +16,7 @@ use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::allocator::{TrimSchedule, receive_job};
+use super::allocator::TrimSchedule;
 use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePools;
 use super::core_thread::Core;
@@ -247,7 +247,7 @@ fn serve_jobs<J: Send>(
 ) -> impl FnOnce() + Send + use<J> {
     let shared = Arc::clone(shared);
     move || {
-        for job in std::iter::from_fn(|| receive_job(&jobs)).take_while(|_| !shared.is_stopped()) {
+        for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
             shared.inbox.push_local(LocalWork::Input(run_job(job)));
         }
     }
