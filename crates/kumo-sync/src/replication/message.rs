@@ -9,6 +9,7 @@ use kumo_log::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::compact_checkpoints;
 use crate::{snapshot::SnapshotMessage, topology::Lane};
 
 /// The first byte of every encoded message.
@@ -66,15 +67,19 @@ pub enum Message {
     History(Vec<CheckpointItem>),
     /// A message about snapshots.
     Snapshot(SnapshotMessage),
+    /// A smaller encoding of `Checkpoints`. [`Self::encode`] chooses it, and [`Self::decode`] expands it.
+    CompactCheckpoints(Bytes),
 }
 
 impl Message {
     /// The lane that the message travels on. Order holds within a lane only.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Checkpoints(_) | Self::WantCompleted { .. } | Self::Batch(_) | Self::Pack(_) => {
-                Lane::Bulk
-            }
+            Self::Checkpoints(_)
+            | Self::CompactCheckpoints(_)
+            | Self::WantCompleted { .. }
+            | Self::Batch(_)
+            | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
             Self::Snapshot(message) => message.lane(),
             _ => Lane::Control,
@@ -83,13 +88,23 @@ impl Message {
 
     /// The message's bytes.
     pub fn encode(&self) -> Bytes {
-        codec::encode(&(PROTOCOL_VERSION, self)).into()
+        let compact = match self {
+            Self::Checkpoints(items) => compact_checkpoints::encode(items),
+            _ => None,
+        };
+        let compact = compact.map(Self::CompactCheckpoints);
+        codec::encode(&(PROTOCOL_VERSION, compact.as_ref().unwrap_or(self))).into()
     }
 
     /// Parses the bytes of one message.
     pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
         match codec::read_byte(&mut bytes)? {
-            PROTOCOL_VERSION => codec::decode("message", bytes),
+            PROTOCOL_VERSION => match codec::decode("message", bytes)? {
+                Self::CompactCheckpoints(bytes) => {
+                    compact_checkpoints::decode(&bytes).map(Self::Checkpoints)
+                }
+                message => Ok(message),
+            },
             version => Err(DecodeError::UnsupportedVersion {
                 format: "message",
                 version: version.into(),

@@ -6,6 +6,7 @@
 //! data.
 
 mod bulk_queue;
+mod compact_checkpoints;
 mod entries;
 mod message;
 mod peers;
