@@ -349,7 +349,10 @@ impl Replica {
                 byte_count = snapshot.byte_count,
                 "stored a snapshot"
             );
-            replica.snapshots.committed = Some(snapshot);
+            let replaced = replica.snapshots.committed.replace(snapshot);
+            if let Some(replaced) = replaced.filter(|_| replica.is_confirmer_key(&replica.key)) {
+                (replica.snapshots.uploads).retain_snapshot(replica.time.monotonic, replaced);
+            }
             replica.snapshots.list_chunks();
         });
     }

@@ -86,9 +86,10 @@ impl Replica {
                 .snapshots
                 .downloads
                 .handle_refusal(self.time.monotonic, link),
-            SnapshotMessage::ChunkRequest(hashes) if is_member => {
-                self.snapshots.uploads.handle_request(link, hashes)
-            }
+            SnapshotMessage::ChunkRequest(hashes) if is_member => self
+                .snapshots
+                .uploads
+                .handle_request(self.time.monotonic, link, hashes),
             SnapshotMessage::Members(update) => self.handle_member_update(link, key, update),
             SnapshotMessage::Signature(signature) => self.handle_manifest_signature(key, signature),
             SnapshotMessage::OutcomeRequest {
@@ -245,6 +246,8 @@ impl Replica {
     }
 
     pub(super) fn advance_uploads(&mut self) {
+        let expiry_time = self.snapshots.uploads.release_expired(self.time.monotonic);
+        self.wake_at(expiry_time);
         let checkpoint_count = self.get_checkpoint_count();
         let history = self.storage.history();
         let snapshots = &mut self.snapshots;

@@ -25,6 +25,9 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 pub struct Downloads {
     offers: BTreeMap<LinkId, Offer>,
     download: Option<Download>,
+    /// The target of a download that lost its last source. The next jump continues it, or a link that
+    /// drops often would start again with every newer snapshot.
+    interrupted: Option<SharedSnapshot>,
     /// The checkpoint count at which a recommendation was first passed over for replay, and when.
     replay_progress: Option<(u64, Duration)>,
 }
@@ -41,6 +44,8 @@ struct Download {
     snapshot: SharedSnapshot,
     missing: BTreeSet<Hash>,
     source: Option<Source>,
+    /// Whether a peer has refused its chunks since the last one arrived.
+    is_refused: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +84,16 @@ impl Downloads {
 
     /// Records that the peer of `link` cannot supply the requested chunks.
     pub fn handle_refusal(&mut self, now: Duration, link: LinkId) {
+        // A peer that forwards chunks refuses while its own download is interrupted.
+        let is_final =
+            (self.offers.get(&link)).is_some_and(|offer| offer.supply != Supply::Forwarded);
+        if let Some(download) = &mut self.download {
+            download.is_refused |= is_final;
+        }
+        self.postpone_source(now, link);
+    }
+
+    fn postpone_source(&mut self, now: Duration, link: LinkId) {
         if self.drop_source(link)
             && let Some(offer) = self.offers.get_mut(&link)
         {
@@ -111,6 +126,7 @@ impl Downloads {
             return;
         };
         download.missing.remove(hash);
+        download.is_refused = false;
         if let Some(source) = &mut download.source {
             source.requested.remove(hash);
             source.progressed_at = now;
@@ -140,8 +156,8 @@ impl Downloads {
         newest.filter(|snapshot| get_count(snapshot) >= min_count)
     }
 
-    /// The recommended snapshot to jump to, unless a peer replays its checkpoints. The second value
-    /// says when to ask again.
+    /// The snapshot to jump to if one is recommended, unless a peer replays its checkpoints. The second
+    /// value says when to ask again.
     pub fn select_jump(
         &mut self,
         now: Duration,
@@ -180,7 +196,16 @@ impl Downloads {
             + REPLAY_TIMEOUT;
         match can_replay && now < deadline {
             true => (None, deadline),
-            false => (Some(snapshot.clone()), Duration::MAX),
+            false => {
+                let is_forwarded =
+                    |offer: &Offer| is_jump(offer) && offer.supply == Supply::Forwarded;
+                // A device follows the choice of its relay.
+                let interrupted = self.interrupted.as_ref().filter(|interrupted| {
+                    get_count(interrupted) > checkpoint_count
+                        && !self.offers.values().any(is_forwarded)
+                });
+                (Some(interrupted.unwrap_or(snapshot).clone()), Duration::MAX)
+            }
         }
     }
 
@@ -194,7 +219,9 @@ impl Downloads {
             missing: missing.copied().collect(),
             snapshot,
             source: None,
+            is_refused: false,
         });
+        self.interrupted = None;
     }
 
     /// Ends the download, complete or not, and returns its snapshot.
@@ -230,7 +257,7 @@ impl Downloads {
             .map(|source| source.link)
         {
             send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
-            self.handle_refusal(now, link);
+            self.postpone_source(now, link);
         }
         let Some(download) = self
             .download
@@ -262,7 +289,8 @@ impl Downloads {
             ))
         };
         let Some((_, link)) = self.offers.iter().filter_map(rank).min() else {
-            self.stop(peers);
+            let is_refused = download.is_refused;
+            self.interrupted = self.stop(peers).filter(|_| !is_refused);
             return now + RETRY_DELAY;
         };
         if Some(link) != current {

@@ -147,7 +147,7 @@ fn a_requested_chunk_is_sent_once_it_is_stored_or_refused_if_it_never_will_be() 
     let mut supplier = Supplier::default();
     supplier.set_device_count(0);
     let Supplier { peers, uploads, .. } = &mut supplier;
-    uploads.handle_request(DEVICE, vec![Hash([1; 32]), Hash([2; 32])]);
+    uploads.handle_request(Duration::ZERO, DEVICE, vec![Hash([1; 32]), Hash([2; 32])]);
     let stored = BTreeSet::from([Hash([2; 32])]);
     assert_eq!(
         uploads.poll_chunk(peers, &stored),
@@ -217,4 +217,105 @@ fn chunks_are_not_awaited_from_a_lateral_peer_that_downloads_them_itself() {
         (take_messages(&mut peers), downloads.target()),
         (Vec::new(), None)
     );
+}
+
+/// One hub per connection, each with a newer snapshot and all earlier ones replaced, and one chunk per
+/// connection. Returns the checkpoint count of the snapshot that is completed within 10 connections.
+fn download_over_dropping_links(retains_replaced: bool) -> Option<u64> {
+    let create_distinct_snapshot = |checkpoint_count: u64| {
+        let mut snapshot = CertifiedSnapshot::clone(&create_snapshot(checkpoint_count));
+        let compute_hash = |name| Hash::compute(name, &[&checkpoint_count.to_le_bytes()]);
+        snapshot.manifest.row_chunks = ["first", "second"].map(compute_hash).into();
+        Arc::new(snapshot)
+    };
+    let snapshots: Vec<_> = (500..510).map(create_distinct_snapshot).collect();
+    let (mut peers, mut downloads, mut stored) =
+        (Peers::default(), Downloads::default(), BTreeSet::new());
+    for (index, newest) in snapshots.iter().enumerate() {
+        let (now, mut hub) = (Duration::from_secs(12 * index as u64), Supplier::default());
+        for replaced in snapshots[..index].iter().filter(|_| retains_replaced) {
+            hub.uploads.retain_snapshot(now, replaced.clone());
+        }
+        hub.set_device_count(0);
+        hub.offer(newest);
+        add_peer(&mut peers, HUB, LinkKind::Upstream, 0..600);
+        downloads.handle_offer(HUB, newest.clone(), Supply::Recommended, now);
+        let target = downloads.select_jump(now, &peers, 0).0?;
+        downloads.start(target, &stored);
+        downloads.advance(now, &mut peers, |_| true);
+        let Some((_, SnapshotMessage::ChunkRequest(hashes))) = take_messages(&mut peers).pop()
+        else {
+            panic!("no chunk is requested on connection {index}");
+        };
+        hub.uploads.handle_request(now, DEVICE, hashes);
+        let leases = hub.uploads.iter_leases();
+        let hub_chunks = leases
+            .flat_map(|lease| lease.manifest.iter_chunks())
+            .copied()
+            .collect();
+        match hub.uploads.poll_chunk(&hub.peers, &hub_chunks) {
+            Some((_, hash)) => {
+                stored.insert(hash);
+                downloads.record_chunk(now, &hash);
+            }
+            None => downloads.handle_refusal(now, HUB),
+        }
+        if downloads.count_missing() == 0 {
+            return Some(downloads.target()?.manifest.checkpoint_count);
+        }
+        downloads.remove_link(HUB);
+        downloads.advance(now, &mut peers, |_| true);
+    }
+    None
+}
+
+#[test]
+fn a_download_completes_although_every_connection_finds_a_newer_snapshot() {
+    assert_eq!(download_over_dropping_links(true), Some(500));
+    assert_eq!(download_over_dropping_links(false), None);
+}
+
+#[test]
+fn a_refused_download_is_not_resumed() {
+    let (mut peers, mut downloads) = (Peers::default(), Downloads::default());
+    add_peer(&mut peers, HUB, LinkKind::Upstream, 0..600);
+    let newest = create_snapshot(600);
+    downloads.handle_offer(HUB, newest.clone(), Supply::Recommended, Duration::ZERO);
+    downloads.start(create_snapshot(500), &BTreeSet::new());
+    downloads.advance(Duration::ZERO, &mut peers, |_| true);
+    downloads.handle_refusal(Duration::ZERO, HUB);
+    let retry_time = downloads.advance(Duration::ZERO, &mut peers, |_| true);
+    assert_eq!(downloads.select_jump(retry_time, &peers, 0).0, Some(newest));
+}
+
+#[test]
+fn a_requested_snapshot_is_offered_and_outlasts_other_replaced_ones() {
+    let (mut supplier, requested) = (Supplier::default(), create_snapshot(500));
+    supplier.set_device_count(0);
+    supplier.offer(&create_snapshot(1000));
+    supplier
+        .uploads
+        .retain_snapshot(Duration::ZERO, requested.clone());
+    let hashes = requested.manifest.state_chunks.clone();
+    supplier
+        .uploads
+        .handle_request(Duration::ZERO, DEVICE, hashes);
+    assert_eq!(
+        supplier.offer(&create_snapshot(1000)),
+        [(500, Supply::Recommended)]
+    );
+
+    let uploads = &mut supplier.uploads;
+    uploads.remove_link(DEVICE);
+    for checkpoint_count in 501..520 {
+        uploads.retain_snapshot(Duration::ZERO, create_snapshot(checkpoint_count));
+    }
+    let counts: Vec<_> = uploads
+        .iter_leases()
+        .map(|lease| lease.manifest.checkpoint_count)
+        .collect();
+    assert_eq!(counts, [500, 513, 514, 515, 516, 517, 518, 519]);
+    let expiry_time = uploads.release_expired(Duration::ZERO);
+    assert_eq!(uploads.release_expired(expiry_time), Duration::MAX);
+    assert_eq!(uploads.iter_leases().count(), 0);
 }

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    time::Duration,
 };
 
 use kumo_log::Hash;
@@ -12,6 +13,11 @@ use crate::{
     replication::{Access, Peer, Peers, Subscriptions},
     topology::{LinkId, LinkKind},
 };
+
+/// How long a snapshot that was replaced or requested is kept for peers that resume its download.
+const RETENTION_TIME: Duration = Duration::from_secs(1800);
+/// The most snapshots that are kept for that reason.
+const MAX_RETAINED_COUNT: usize = 8;
 
 /// How much larger than a snapshot the checkpoints that it replaces must be, for a jump.
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,15 @@ pub struct Inventory<'a> {
 #[derive(Debug, Default)]
 pub struct Uploads {
     links: BTreeMap<LinkId, Upload>,
+    /// Earlier snapshots, by checkpoint count. A peer may have begun one at another confirmer.
+    retained: BTreeMap<u64, Retained>,
+}
+
+#[derive(Debug)]
+struct Retained {
+    snapshot: SharedSnapshot,
+    is_requested: bool,
+    expires_at: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -71,20 +86,57 @@ impl Uploads {
         self.links
             .values()
             .filter_map(|upload| upload.lease.as_ref())
+            .chain(self.retained.values().map(|retained| &retained.snapshot))
+    }
+
+    /// Keeps the chunks of `snapshot`, which a newer one has replaced, for [`RETENTION_TIME`] after the
+    /// last request. Beyond [`MAX_RETAINED_COUNT`], those that no peer requested are released first.
+    pub fn retain_snapshot(&mut self, now: Duration, snapshot: SharedSnapshot) {
+        if self.retained.len() >= MAX_RETAINED_COUNT {
+            let retained = self.retained.iter();
+            let evicted =
+                retained.min_by_key(|(_, retained)| (retained.is_requested, retained.expires_at));
+            let evicted_count = evicted.map(|(count, _)| *count);
+            self.retained
+                .retain(|count, _| Some(*count) != evicted_count);
+        }
+        let checkpoint_count = snapshot.manifest.checkpoint_count;
+        let retained = Retained {
+            snapshot,
+            is_requested: false,
+            expires_at: now + RETENTION_TIME,
+        };
+        self.retained.insert(checkpoint_count, retained);
+    }
+
+    /// Releases the retained snapshots that have expired. Returns when the next one does.
+    pub fn release_expired(&mut self, now: Duration) -> Duration {
+        self.retained
+            .retain(|_, retained| retained.expires_at > now);
+        let times = self.retained.values().map(|retained| retained.expires_at);
+        times.min().unwrap_or(Duration::MAX)
     }
 
     /// Replaces the request of the member on `link`.
-    pub fn handle_request(&mut self, link: LinkId, mut hashes: Vec<Hash>) {
+    pub fn handle_request(&mut self, now: Duration, link: LinkId, mut hashes: Vec<Hash>) {
         hashes.truncate(MAX_REQUESTED_CHUNKS);
         let upload = self.links.entry(link).or_default();
-        if let Some((snapshot, supply)) = &upload.offer
-            && *supply != Supply::Forwarded
-            && !hashes.is_empty()
-        {
-            let offered: BTreeSet<_> = snapshot.manifest.iter_chunks().collect();
-            if hashes.iter().all(|hash| offered.contains(hash)) {
-                upload.lease = Some(snapshot.clone());
+        let has_requested_chunks = |snapshot: &&SharedSnapshot| {
+            let chunks: BTreeSet<_> = snapshot.manifest.iter_chunks().collect();
+            !hashes.is_empty() && hashes.iter().all(|hash| chunks.contains(hash))
+        };
+        let offered = (upload.offer.iter()).filter(|(_, supply)| *supply != Supply::Forwarded);
+        let retained = self
+            .retained
+            .values()
+            .rev()
+            .map(|retained| &retained.snapshot);
+        let mut snapshots = offered.map(|(snapshot, _)| snapshot).chain(retained);
+        if let Some(snapshot) = snapshots.find(has_requested_chunks).cloned() {
+            if let Some(retained) = self.retained.get_mut(&snapshot.manifest.checkpoint_count) {
+                (retained.is_requested, retained.expires_at) = (true, now + RETENTION_TIME);
             }
+            upload.lease = Some(snapshot);
         }
         upload.requested = hashes;
     }
