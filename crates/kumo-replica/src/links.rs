@@ -21,6 +21,9 @@ impl Replica {
     pub(crate) fn add_link(&mut self, link: LinkId, key: PublicKey, kind: LinkKind) {
         let access = self.member_updates.get_access(self.storage.chain(), &key);
         self.peers.insert(self.now(), link, key, kind, access);
+        if kind == LinkKind::Upstream && self.is_confirmer_key(&key) {
+            self.exchange.add_uplink(link);
+        }
     }
 
     pub(crate) fn remove_link(&mut self, link: LinkId) {

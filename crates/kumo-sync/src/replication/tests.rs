@@ -120,31 +120,27 @@ impl Network {
     }
 
     fn run_until_idle(&mut self) {
-        for _ in 0..500 {
-            self.now += Duration::from_millis(20);
-            for index in 0..self.nodes.len() {
-                let node = &mut self.nodes[index];
-                let quorum_distance = node.has_majority.then_some(0);
-                node.peers.advance(
-                    self.now,
-                    Status {
-                        quorum_distance,
-                        ..Status::default()
-                    },
-                );
-                node.exchange
-                    .advance(self.now, &mut node.peers, &mut node.logs);
-                while let Some(Transmit { link, bytes, .. }) =
-                    self.nodes[index].peers.poll_transmit()
-                {
-                    self.nodes[index].peers.handle_drained(link, bytes.len());
-                    let message = Message::decode(&bytes).unwrap();
-                    self.nodes[link.0 as usize].handle_message(
-                        self.now,
-                        LinkId(index as u64),
-                        message,
-                    );
-                }
+        (0..500).for_each(|_| self.run_step());
+    }
+
+    fn run_step(&mut self) {
+        self.now += Duration::from_millis(20);
+        for index in 0..self.nodes.len() {
+            let node = &mut self.nodes[index];
+            let quorum_distance = node.has_majority.then_some(0);
+            node.peers.advance(
+                self.now,
+                Status {
+                    quorum_distance,
+                    ..Status::default()
+                },
+            );
+            node.exchange
+                .advance(self.now, &mut node.peers, &mut node.logs);
+            while let Some(Transmit { link, bytes, .. }) = self.nodes[index].peers.poll_transmit() {
+                self.nodes[index].peers.handle_drained(link, bytes.len());
+                let message = Message::decode(&bytes).unwrap();
+                self.nodes[link.0 as usize].handle_message(self.now, LinkId(index as u64), message);
             }
         }
     }
@@ -173,6 +169,56 @@ fn backlog_stored_by_several_peers_is_transferred_once() {
             .sum::<u64>(),
         8000
     );
+}
+
+#[test]
+fn an_uplink_carries_a_batch_before_the_request_and_no_entry_twice() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.nodes[0].has_majority = true;
+    network.nodes[1].logs.0.insert(LOG, 250);
+    network.nodes[1].exchange.add_uplink(LinkId(0));
+    network.run_step();
+    assert_eq!(network.get_lengths(), [100, 250]);
+    network.run_until_idle();
+    assert_eq!(network.nodes[0].received_count, 250);
+}
+
+#[test]
+fn a_refused_early_batch_is_requested_again() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.nodes[0].batches_to_refuse = 1;
+    network.nodes[1].logs.0.insert(LOG, 250);
+    network.nodes[1].exchange.add_uplink(LinkId(0));
+    network.run_until_idle();
+    assert_eq!(network.get_lengths(), [250, 250]);
+}
+
+#[test]
+fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_carry() {
+    let (mut network, other_log) = (Network::new(2, &[(1, 0)]), LogId([2; 16]));
+    let truck = &mut network.nodes[1];
+    truck.logs.0.extend([(LOG, 1000), (other_log, 1000)]);
+    let mut connect = |link: LinkId, request: Option<LogRange>| {
+        let (key, kind) = (PublicKey([0; 32]), LinkKind::Upstream);
+        (truck.peers).insert(Duration::ZERO, link, key, kind, Access::Member);
+        truck.exchange.add_uplink(link);
+        (truck.exchange).advance(Duration::ZERO, &mut truck.peers, &mut truck.logs);
+        (truck.exchange).handle_want(link, 1, Vec::from_iter(request), &truck.logs);
+        truck.peers.remove(link);
+        truck.exchange.remove_link(link);
+        let transmit = std::iter::from_fn(|| truck.peers.poll_transmit()).last()?;
+        match Message::decode(&transmit.bytes) {
+            Ok(Message::Batch(bytes)) => codec::decode::<LogRange>("range", &bytes).ok(),
+            _ => None,
+        }
+    };
+    let create_range = |log, indexes| Some(LogRange { log, indexes });
+    assert_eq!(
+        connect(LinkId(0), create_range(other_log, 300..1000)),
+        create_range(LOG, 0..100)
+    );
+    assert_eq!(connect(LinkId(1), None), create_range(other_log, 300..400));
+    assert_eq!(connect(LinkId(2), None), None);
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! Fresh entries are pushed. A backlog is announced with `Have`, and the receiver asks one peer per log
 //! for it with `Want`, so that it crosses a link once however many peers store it.
 
+mod early_upload;
 mod fetching;
 mod sending;
 mod session;
@@ -12,7 +13,9 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use kumo_log::LogId;
 
-use self::{fetching::Request, sending::UplinkBatchSize, session::Session};
+use self::{
+    early_upload::UploadedLengths, fetching::Request, sending::UplinkBatchSize, session::Session,
+};
 use super::{LogRange, Peers};
 use crate::topology::{LinkId, LinkKind};
 
@@ -46,6 +49,7 @@ pub struct EntryExchange {
     /// Whether this node is a confirmer, which sends its camps whole anchored segments only.
     is_confirmer: bool,
     uplink_batch_size: UplinkBatchSize,
+    uploaded_lengths: UploadedLengths,
     /// Until when a confirmer sends its camps no further entries.
     camps_paused_until: Duration,
 }
@@ -129,6 +133,7 @@ impl EntryExchange {
         self.requests.remove(&log);
         for session in self.sessions.values_mut() {
             session.pending.remove(&log);
+            session.early_ranges.remove(&log);
             if let Some(state) = session.logs.remove(&log) {
                 session.record_offer(
                     LogRange {
@@ -207,6 +212,7 @@ impl EntryExchange {
         for link in links {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
+            self.send_early_batch(peers, link, local);
             if self.send_next_batch(peers, link, local) {
                 deadline = deadline.min(now);
             }

@@ -21,7 +21,7 @@ const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
 const BATCH_BYTES: usize = 3 << 20;
 /// The entry bytes of a batch towards the confirmers. It becomes a checkpoint, which every camp must
 /// download before it learns of a later confirmation.
-const UPLOAD_BATCH_BYTES: usize = 1 << 20;
+const UPLOAD_BATCH_BYTES: usize = 512 << 10;
 /// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
 /// leads to another confirmer, so a link that works for seconds at a time needs small ones.
 const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
@@ -62,8 +62,16 @@ impl EntryExchange {
             .take()
             .map(|(_, logs)| logs)
             .unwrap_or_default();
-        for LogRange { log, indexes } in ranges {
-            let available = local.get_available(&log);
+        session.is_early_batch_past = true;
+        for LogRange { log, mut indexes } in ranges {
+            let (available, stored_length) = (local.get_available(&log), indexes.start);
+            let early = session.early_ranges.remove(&log);
+            if let Some(early) = early.filter(|early| early.contains(&indexes.start)) {
+                indexes.start = early.end;
+            }
+            if session.is_uplink && !available.is_empty() {
+                (self.uploaded_lengths).record_request(log, stored_length, indexes.start);
+            }
             if available.contains(&indexes.start) && !indexes.is_empty() {
                 session.queue_range(log, indexes.start..indexes.end.min(available.end));
             }
@@ -175,8 +183,8 @@ impl EntryExchange {
             !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity)
         };
         if is_batch_due(session, peers) {
-            let is_uplink =
-                peers.route() == Some(link) && peers.local_status().quorum_distance == Some(1);
+            let is_uplink = session.is_uplink;
+            let uplink_pending = is_uplink.then(|| session.pending.clone());
             let max_bytes = match peers.is_upward(link) {
                 true if is_uplink => self.uplink_batch_size.0,
                 true => UPLOAD_BATCH_BYTES,
@@ -185,6 +193,9 @@ impl EntryExchange {
             match local.take_batch(&mut session.pending, max_bytes) {
                 Some(batch) => peers.send(link, &Message::Batch(batch)),
                 None => session.pending.clear(),
+            }
+            if let Some(before) = uplink_pending {
+                self.uploaded_lengths.record_batch(before, &session.pending);
             }
             if is_uplink && !session.pending.is_empty() {
                 session.has_uploaded = true;

@@ -53,6 +53,12 @@ pub(super) struct Session {
     pub announce_at: Duration,
     /// Entries to send.
     pub pending: BTreeMap<LogId, Range<u64>>,
+    /// Whether the link leads from this device to a confirmer.
+    pub is_uplink: bool,
+    /// Whether the early batch was sent, or a request has made it needless.
+    pub is_early_batch_past: bool,
+    /// The entries of that batch. The peer's first request for a log was made without them.
+    pub early_ranges: BTreeMap<LogId, Range<u64>>,
     /// Whether this node has sent a backlog of several batches to a confirmer on this link.
     pub has_uploaded: bool,
     /// The peer's newest `Want`, and the logs of those not yet completed.

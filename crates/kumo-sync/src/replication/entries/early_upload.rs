@@ -1,0 +1,100 @@
+//! The first batch on a new link to a confirmer, which is sent before the confirmer's request arrives.
+//!
+//! The link is idle for that round trip, so a batch that turns out to be useless delays nothing. It has
+//! only logs whose length at the confirmers is known: those not sent since the last request.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use kumo_log::LogId;
+
+use super::{EntryExchange, LocalLogs};
+use crate::{
+    replication::{Message, Peers},
+    topology::LinkId,
+};
+
+/// The entry bytes of the batch, which compress to about one round trip of a satellite uplink.
+const EARLY_BATCH_BYTES: usize = 192 << 10;
+
+/// How much of each log has reached the confirmers, across all links to them.
+#[derive(Debug, Default)]
+pub(super) struct UploadedLengths(BTreeMap<LogId, UploadedLength>);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct UploadedLength {
+    /// The first index of a confirmer's last request.
+    stored: u64,
+    /// The end of what was sent since. A part of that may be lost.
+    sent: u64,
+}
+
+impl UploadedLengths {
+    pub fn record_request(&mut self, log: LogId, stored: u64, sent: u64) {
+        self.0.insert(log, UploadedLength { stored, sent });
+    }
+
+    /// Records a batch that reduced the entries to send from `before` to `after`. Returns its entries.
+    pub fn record_batch(
+        &mut self,
+        mut before: BTreeMap<LogId, Range<u64>>,
+        after: &BTreeMap<LogId, Range<u64>>,
+    ) -> BTreeMap<LogId, Range<u64>> {
+        before.retain(|log, indexes| {
+            indexes.end = after.get(log).map_or(indexes.end, |rest| rest.start);
+            !indexes.is_empty()
+        });
+        for (log, indexes) in &before {
+            self.0.entry(*log).or_default().sent = indexes.end;
+        }
+        before
+    }
+
+    /// Lists the entries that the confirmers are known to lack, and forgets the confirmed logs.
+    fn list_missing(&mut self, local: &impl LocalLogs) -> BTreeMap<LogId, Range<u64>> {
+        self.0.retain(|log, _| !local.get_available(log).is_empty());
+        let find_missing = |log| {
+            let available = local.get_available(&log);
+            let length = self.0.get(&log).copied().unwrap_or_default();
+            let start = length.stored.max(available.start);
+            (length.sent <= start && start < available.end).then_some((log, start..available.end))
+        };
+        local
+            .list_logs()
+            .into_iter()
+            .filter_map(find_missing)
+            .collect()
+    }
+}
+
+impl EntryExchange {
+    /// Records that the new `link` leads from this device to a confirmer.
+    pub fn add_uplink(&mut self, link: LinkId) {
+        self.sessions.entry(link).or_default().is_uplink = true;
+    }
+
+    /// Sends the early batch on an uplink whose backlog has just been announced.
+    pub(super) fn send_early_batch(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        local: &mut impl LocalLogs,
+    ) {
+        let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
+            return;
+        };
+        if peer.status.is_some_and(|status| status.is_catching_up) {
+            // The confirmer may not know this member yet, and then discards its batches.
+            session.early_ranges.clear();
+        }
+        let is_due = session.is_uplink && session.is_sharing && session.unannounced.is_empty();
+        if !is_due || std::mem::replace(&mut session.is_early_batch_past, true) {
+            return;
+        }
+        let missing = self.uploaded_lengths.list_missing(local);
+        let mut rest = missing.clone();
+        if let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES) {
+            session.early_ranges = self.uploaded_lengths.record_batch(missing, &rest);
+            peers.send(link, &Message::Batch(batch));
+        }
+    }
+}
