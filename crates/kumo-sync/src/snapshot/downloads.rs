@@ -272,7 +272,9 @@ impl Downloads {
         let current = download.source.as_ref().map(|source| source.link);
         let rank = |(&link, offer): (&LinkId, &Offer)| {
             let kind = peers.get(link)?.kind;
+            // A peer with an older snapshot may itself wait for these chunks from this node.
             let is_usable = offer.retry_at <= now
+                && get_count(&offer.snapshot) >= get_count(&download.snapshot)
                 && (offer.supply != Supply::Forwarded || kind == LinkKind::Upstream);
             // A peer that offered this snapshot keeps it while this node is behind it.
             let is_other = Some(link) != current

@@ -276,6 +276,19 @@ fn a_download_completes_although_every_connection_finds_a_newer_snapshot() {
 }
 
 #[test]
+fn a_relay_that_lost_its_uplink_requests_nothing_from_a_device_with_an_older_snapshot() {
+    let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
+    add_peer(&mut peers, DEVICE, LinkKind::Downstream, 0..100);
+    downloads.handle_offer(DEVICE, create_snapshot(100), Supply::Available, now);
+    downloads.start(create_snapshot(500), &BTreeSet::new());
+    downloads.advance(now, &mut peers, |_| false);
+    assert_eq!(
+        (take_messages(&mut peers), downloads.target()),
+        (Vec::new(), None)
+    );
+}
+
+#[test]
 fn a_refused_download_is_not_resumed() {
     let (mut peers, mut downloads) = (Peers::default(), Downloads::default());
     add_peer(&mut peers, HUB, LinkKind::Upstream, 0..600);
