@@ -25,7 +25,7 @@ use tokio::{
 
 use crate::{
     Event, LinkInfo, MAX_MESSAGE_BYTES, Permit, TransportConfig,
-    connection::{Channel, Command, Connection, LinkError, Resources, Settings},
+    connection::{Channel, Command, Connection, LinkError, Resources, Settings, SharedPathHint},
     connector::{Connector, Dials, TaskGuard},
     discovery::start_discovery,
     gossip::Gossip,
@@ -131,6 +131,7 @@ impl Engine {
             resources: Resources {
                 inputs: connector.inputs.clone(),
                 partial_messages: Arc::default(),
+                path_hint: SharedPathHint::default(),
                 unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
             },
             connector,
@@ -358,6 +359,7 @@ impl Engine {
         Settings {
             heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
             is_mesh,
+            is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
             is_unknown_key: !is_outbound && !members.members.contains(&peer),
         }
     }

@@ -3,6 +3,7 @@
 use kumo_log::codec;
 use serde::{Deserialize, Serialize};
 
+use super::path_hint::PathHint;
 use crate::MAX_MESSAGE_BYTES;
 
 /// The most unused offers on one connection.
@@ -65,6 +66,8 @@ pub(crate) enum Frame {
     Pong { ping_count: u32, arrival_ms: u64 },
     /// The sender has this prefix of a bulk message from an earlier connection.
     Offer(Prefix),
+    /// What the sender measured on its previous uplink.
+    PathHint(PathHint),
 }
 
 impl Frame {

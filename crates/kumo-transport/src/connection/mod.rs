@@ -4,6 +4,7 @@ mod frame;
 pub(crate) mod inbox;
 mod liveness;
 mod outbox;
+mod path_hint;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -30,6 +31,7 @@ use tokio::{
 };
 
 pub(crate) use frame::Channel;
+pub(crate) use path_hint::SharedPathHint;
 
 use crate::{
     Permit,
@@ -37,10 +39,11 @@ use crate::{
     resume::{PartialMessage, SharedPartialMessages},
     tls::Session,
 };
-use frame::{Frame, Prefix};
+use frame::Frame;
 use inbox::{Inbox, Item, Message};
 use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
 use outbox::{MAX_QUEUED_BYTES, Outbox};
+use path_hint::PathMeter;
 use window::Window;
 
 /// The bytes of one link that may be reported and not yet processed.
@@ -89,6 +92,8 @@ impl LinkError {
 pub(crate) struct Settings {
     pub heartbeat_interval: Duration,
     pub is_mesh: bool,
+    /// Whether this end dialed a confirmer and is none itself.
+    pub is_to_hub: bool,
     /// Whether large messages count against the memory budget for unknown keys.
     pub is_unknown_key: bool,
 }
@@ -108,6 +113,7 @@ pub(crate) enum Command {
 pub(crate) struct Resources {
     pub inputs: mpsc::UnboundedSender<Input>,
     pub partial_messages: SharedPartialMessages,
+    pub path_hint: SharedPathHint,
     pub unknown_key_budget: Arc<Semaphore>,
 }
 
@@ -129,7 +135,10 @@ pub(crate) struct Connection {
     is_ping_needed: bool,
     owed_pong_count: u32,
     last_ping_arrival: Duration,
-    offers: Vec<Prefix>,
+    /// Frames without a message that wait to be sent.
+    signals: Vec<Frame>,
+    /// Present on a link to a hub.
+    path_meter: Option<PathMeter>,
 }
 
 impl Connection {
@@ -141,6 +150,8 @@ impl Connection {
         round_trip_micros: Arc<AtomicU64>,
     ) -> Self {
         let handshake_time = session.socket().opened_at.elapsed();
+        let hint = resources.path_hint.load(Instant::now());
+        let hint = hint.filter(|_| settings.is_to_hub);
         let mut connection = Self {
             link,
             session,
@@ -158,7 +169,8 @@ impl Connection {
             is_ping_needed: true,
             owed_pong_count: 0,
             last_ping_arrival: Duration::ZERO,
-            offers: Vec::new(),
+            signals: Vec::from_iter(hint.map(Frame::PathHint)),
+            path_meter: settings.is_to_hub.then(PathMeter::default),
         };
         connection.configure(settings);
         connection
@@ -168,6 +180,9 @@ impl Connection {
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let error = self.exchange_frames(&mut commands).await.err();
         let partial_message = self.inbox.take_partial_message();
+        if let Some(meter) = &self.path_meter {
+            self.resources.path_hint.store(Instant::now(), meter.hint);
+        }
         self.report(Input::Closed {
             link: self.link,
             peer: self.session.peer,
@@ -195,7 +210,7 @@ impl Connection {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Send(channel, message)) => self.outbox.push(channel, message)?,
-                    Some(Command::Offer(message)) => self.offers.extend(self.inbox.pin_offer(message)),
+                    Some(Command::Offer(message)) => self.signals.extend(self.inbox.pin_offer(message).map(Frame::Offer)),
                     Some(Command::Configure(settings)) => self.configure(settings),
                     Some(Command::Close) => return self.close_gracefully().await,
                     None => return Ok(()),
@@ -298,7 +313,13 @@ impl Connection {
             }
             None => {}
         }
-        self.update_last_heard(self.started_at.elapsed());
+        let now = self.started_at.elapsed();
+        if let (Some(meter), Some(round_trip)) =
+            (&mut self.path_meter, self.window.base_round_trip())
+        {
+            meter.record_received(now, round_trip, consumed_count);
+        }
+        self.update_last_heard(now);
         Poll::Ready(Ok(()))
     }
 
@@ -350,6 +371,7 @@ impl Connection {
                     .store(base.as_micros() as u64, Ordering::Relaxed);
             }
             Frame::Offer(prefix) => self.outbox.add_offer(prefix),
+            Frame::PathHint(hint) => self.window.hint = hint,
             Frame::Start { .. } | Frame::Continue { .. } => {}
         }
         Ok(())
@@ -385,8 +407,8 @@ impl Connection {
             }
             .encode(&mut self.output);
         }
-        for prefix in self.offers.drain(..) {
-            Frame::Offer(prefix).encode(&mut self.output);
+        for frame in self.signals.drain(..) {
+            frame.encode(&mut self.output);
         }
         let signal_length = self.output.len();
         let batch_end = signal_length + self.window.compute_batch_length();

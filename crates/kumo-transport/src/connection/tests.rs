@@ -2,7 +2,7 @@
 
 use proptest::{collection::vec, prelude::*};
 
-use super::*;
+use super::{frame::Prefix, *};
 use crate::MAX_MESSAGE_BYTES;
 
 fn parse_all(inbox: &mut Inbox, mut input: &[u8]) -> Result<Vec<Message>, LinkError> {

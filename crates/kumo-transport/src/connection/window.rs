@@ -6,6 +6,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use super::path_hint::PathHint;
+
 const MIN_WINDOW_BYTES: u64 = 8 << 10;
 const INITIAL_WINDOW_BYTES: u64 = 32 << 10;
 const MAX_WINDOW_BYTES: u64 = 16 << 20;
@@ -37,6 +39,7 @@ struct Ping {
 #[derive(Debug, Default)]
 pub(super) struct Window {
     pub is_mesh: bool,
+    pub hint: PathHint,
     sent_count: u64,
     pinged_count: u64,
     acknowledged_count: u64,
@@ -68,6 +71,14 @@ impl Window {
         self.max_rates[0].max(self.max_rates[1])
     }
 
+    /// A much longer round trip shows that the peer has changed to another link, which may be slower.
+    fn compute_initial_size(&self) -> u64 {
+        let hinted_round_trip = Duration::from_millis(self.hint.round_trip_ms.into());
+        let is_same_path = (self.base_round_trip).is_some_and(|base| base <= 2 * hinted_round_trip);
+        let hinted_size = 2 * u64::from(self.hint.byte_count) * u64::from(is_same_path);
+        hinted_size.clamp(INITIAL_WINDOW_BYTES, FAST_LINK_WINDOW_BYTES)
+    }
+
     fn compute_size(&self) -> u64 {
         let base = self.base_round_trip.unwrap_or(MAX_LAN_ROUND_TRIP);
         let min_size = if self.is_mesh || base < MAX_LAN_ROUND_TRIP {
@@ -75,7 +86,7 @@ impl Window {
         } else if self.is_rate_known {
             MIN_WINDOW_BYTES
         } else {
-            INITIAL_WINDOW_BYTES
+            self.compute_initial_size()
         };
         let round_trip_count = if self.is_lossy { 4 } else { 2 };
         let size = self.get_rate()
@@ -273,6 +284,29 @@ mod tests {
         let (utilization, _) =
             run_transfer(250e3, usize::MAX, [20, 600, 0].map(Duration::from_millis));
         assert!(utilization > 0.85, "utilization {utilization}");
+    }
+
+    #[test]
+    fn hint_sets_the_first_window_unless_the_round_trip_has_grown() {
+        for (byte_count, round_trip_ms, expected_size) in [
+            (150_000, 600, 300_000),
+            (150_000, 2_000, INITIAL_WINDOW_BYTES),
+            (u32::MAX, 600, FAST_LINK_WINDOW_BYTES),
+        ] {
+            let hint = PathHint {
+                byte_count,
+                round_trip_ms: 600,
+            };
+            let mut window = Window {
+                hint,
+                ..Window::default()
+            };
+            assert_eq!(window.compute_size(), INITIAL_WINDOW_BYTES);
+            let round_trip = Duration::from_millis(round_trip_ms);
+            window.record_ping(Duration::ZERO);
+            window.record_pong(round_trip, 1, round_trip / 2);
+            assert_eq!(window.compute_size(), expected_size);
+        }
     }
 
     #[test]
