@@ -22,6 +22,8 @@ const MAX_MERGED_RUN_ENTRIES: usize = 1024;
 const MAX_MERGED_RUN_BYTES: usize = 64 << 10;
 /// The fewest entries for which a batch is relayed as it arrived instead of merged with others.
 const MIN_REUSED_BATCH_ENTRIES: u64 = 1024;
+/// Up to this `max_bytes`, encoding again is cheap, and a relayed batch may exceed it only by a quarter.
+const MAX_STRICT_LIMIT_BYTES: usize = 512 << 10;
 /// The number of encoded batches that are kept, because several peers request the same entries.
 const RECENT_TRANSFER_COUNT: usize = 4;
 /// The largest encoded batch that is kept.
@@ -51,8 +53,8 @@ impl Graph {
     /// Encodes the earliest-arrived runs of `pending`, and removes them from it.
     ///
     /// Entries that are confirmed or not stored are removed too. No run is added once the entries have
-    /// `max_bytes`, but a batch of up to twice that size that is mostly requested is returned as it is.
-    /// A larger one is divided by the timestamps of its runs. A run cannot be
+    /// `max_bytes`, but a somewhat larger batch that is mostly requested is returned as it is.
+    /// A much larger one is divided by the timestamps of its runs. A run cannot be
     /// trimmed at its end, so it may exceed its range.
     pub fn next_batch(
         &mut self,
@@ -83,6 +85,10 @@ impl Graph {
         max_bytes: usize,
     ) -> Result<(Selection, Option<Arc<StoredBatch>>), LoadError> {
         let max_bytes = max_bytes.clamp(1, MAX_BATCH_BYTES - MAX_RUN_BYTES);
+        let max_reused_bytes = match max_bytes <= MAX_STRICT_LIMIT_BYTES {
+            true => max_bytes + max_bytes / 4,
+            false => 2 * max_bytes,
+        };
         let mut queue = self.build_request_queue(pending);
         let mut selection = Selection::new();
         let (mut byte_count, mut entry_count) = (0, 0);
@@ -95,7 +101,7 @@ impl Graph {
             let count_entries = |run: &RequestedRun| run.indexes.end - run.indexes.start;
             let requested_count: u64 = runs.iter().map(count_entries).sum();
             let requested_bytes: usize = runs.iter().map(|run| run.byte_count).sum();
-            let is_divided = runs.len() > 1 && requested_bytes > 2 * max_bytes;
+            let is_divided = runs.len() > 1 && requested_bytes > max_reused_bytes;
             let is_reused = !is_divided
                 && batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
                 && requested_count * 4 >= batch.entry_count * 3;

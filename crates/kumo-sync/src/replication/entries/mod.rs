@@ -213,7 +213,7 @@ impl EntryExchange {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
             self.send_early_batch(peers, link, local);
-            if self.send_next_batch(peers, link, local) {
+            if self.send_next_batch(now, peers, link, local) {
                 deadline = deadline.min(now);
             }
             deadline = deadline.min(self.request_missing(now, peers, link, local));

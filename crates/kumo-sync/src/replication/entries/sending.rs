@@ -19,31 +19,45 @@ const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
 const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
 /// The entry bytes of a batch between confirmers or away from them. Larger batches compress better.
 const BATCH_BYTES: usize = 3 << 20;
-/// The entry bytes of a batch towards the confirmers. It becomes a checkpoint, which every camp must
-/// download before it learns of a later confirmation.
-const UPLOAD_BATCH_BYTES: usize = 512 << 10;
+/// The entry bytes of a batch towards the confirmers.
+const UPLOAD_BATCH_BYTES: usize = 1 << 20;
+/// The same on a slow uplink. Each batch then becomes a checkpoint, which every camp must download and
+/// apply before it learns of a later confirmation.
+const SLOW_UPLINK_BATCH_BYTES: usize = 512 << 10;
+/// An uplink is slow if its batches are further apart than this.
+const MAX_FAST_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
 /// leads to another confirmer, so a link that works for seconds at a time needs small ones.
 const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
 
 /// The entry bytes of the next batch on a link to a confirmer.
 #[derive(Debug)]
-pub(super) struct UplinkBatchSize(usize);
+pub(super) struct UplinkBatchSize {
+    byte_count: usize,
+    last_batch_at: Duration,
+}
 
 impl Default for UplinkBatchSize {
-    /// It starts smaller, so that the windows of the camps' links grow with the checkpoints.
     fn default() -> Self {
-        Self(UPLOAD_BATCH_BYTES / 2)
+        Self {
+            byte_count: SLOW_UPLINK_BATCH_BYTES,
+            last_batch_at: Duration::ZERO,
+        }
     }
 }
 
 impl UplinkBatchSize {
     pub fn record_lost_link(&mut self) {
-        self.0 = MIN_UPLINK_BATCH_BYTES;
+        self.byte_count = MIN_UPLINK_BATCH_BYTES;
     }
 
-    fn record_full_batch(&mut self) {
-        self.0 = (self.0 + self.0 / 4).min(UPLOAD_BATCH_BYTES);
+    fn record_full_batch(&mut self, now: Duration) {
+        let interval = now.saturating_sub(std::mem::replace(&mut self.last_batch_at, now));
+        let limit = match interval <= MAX_FAST_BATCH_INTERVAL {
+            true => UPLOAD_BATCH_BYTES,
+            false => SLOW_UPLINK_BATCH_BYTES,
+        };
+        self.byte_count = (self.byte_count + self.byte_count / 4).min(limit);
     }
 }
 
@@ -172,6 +186,7 @@ impl EntryExchange {
     /// Sends at most one batch, since encoding it delays local writes. Returns whether another is due.
     pub(super) fn send_next_batch(
         &mut self,
+        now: Duration,
         peers: &mut Peers,
         link: LinkId,
         local: &mut impl LocalLogs,
@@ -186,7 +201,7 @@ impl EntryExchange {
             let is_uplink = session.is_uplink;
             let uplink_pending = is_uplink.then(|| session.pending.clone());
             let max_bytes = match peers.is_upward(link) {
-                true if is_uplink => self.uplink_batch_size.0,
+                true if is_uplink => self.uplink_batch_size.byte_count,
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
@@ -199,7 +214,7 @@ impl EntryExchange {
             }
             if is_uplink && !session.pending.is_empty() {
                 session.has_uploaded = true;
-                self.uplink_batch_size.record_full_batch();
+                self.uplink_batch_size.record_full_batch(now);
             }
         }
         if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
@@ -248,5 +263,27 @@ fn update_sharing(
     }
     if let Some((_, logs)) = &mut session.open_want {
         logs.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fast_uplink_reaches_the_largest_batch() {
+        let (mut size, mut now) = (UplinkBatchSize::default(), Duration::ZERO);
+        size.record_lost_link();
+        for (interval_ms, expected_bytes) in [
+            (1_500, SLOW_UPLINK_BATCH_BYTES),
+            (20, UPLOAD_BATCH_BYTES),
+            (1_500, SLOW_UPLINK_BATCH_BYTES),
+        ] {
+            for _ in 0..10 {
+                now += Duration::from_millis(interval_ms);
+                size.record_full_batch(now);
+            }
+            assert_eq!(size.byte_count, expected_bytes, "interval_ms {interval_ms}");
+        }
     }
 }
