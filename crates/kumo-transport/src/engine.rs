@@ -65,6 +65,10 @@ pub(crate) enum Input {
         link: LinkId,
         byte_count: usize,
     },
+    Overdue {
+        link: LinkId,
+        is_overdue: bool,
+    },
     Closed {
         link: LinkId,
         peer: PublicKey,
@@ -243,6 +247,7 @@ impl Engine {
             Input::BulkDrained { link, byte_count } if self.is_up(link) => {
                 (self.on_event)(Event::BulkDrained { link, byte_count });
             }
+            Input::Overdue { link, is_overdue } => self.topology.set_overdue(link, is_overdue),
             Input::Closed {
                 link,
                 peer,

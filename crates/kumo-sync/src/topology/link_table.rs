@@ -40,6 +40,8 @@ pub(super) struct Link {
     pub received: Option<Status>,
     /// Set once the link is up.
     pub kind: Option<LinkKind>,
+    /// Whether the peer has been silent for so long that the link is likely to fail.
+    pub is_overdue: bool,
     sent: Option<Status>,
     pub connected_at: Duration,
     unknown_since: Option<Duration>,
@@ -64,9 +66,9 @@ impl Link {
         is_bridge.then_some(other.group)
     }
 
-    /// Whether the peer's first status is so late that an equal route on another link is preferable.
-    pub fn is_status_late(&self, now: Duration) -> bool {
-        self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY
+    /// Whether the peer, or its first status, is so late that an equal route on another link is preferable.
+    pub fn is_late(&self, now: Duration) -> bool {
+        self.is_overdue || (self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY)
     }
 
     pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
@@ -110,6 +112,7 @@ impl LinkTable {
             purpose,
             received: None,
             kind: None,
+            is_overdue: false,
             sent: None,
             connected_at: now,
             unknown_since: None,

@@ -224,6 +224,15 @@ impl Topology {
         self.schedule_update();
     }
 
+    /// Reports whether the hub of `link` is overdue. A relay then dials other hubs, and keeps the link
+    /// unless one of them answers first: a dead hub is replaced early, and a short outage loses nothing.
+    pub fn set_overdue(&mut self, link: LinkId, is_overdue: bool) {
+        if let Some(state) = self.links.get_mut(link) {
+            state.is_overdue = is_overdue;
+            self.schedule_update();
+        }
+    }
+
     /// Reports that the connection of `link` has ended.
     pub fn handle_closed(&mut self, now: Duration, link: LinkId) {
         let is_mutual = self.is_mutual(link);
@@ -380,7 +389,7 @@ impl Topology {
             // Between equal routes, only a deliberate move to the preferred hub is worth a change.
             let is_rebalance = state.purpose == Some(Purpose::Shortcut);
             let is_current = self.upstream == Some(link);
-            let is_late = state.is_status_late(now);
+            let is_late = state.is_late(now);
             Some(((rank, is_late, !is_rebalance, !is_current), link, route))
         });
         match candidates.min_by_key(|(order, ..)| *order) {

@@ -202,8 +202,10 @@ impl Topology {
             };
             purposes.insert(Purpose::Site, delay);
         }
-        let is_uplink_confirmed =
-            self.route.has_hub_uplink() && self.upstream.is_some_and(|link| self.is_mutual(link));
+        let is_uplink_confirmed = self.route.has_hub_uplink()
+            && self.upstream.is_some_and(|link| {
+                self.is_mutual(link) && self.links.get(link).is_some_and(|state| !state.is_overdue)
+            });
         if is_searching || (self.is_relay() && !is_uplink_confirmed) {
             let delay = match self.route.group {
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,

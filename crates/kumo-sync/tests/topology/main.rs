@@ -85,6 +85,33 @@ fn fleet_spreads_camps_over_hubs_and_then_is_silent() {
 }
 
 #[test]
+fn another_hub_replaces_an_overdue_one_before_its_link_times_out() {
+    for seed in list_seeds(8) {
+        let mut network = start_settled(seed, 5, 2, 10);
+        let (relay, hub) = (find_relay(&network, 5..15), find_hub(&network, 5..15));
+        network.crash(hub.unwrap());
+        network.set_upstream_overdue(relay.unwrap(), true);
+        network.run_until(2.5, |network| find_hub(network, 5..15).is_some());
+        assert_eq!(find_relay(&network, 5..15), relay);
+    }
+}
+
+#[test]
+fn an_overdue_uplink_that_answers_first_is_kept() {
+    for seed in list_seeds(8) {
+        let mut network = start_settled(seed, 5, 2, 10);
+        let (relay, link_up_count) = (find_relay(&network, 5..15).unwrap(), network.link_up_count);
+        network.set_upstream_overdue(relay, true);
+        network.run_for(Duration::from_secs(1));
+        assert!(!network.nodes[relay].dials.is_empty());
+        network.set_upstream_overdue(relay, false);
+        network.run_for(MINUTE);
+        assert_eq!(network.link_up_count, link_up_count);
+        assert!(network.nodes[relay].dials.is_empty());
+    }
+}
+
+#[test]
 fn another_device_replaces_a_silent_relay() {
     for seed in list_seeds(8) {
         let mut network = start_settled(seed, 3, 2, 30);

@@ -203,6 +203,19 @@ impl Network {
         self.poll(index);
     }
 
+    /// Tells the running node `index` whether the peer of its upstream link is overdue.
+    pub fn set_upstream_overdue(&mut self, index: usize, is_overdue: bool) {
+        let Node {
+            links, topology, ..
+        } = &mut self.nodes[index];
+        let mut links = links.iter();
+        let (link, _) = links
+            .find(|(_, (_, kind))| *kind == LinkKind::Upstream)
+            .unwrap();
+        topology.as_mut().unwrap().set_overdue(*link, is_overdue);
+        self.poll(index);
+    }
+
     /// Replaces the symmetric relation that says which nodes can exchange packets.
     pub fn set_reachability(&mut self, is_reachable: impl Fn(usize, usize) -> bool + 'static) {
         self.is_reachable = Box::new(is_reachable);

@@ -104,9 +104,17 @@ impl Liveness {
 
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
+        self.get_expected_time() + MIN_TIMEOUT + 3 * self.peak_delay
+    }
+
+    /// When the peer's silence is long enough to prepare for its failure.
+    pub fn get_overdue_time(&self) -> Duration {
+        self.get_expected_time() + MIN_TIMEOUT / 2 + self.peak_delay
+    }
+
+    fn get_expected_time(&self) -> Duration {
         let heartbeat_time = self.last_heard_at + self.peer_interval;
-        let expected_at = heartbeat_time.min(self.pinged_at.unwrap_or(Duration::MAX));
-        expected_at + MIN_TIMEOUT + 3 * self.peak_delay
+        heartbeat_time.min(self.pinged_at.unwrap_or(Duration::MAX))
     }
 }
 
@@ -131,6 +139,7 @@ mod tests {
         let mut liveness = Liveness::new(SECOND, Duration::ZERO);
         liveness.record_round_trip(30 * SECOND, SECOND / 2, false);
         liveness.record_ping(SECOND);
+        assert_eq!(liveness.get_overdue_time(), 5 * SECOND);
         assert_eq!(liveness.get_failure_time(), 12 * SECOND);
     }
 

@@ -139,6 +139,8 @@ pub(crate) struct Connection {
     signals: Vec<Frame>,
     /// Present on a link to a hub.
     path_meter: Option<PathMeter>,
+    /// Whether the engine was told that this link's hub is overdue.
+    is_overdue: bool,
 }
 
 impl Connection {
@@ -171,6 +173,7 @@ impl Connection {
             last_ping_arrival: Duration::ZERO,
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
+            is_overdue: false,
         };
         connection.configure(settings);
         connection
@@ -246,10 +249,13 @@ impl Connection {
     }
 
     fn get_deadline(&self) -> Instant {
-        let failure_time = self.liveness.get_failure_time();
+        let silence_time = match self.path_meter.is_some() && !self.is_overdue {
+            true => self.liveness.get_overdue_time(),
+            false => self.liveness.get_failure_time(),
+        };
         let time = match self.is_ping_needed {
-            true => failure_time,
-            false => failure_time.min(self.get_ping_time()),
+            true => silence_time,
+            false => silence_time.min(self.get_ping_time()),
         };
         self.started_at + time
     }
@@ -271,7 +277,16 @@ impl Connection {
             return Err(LinkError::Timeout);
         }
         self.is_ping_needed |= now >= self.get_ping_time();
+        self.update_overdue(now);
         Ok(())
+    }
+
+    fn update_overdue(&mut self, now: Duration) {
+        let is_overdue = self.path_meter.is_some() && now >= self.liveness.get_overdue_time();
+        if std::mem::replace(&mut self.is_overdue, is_overdue) != is_overdue {
+            let link = self.link;
+            self.report(Input::Overdue { link, is_overdue });
+        }
     }
 
     /// Writes and reads what is possible. Ready if either made progress.
@@ -320,6 +335,7 @@ impl Connection {
             meter.record_received(now, round_trip, consumed_count);
         }
         self.update_last_heard(now);
+        self.update_overdue(now);
         Poll::Ready(Ok(()))
     }
 
