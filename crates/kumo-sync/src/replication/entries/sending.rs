@@ -24,7 +24,7 @@ const UPLOAD_BATCH_BYTES: usize = 1 << 20;
 /// The same on a slow uplink. Each batch then becomes a checkpoint, which every camp must download and
 /// apply before it learns of a later confirmation.
 const SLOW_UPLINK_BATCH_BYTES: usize = 512 << 10;
-/// An uplink is slow if its batches are further apart than this.
+/// An uplink is slow if two batches of a backlog are further apart than this.
 const MAX_FAST_BATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
 /// leads to another confirmer, so a link that works for seconds at a time needs small ones.
@@ -34,14 +34,15 @@ const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
 #[derive(Debug)]
 pub(super) struct UplinkBatchSize {
     byte_count: usize,
-    last_batch_at: Duration,
+    /// During a backlog: when its last batch was sent, and whether the uplink has proved slow.
+    backlog: Option<(Duration, bool)>,
 }
 
 impl Default for UplinkBatchSize {
     fn default() -> Self {
         Self {
             byte_count: SLOW_UPLINK_BATCH_BYTES,
-            last_batch_at: Duration::ZERO,
+            backlog: None,
         }
     }
 }
@@ -51,11 +52,17 @@ impl UplinkBatchSize {
         self.byte_count = MIN_UPLINK_BATCH_BYTES;
     }
 
-    fn record_full_batch(&mut self, now: Duration) {
-        let interval = now.saturating_sub(std::mem::replace(&mut self.last_batch_at, now));
-        let limit = match interval <= MAX_FAST_BATCH_INTERVAL {
-            true => UPLOAD_BATCH_BYTES,
-            false => SLOW_UPLINK_BATCH_BYTES,
+    /// `is_last` says whether the batch ends its backlog.
+    fn record_batch(&mut self, now: Duration, is_last: bool) {
+        if is_last {
+            self.backlog = None;
+            return;
+        }
+        let (previous_time, was_slow) = self.backlog.unwrap_or((now, false));
+        let is_slow = was_slow || now > previous_time + MAX_FAST_BATCH_INTERVAL;
+        let limit = match self.backlog.replace((now, is_slow)).is_none() || is_slow {
+            true => SLOW_UPLINK_BATCH_BYTES,
+            false => UPLOAD_BATCH_BYTES,
         };
         self.byte_count = (self.byte_count + self.byte_count / 4).min(limit);
     }
@@ -211,10 +218,9 @@ impl EntryExchange {
             }
             if let Some(before) = uplink_pending {
                 self.uploaded_lengths.record_batch(before, &session.pending);
-            }
-            if is_uplink && !session.pending.is_empty() {
-                session.has_uploaded = true;
-                self.uplink_batch_size.record_full_batch(now);
+                let is_last = session.pending.is_empty();
+                session.has_uploaded |= !is_last;
+                self.uplink_batch_size.record_batch(now, is_last);
             }
         }
         if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
@@ -271,19 +277,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_fast_uplink_reaches_the_largest_batch() {
+    fn only_a_backlog_on_a_fast_uplink_reaches_the_largest_batch() {
         let (mut size, mut now) = (UplinkBatchSize::default(), Duration::ZERO);
-        size.record_lost_link();
-        for (interval_ms, expected_bytes) in [
-            (1_500, SLOW_UPLINK_BATCH_BYTES),
-            (20, UPLOAD_BATCH_BYTES),
-            (1_500, SLOW_UPLINK_BATCH_BYTES),
+        for (intervals_ms, expected_bytes) in [
+            ([20, 1_500, 20, 20, 20], SLOW_UPLINK_BATCH_BYTES),
+            ([1_500, 20, 20, 20, 20], UPLOAD_BATCH_BYTES),
         ] {
-            for _ in 0..10 {
+            for interval_ms in intervals_ms {
                 now += Duration::from_millis(interval_ms);
-                size.record_full_batch(now);
+                size.record_batch(now, false);
             }
-            assert_eq!(size.byte_count, expected_bytes, "interval_ms {interval_ms}");
+            assert_eq!(size.byte_count, expected_bytes, "{intervals_ms:?}");
+            size.record_batch(now, true);
         }
     }
 }
