@@ -199,9 +199,10 @@ impl Downloads {
             false => {
                 let is_forwarded =
                     |offer: &Offer| is_jump(offer) && offer.supply == Supply::Forwarded;
-                // A device follows the choice of its relay.
+                // A device follows the choice of its relay, and no peer supplies a later snapshot than
+                // the one that it offers.
                 let interrupted = self.interrupted.as_ref().filter(|interrupted| {
-                    get_count(interrupted) > checkpoint_count
+                    (checkpoint_count + 1..=get_count(snapshot)).contains(&get_count(interrupted))
                         && !self.offers.values().any(is_forwarded)
                 });
                 (Some(interrupted.unwrap_or(snapshot).clone()), Duration::MAX)

@@ -289,6 +289,17 @@ fn a_relay_that_lost_its_uplink_requests_nothing_from_a_device_with_an_older_sna
 }
 
 #[test]
+fn an_interrupted_download_gives_way_to_an_older_snapshot_if_only_that_is_offered() {
+    let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
+    downloads.start(create_snapshot(600), &BTreeSet::new());
+    downloads.advance(now, &mut peers, |_| true);
+    add_peer(&mut peers, HUB, LinkKind::Upstream, 0..550);
+    let older = create_snapshot(500);
+    downloads.handle_offer(HUB, older.clone(), Supply::Recommended, now);
+    assert_eq!(downloads.select_jump(now, &peers, 0).0, Some(older));
+}
+
+#[test]
 fn a_refused_download_is_not_resumed() {
     let (mut peers, mut downloads) = (Peers::default(), Downloads::default());
     add_peer(&mut peers, HUB, LinkKind::Upstream, 0..600);
