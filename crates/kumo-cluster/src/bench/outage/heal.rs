@@ -1,5 +1,7 @@
 //! `kumo bench heal`: sides without a majority each anchor a tail, then the partition ends.
 
+use std::ops::Range;
+
 use anyhow::ensure;
 use serde::Serialize;
 use tokio::time::Instant;
@@ -43,14 +45,23 @@ struct HealReport {
     verified: bool,
     /// From the heal until every node has confirmed the entries of all sides.
     heal_seconds: f64,
-    /// From the heal until `hub-00` has confirmed an entry, and its longest pause after that.
-    first_confirmation_seconds: f64,
-    longest_confirmation_pause_seconds: f64,
+    /// What `hub-00` serves.
+    #[serde(flatten)]
+    progress: Progress,
     checkpoint_count: usize,
     max_checkpoint_entries: u64,
     sides: Vec<SideReport>,
     #[serde(flatten)]
     latencies: Latencies,
+}
+
+/// How the confirmed length of one node's view grew.
+#[derive(Clone, Copy, Serialize)]
+struct Progress {
+    /// From the heal until it first grew, and its longest pause after that.
+    first_confirmation_seconds: f64,
+    longest_confirmation_pause_seconds: f64,
+    confirmation_step_count: usize,
 }
 
 #[derive(Serialize)]
@@ -64,6 +75,9 @@ struct SideReport {
     /// The most executions on a device during the heal beyond the entries that were new to it, as a
     /// fraction of its tail.
     reexecuted_fraction: f64,
+    /// What its first device serves.
+    #[serde(flatten)]
+    progress: Progress,
     device_peak_rss_bytes: u64,
     hub_peak_rss_bytes: u64,
 }
@@ -133,7 +147,9 @@ impl HealArgs {
         reset_peak_memory(cluster);
         let (before, start) = (outage.fetch_statuses(&nodes).await?, Instant::now());
         cluster.get_emulator().set_partition(&[]);
-        let times = follow_confirmation(cluster.get_client(0), initial_length, min_length).await?;
+        let followed = sides.iter().map(|side| side.devices[0]).chain([0]);
+        let follow = |client| follow_confirmation(client, start, initial_length..min_length);
+        let progress = cluster.map_clients(followed, follow).await?;
         cluster
             .wait_for_confirmed_length(cluster.list_nodes(), min_length)
             .await?;
@@ -155,15 +171,13 @@ impl HealArgs {
             .iter()
             .map(|checkpoint| checkpoint.confirmed_length);
         let lengths: Vec<_> = [initial_length].into_iter().chain(lengths).collect();
-        let pauses = times
-            .windows(2)
-            .map(|pair| (pair[1] - pair[0]).as_secs_f64());
         let last_ids = read_last_ids(outage, sides, &digests).await?;
         let report_side = |(index, side): (usize, &Side)| {
             let is_order_kept = last_ids[index] == old_last_ids[index];
             report_side(
                 side,
                 is_order_kept,
+                progress[index],
                 tail_lengths[index],
                 new_count,
                 [&before, &after],
@@ -172,8 +186,7 @@ impl HealArgs {
         Ok(HealReport {
             verified: true,
             heal_seconds: compute_max_seconds(start, &[end_time]),
-            first_confirmation_seconds: compute_max_seconds(start, &times[..1]),
-            longest_confirmation_pause_seconds: pauses.fold(0.0, f64::max),
+            progress: progress[sides.len()],
             checkpoint_count: checkpoints.len(),
             max_checkpoint_entries: lengths
                 .windows(2)
@@ -219,27 +232,31 @@ async fn read_last_ids(
     Ok(ids)
 }
 
-/// Returns each time at which the confirmed length of `hub` was seen to grow, up to `end_length`.
+/// Follows the confirmed length of `client` through `lengths`. The heal began at `start`.
 async fn follow_confirmation(
-    hub: &NodeClient,
-    mut length: u64,
-    end_length: u64,
-) -> anyhow::Result<Vec<Instant>> {
+    client: NodeClient,
+    start: Instant,
+    mut lengths: Range<u64>,
+) -> anyhow::Result<Progress> {
     let mut times = Vec::new();
-    while length < end_length {
-        length = hub
-            .wait_for_confirmed_length(length + 1)
-            .await?
-            .confirmed_length;
-        times.push(Instant::now());
+    while !lengths.is_empty() {
+        let digest = client.wait_for_confirmed_length(lengths.start + 1).await?;
+        lengths.start = digest.confirmed_length;
+        times.push(start.elapsed().as_secs_f64());
     }
-    Ok(times)
+    let pauses = times.windows(2).map(|pair| pair[1] - pair[0]);
+    Ok(Progress {
+        first_confirmation_seconds: times.first().copied().unwrap_or_default(),
+        longest_confirmation_pause_seconds: pauses.fold(0.0, f64::max),
+        confirmation_step_count: times.len(),
+    })
 }
 
 /// `new_count` is the number of entries that the heal confirmed. The statuses are of all nodes.
 fn report_side(
     side: &Side,
     is_order_kept: bool,
+    progress: Progress,
     tail_length: u64,
     new_count: u64,
     [before, after]: [&[Status]; 2],
@@ -257,6 +274,7 @@ fn report_side(
         is_order_kept,
         applies_per_entry: apply_count as f64 / new_count as f64,
         reexecuted_fraction: repeated_count as f64 / tail_length as f64,
+        progress,
         device_peak_rss_bytes: find_max(&devices, |status| status.peak_rss_bytes),
         hub_peak_rss_bytes: find_max(&select(after, &side.hubs), |status| status.peak_rss_bytes),
     }
