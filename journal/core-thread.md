@@ -13,7 +13,7 @@ step of a write, with the thread's CPU time and run-queue delay from `/proc/thre
 | --- | --- | --- |
 | glibc's arena locks, held by the descheduled view thread | With the view at `SCHED_IDLE`, the slowest 5% of slow messages took 490 ms with 0.2 ms of CPU and 0.3 ms of run-queue delay. 584 of the core's 595 lock waits were in `malloc`. | mimalloc, whose frees from another thread take no lock |
 | Run-queue delay | A write has about eight wake-ups, and each waited for a view thread's slice to end. | A longer slice for background threads, so that the others preempt them |
-| Closing removed files | The core slept 355 times in `blkdev_issue_discard`. | Removed WAL segments are closed in a job. Not timed alone. Pruned history is still closed on the core thread. |
+| Closing removed files | The core slept 355 times in `blkdev_issue_discard`. | Removed WAL segments are closed in a job. Not timed alone. Other files followed; see below. |
 | The shared disk | The slowest 5% of syncs took 38 to 50 ms, of which 2 to 5 ms was run-queue delay. | None |
 
 **Wrong guess:** the view's write lock. At most 11 of the 595 waits were on any `parking_lot` lock, so it is unchanged.
@@ -38,6 +38,54 @@ In those runs a device's core thread took 0.016 to 0.025 s for the whole merge, 
 33 s). Its cost is per message, and with 15 hubs over a third of it is the certificate. The gain is therefore mostly from pacing
 checkpoints on every link ([replication](replication.md)), and from having 2 signatures per certificate in that run instead of 8.
 Caching the confirmers' decompressed keys (13% of a check) and keeping the marker open (3% of the thread) were not built.
+
+## The stall with 1,215 processes
+
+With the whole fleet on one disk, a write took 2.6 s at the median and 8.7 s at p99, and confirmation paused for 8.8 s. The runs in this
+section are `kumo bench merge --missed-operations 0 --backlog-batch 8 --backlog-rate 1000`, release builds, on otherwise idle 32-core guests
+whose file system is ext4 with `discard` and no journal.
+
+**Wrong guess:** that the disk's bandwidth was the limit. Kernel stacks showed about 1,000 sync threads in the block layer's write throttle
+(`wbt_wait`) or behind a shared inode-table buffer, while the disk was 3% busy and served about 400 writes per second. Every device synced
+its history 5 s after the merge's first checkpoint, and so at the same moment. The likely mechanism is that the burst made the throttle
+shrink its queue, after which each slot was held by a woken thread that still waited for a core.
+
+| Change | Write p50, ms | Write p99, ms | Longest confirmation pause, s |
+| --- | --- | --- | --- |
+| Before (one run, on another guest of the same kind) | 2,555 | 8,666 | 8.75 |
+| A connected device syncs checkpoints on demand, or after 30 to 60 s; no directory sync per snapshot chunk | 8.0, 8.7, 7.8 | 1,128, 221, 177 | 1.29, 0.90, 0.91 |
+| The same with timers, and a 0.3 ms slice for the core, sync and compute threads (one run; 7.8 and 310 without it) | 10.3 | 1,683 | |
+
+The two changes of the second row were not timed apart, and the runs were not alternated with the old build. A write, a vote and a
+snapshot wait for the same data as before. The cost is that a device that loses power while it reaches a hub may have to fetch a minute of
+checkpoints again, not 5 s. A random delay around 5 s was not tried: 2.8 GB in a few seconds would still keep the disk busy.
+
+The view's flush had relied on the periodic sync, and now asks for one. The first version asked again after every batch, because the next
+checkpoint was applied before the flush looked again. The flush now runs before that batch.
+
+Timers around each step of the core thread and each sync then split the remaining slow writes:
+
+| Cause | Evidence | Fix |
+| --- | --- | --- |
+| `advance` slept on many devices at once, late in the merge | 0.3 to 2.7 s, with about 4 ms of CPU and 5 ms of run-queue delay. No stack was taken. By reading, `advance` closed removed files in three places, and each close discards blocks. The likeliest is the capture that a newer certified snapshot makes obsolete, which keeps replaced tables. | Captures, pruned history and unused chunks are closed in a job. Not timed alone. |
+| The disk, during those discards and while devices that finished early flush 10 MB each | Single syncs of 50 to 500 ms, with no run-queue delay | None. Devices do not share a disk in the field. |
+| The fan-out, when 1,170 core threads compete at the same priority | One message took 209 ms, of which 197 were run-queue delay | None |
+| Wake-ups among 37 runnable view threads per core | The median of 8 ms; syncs of 10 to 13 ms with 9 ms of run-queue delay | None. The shorter slice did not help. |
+
+## Returning memory
+
+Three mechanisms returned freed memory. Each was switched off alone, in the `fast` profile on a loaded machine, one run each.
+
+| Switched off | Idle RSS of a device that wrote 200,000 operations, MiB | Anonymous memory of devices that joined: range of deciles, MiB |
+| --- | --- | --- |
+| Nothing | 33 | 3.8 to 6.6 |
+| The core and network threads' release of empty pages | 40 | |
+| The job threads' release before a long wait | 33 | 3.9 to 6.5 |
+| The view thread's forced collection | 35 | 5.9 to 8.6, with the job threads' release off too |
+
+The job threads' release was removed. In the last column's runs 17 MiB of each process were the binary's pages, which all nodes of a machine
+share, so idle RSS mostly follows the size of the binary: 15 MB of code, much of it generic instantiations. Optimizing the command-line and
+discovery libraries for size would save under 1 MB by their symbols' sizes, and was not built.
 
 ## Verifying and packing in jobs
 
@@ -98,6 +146,10 @@ The first profile (loaded, 41,000 per second) had 136 µs: views 57, snapshot bu
 Running jobs at nice 19, and then incremental and rarer builds ([snapshots](snapshots.md)), removed the second item. Idle, the nodes now take 63 µs and reach 333,000 per second. Views
 take 33 µs of that (1.3 per hub and 1.7 per device, more than a quarter of it looking rows up), and verifying and packing 13 against a floor of 7.
 The goal needs both to shrink, or all 32 cores busy: the writers' window keeps 21 busy.
+
+A second profile (loaded, 3 hubs) of the verifying and packing threads was flat: SHA-256 12%, the value dictionaries 8%, splitting entries into
+columns 6%, literals 5%, reading columns 4%, and no other function above 4%. Removing the dictionaries' cost entirely would save about 3% of
+the total, so nothing was changed.
 
 **Wrong guess:** that hubs need a larger view cache. 256 MiB of cache and 128 MiB of unflushed rows, against 16 each, cut the view
 threads' CPU time by 8% and left the rate at 228,000 against 227,000 (loaded, 5 hubs, one run each). Hubs keep the default.
