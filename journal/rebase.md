@@ -17,7 +17,7 @@ Each executed entry keeps a record: its payload, and for each slot that it used 
 - **Changed inputs** undoes in the same way, then compares each entry's slots with the values that it saw last time. If
   they are equal it repeats the recorded writes, and otherwise executes the entry.
 
-`view_benchmark rebase` (an example of `kumo-ledger`), 200,000 entries from 30 logs over 100,000 keys, each late write
+`view_benchmark rebase` (an example of `kumo-microbench`), 200,000 entries from 30 logs over 100,000 keys, each late write
 sorted first. Milliseconds of CPU from the new target to its publication, ordering included: the median of three runs'
 medians, then the worst sample. Otherwise idle 32-core AMD EPYC guest. Every run equals a plain replay.
 

@@ -27,7 +27,7 @@ not tried.
 
 ## Measurements
 
-`view_benchmark merge` (an example of `kumo-ledger`) runs the engine alone on the standard workload, in a fresh process,
+`view_benchmark merge` (an example of `kumo-microbench`) runs the engine alone on the standard workload, in a fresh process,
 and checks the digest against a plain replay. Milliseconds of CPU to apply and flush, median and worst of three runs, on an
 otherwise idle 32-core AMD EPYC guest. These used the custom view store of `journal/view-store.md`; the last column also
 has that time's gains in the store and in ordering.

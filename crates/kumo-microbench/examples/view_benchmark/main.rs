@@ -15,7 +15,7 @@ use kumo_store::{DiskFileSystem, view_store::DiskViewStore};
 use kumo_view::{Step, ViewConfig, ViewHandle, ViewStores, ViewWorker};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: kumo_node::Allocator = kumo_node::Allocator;
 
 #[derive(Parser)]
 enum Command {
@@ -26,7 +26,7 @@ enum Command {
 }
 
 fn main() -> Result<()> {
-    mimalloc::option_set(mimalloc::sys::mi_option_remap_threshold, 256);
+    kumo_node::configure_allocator();
     match Command::parse() {
         Command::PrepareMerge(arguments) => merge::prepare_merge(&arguments),
         Command::Merge(arguments) => merge::run_merge(&arguments),
