@@ -89,7 +89,7 @@ flight is lost. One run each of 1.7 to 1.9 MB, on a loaded machine:
 
 Doubling was worse than nothing, probably because the third batch just missed the end of each connection, and it was more than
 half of the bytes. The gain of the last row is small. The real cost is 1.8 s of handshakes and request in every 4 s. Not tried: returning
-to the same hub, which would resume the batch, and sending before the hub's request.
+to the same hub, which would resume the batch.
 
 ## The queue of a slow link
 
@@ -97,7 +97,7 @@ On 20 kbit/s, a truck never finished. Its hub had queued 1 MiB of checkpoints, w
 snapshot. The chunks waited behind that queue, so the download timed out and started again every 35 s. The limit now follows the
 time that a full queue takes to drain, from 16 KiB to 1 MiB, and a message of checkpoints is no larger than the limit. The next run had no such
 restarts, but no jump either: the truck replayed, and fell behind, since the fleet's writes need twice the link's rate. Not tried: a
-smaller margin for a jump on a slow link, and one pack for a whole message of small checkpoints.
+smaller margin for a jump on a slow link. [Compact checkpoints](#compact-checkpoints) later closed the gap.
 
 ## Fewer messages per device
 
@@ -119,4 +119,71 @@ later on each link. An interval that grows during any stream, whatever the fleet
 small clusters that have CPU to spare.
 
 Not built: verifying only the last certificate of several queued messages (the core thread has normal priority, so it rarely has
-a queue), and omitting a small checkpoint's parent and pack hash, which are 64 of its 190 bytes.
+a queue).
+
+## The run that did not finish
+
+With 4 s online and 8 s offline, one of three runs had been stopped after 780 s. The guess was that the truck only lost the race against the
+fleet's new checkpoints. Debug logs of four more runs (555, 579, 602 and 806 s; 97 processes on 8 cores each) showed two faults in the snapshot download:
+
+1. **It started again at every new snapshot.** A lost link dropped the download, the next hub had deleted all but its newest snapshot, and
+   nearly every chunk differs between two. The truck's own upload makes about four snapshots. A fleet that makes them faster than a link fetches
+   one would starve it forever. The device now resumes its snapshot, and hubs keep up to 8 replaced ones for 30 minutes.
+2. **The relay and a device waited for each other.** With no hub, the relay asked a device of its site that had once offered an old snapshot.
+   That device expected the same chunks from the relay, so it did not refuse. The stall timeout of 30 s then wasted two of every three connections.
+   A peer with an older snapshot is no longer a source.
+
+| Change, cumulative | Every peer merged, s | Backlog confirmed, s |
+| --- | --- | --- |
+| Before | 555, 579, 602, 806 | 398, 410, 423, 375 |
+| Fix 1, compact checkpoints, the early batch and smaller batches | 723, 722 | 315, 326 |
+| Fix 2 and the [path hint](transport.md#a-window-for-the-next-connection) | 133, 146, 155 | 132, 146, 147 |
+
+Fix 1 alone showed no gain, because both of its runs met fault 2. **Most of the last row is the emulator's doing.** The larger window lengthens the
+measured round trip, and with it the timeout, beyond 8 s. The connection then survives, and the emulator has no retransmission backoff. With 16 s
+offline every cycle needs a new connection: 583 and 703 s, for about 200 s of transmission. Over the kernel's TCP between machines, with 2 to 6 s
+online and 8 s offline, one run took 669 s and three jumps, and uploaded 5.8 MB. That run had no counterpart before the fixes.
+
+A first version of fix 1 resumed its snapshot even when the only peer offered an older one, which stalled for good. Reading found that, not a run.
+
+Left: a hub estimates a replay at the full size of its packs, although the truck stores most of their entries and small checkpoints travel
+compressed. After a slow first jump it therefore recommends a second one.
+
+## Compact checkpoints
+
+A checkpoint of one write took 200 bytes, and 28 per second are twice a link of 20 kbit/s. One pack for the whole message, from which the receiver
+rebuilds every checkpoint, might reach 30 bytes, but the core thread would have to decode entries and extend hash chains. The simple version omits
+the parent and the pack's hash, and compresses the message: about 85 bytes, of which 32 are the log's chain hash.
+
+| 30 x 800 operations, 20 kbit/s, 2 s round trip | Every peer merged, s | Truck download, kB |
+| --- | --- | --- |
+| Before | 269 | 639 |
+| Compact checkpoints alone, 7 runs | 114 to 126 | 240 to 282 |
+| With all later changes, 8 runs | 143 to 160 | 317 to 359 |
+
+The link now just follows the fleet, so a lag is never recovered. **The later changes cost 30 s here.** The likely cause is the early batch: it
+fills this uplink for 13 s before the first round trip is measured. That was not isolated.
+
+## The early batch
+
+A new uplink was idle for the round trip between `Have` and `Want`. The relay now sends 192 KiB of entries at once, from logs of which nothing is
+in doubt: those not sent since the last `Want`. Acknowledging each batch would make every log eligible, but the last acknowledgment is lost with the link.
+On `field`, the merge took 2.8 s more than its floor, against 3.3 to 3.5 s, together with the smaller batches below (one run against three).
+On `lan` it changes nothing: 0.90 against 0.89 s until the backlog is confirmed, medians of 7 runs.
+
+## Batch size by the uplink's speed
+
+A batch of 1 MiB is 19,000 operations, and a stored batch of up to twice that was relayed whole. Every device applies that checkpoint at the same
+moment, and a fresh write's confirmation waits behind it. 317 processes on 8 cores have the density of 1,215 on 32. One run per machine; their speeds differ.
+
+| Batches | Write to confirmed, p99, s | Merge, s; its ratio to the floor | Bytes per operation | Largest checkpoint |
+| --- | --- | --- | --- | --- |
+| 1 MiB | 3.6, 4.5, 3.1 | 48.0, 45.0, 44.7; 1.22, 1.14, 1.15 | 11.2 to 11.3 | 26,000 |
+| 512 KiB everywhere, and the early batch | 3.1, 2.8 | 47.5, 46.3; 1.14, 1.12 | 11.9 to 12.0 | 13,000 |
+| 512 KiB after a slow batch | 3.1, 2.6, 2.6 | 46.3, 46.2, 45.3; 1.13, 1.14, 1.10 | 11.6 to 11.7 | 19,000 |
+
+The price is 4% more bytes, which leaves the merge no faster. 256 KiB was not tried, since it would pass 12 bytes per operation.
+The last row's 19,000 came from a short batch that made the uplink look fast, so an uplink now stays slow until its backlog ends.
+
+512 KiB everywhere was wrong for a LAN. Medians of 7 runs with 34 processes on 8 cores, until the backlog is confirmed: 0.89 s with 1 MiB,
+0.97 s with 512 KiB, and 1.35 s where the relay divides its devices' batches of 1 MiB.

@@ -87,8 +87,31 @@ then; honest nodes closed links over that. Each connection now pins what it offe
 A merge of 120,000 operations took 21 s on a steady field link, 25 s with 5 s on and 2 s off, and 278 s with 4 s on and
 8 s off. In the last case every cycle pays for a new connection. It did not finish in 300 s before a relay used a hub's
 link without waiting for its first status (one round trip less; snapshots arrived in the same build, so the gain is not
-isolated). Keeping a silent connection open beside the new dials would help in the emulator, but real TCP backs off its
+isolated). Keeping a silent connection open past its timeout would help in the emulator, but real TCP backs off its
 retransmissions, so it was not built.
+
+## A window for the next connection
+
+In one merge on 63 machines the truck lost its hub, and then downloaded at 80 kB/s on a link of 250. The kernel's counters in a small reproduction (5 hubs,
+600 ms, 1% loss, the truck's hub paused) showed TCP with room to spare, and our own window as the limit: 238 kB in a connection's first 9 s.
+The window starts at 32 KiB and doubles per round trip, and pongs wait behind the upload, which makes a round trip about 2 s. A failover pays that twice.
+The original run kept no such counters, so this is its probable cause. The same slow start held a link that works for 4 s at a time to 90 kB per connection.
+
+| Option | Result |
+| --- | --- |
+| A larger initial window | Not built: 128 KiB is 52 s of queue at 20 kbit/s. |
+| The rate from the arrival times of the first window's pings | Not built: the second window still starts only after 3.7 s. |
+| **The receiver tells the next hub what its last uplink delivered** | The snapshot's remaining 2.1 to 2.3 MB took 10 s after the failover, instead of 17 (one run each). |
+
+The hint is dropped after 60 s, or if the round trip has doubled, since a fallback link may be a hundred times slower. The first connection has none.
+The merge of that reproduction was no faster (58 and 62 s), because its upload and a failover of 11 to 15 s set the time.
+
+## Dialing before the timeout
+
+That failover is mostly the timeout, which reaches 11.6 s on a busy uplink. Capping it at 8 s was written and dropped: it would also end connections that
+survive an outage today. A relay now dials the other hubs once its own is overdue by 1 s plus a round trip, and keeps whichever link answers first.
+A false alarm costs a few handshakes. With the leader killed silently, write to confirmed had a p99 of 2.0 and 5.0 s, against 2.1 and 9.3 s in
+earlier runs; the higher figure is a camp that lost its hub.
 
 ## Invitations
 
