@@ -71,6 +71,7 @@ None lost an acknowledged write or changed a confirmed answer. No limit, timing 
 | 2 | A device answered 500 for history and could not supply its camp for more than a minute. | After a segment was truncated, the range to refetch grew by only one checkpoint per attempt. | 709cf95 |
 | 3 | A device with a view answered writes with `catching_up` for up to 150 ms. | It had just regained the writer role in its chain, but not yet in its published view. | daad787 answers `not_writer` until then |
 | 4 | As in 1, with no damage. | The hub was demoted and promoted while it was cut off, and applied both checkpoints milliseconds apart. It pruned as a device; the scan after the promotion read a view from before the queued prune. | 87aa802 |
+| 5 | A retry with the same idempotency key got 410 `pruned`, though a 4xx means that a write is not saved. Local seed 422. | The device had jumped to a snapshot and was cut off before it had fetched that write's outcome. The earlier check accepted any 410. | A 503, which clients retry |
 
 The first guess for bug 4 was that the prune waited for a store flush. The record's request times showed the partition,
 and that the first `pruned` answer came within a second of the promotion.

@@ -97,6 +97,8 @@ impl FailedRequest<'_> {
         match (&self.event.request, failure.status, failure.code.as_str()) {
             (_, None, _) => is_unresponsive,
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
+            // A restored node may remember a key, and still be fetching that write's outcome.
+            (Write { key }, _, "catching_up") if self.has_lost_disk_since_write(*key) => true,
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
                 let last = self.find_last_success(|event| matches!(event.request, Write { .. }));
@@ -111,10 +113,7 @@ impl FailedRequest<'_> {
             // The view of an admin that lost its disk may be from before its appointment.
             (Membership { .. }, _, "not_admin") => self.find_confirmed_length().is_none(),
             // After the loss of the key, a mismatched retry may have taken it.
-            (Write { key }, _, "idempotency_mismatch") => {
-                let first_attempt = self.index.attempts[key][0];
-                self.has_fault_since(first_attempt.interval.start, FaultKind::loses_disk)
-            }
+            (Write { key }, _, "idempotency_mismatch") => self.has_lost_disk_since_write(*key),
             (Write { .. }, Some(409), _)
             | (MismatchedRetry { .. }, Some(422), _)
             | (Membership { .. }, Some(404 | 409 | 422), _)
@@ -129,6 +128,11 @@ impl FailedRequest<'_> {
     fn has_fault_since(&self, start: f64, is_relevant: fn(FaultKind) -> bool) -> bool {
         let end = self.event.interval.end;
         (self.index).has_fault(self.event.node, is_relevant, Interval { start, end })
+    }
+
+    fn has_lost_disk_since_write(&self, key: u64) -> bool {
+        let first_attempt = self.index.attempts[&key][0];
+        self.has_fault_since(first_attempt.interval.start, FaultKind::loses_disk)
     }
 
     fn find_last_success(&self, is_relevant: impl Fn(&Event) -> bool) -> Option<&Event> {

@@ -391,6 +391,18 @@ fn refusal_that_does_not_fit_its_request_violates_p5() {
 }
 
 #[test]
+fn retry_on_a_restored_node_may_be_postponed_but_not_refused() {
+    let fail_retry = |status, code: &'static str| {
+        move |record: &mut Record| {
+            record.add_fault(FaultKind::Restore, 150.0, 151.0);
+            record.add_failure(Request::Write { key: 1 }, Some(status), code);
+        }
+    };
+    assert_passes(fail_retry(503, "catching_up"));
+    assert_violates(Promise::P5, fail_retry(410, "pruned"));
+}
+
+#[test]
 fn device_may_answer_not_writer_only_until_it_has_shown_its_enrolment() {
     let refuse_write = |shown_length| {
         move |record: &mut Record| {
