@@ -77,6 +77,14 @@ const HUB_FAULTS: [Fault; 8] = [
     Fault::ConfirmerChange,
 ];
 
+/// The faults that a run that aims at forks has besides its random ones. They let hubs hold different branches.
+const FORK_FAULTS: [Fault; 4] = [
+    Fault::Partition,
+    Fault::MinorityPartition,
+    Fault::TopologyChange,
+    Fault::ConfirmerChange,
+];
+
 /// Injects a random subset of the fault kinds, so that runs differ in which faults meet.
 pub(crate) struct FaultInjector {
     faults: Vec<(Fault, &'static str)>,
@@ -105,6 +113,22 @@ impl FaultInjector {
             has_forked: false,
             is_aimed_at_hubs,
         }
+    }
+
+    /// Forks a device at once, and makes the faults that separate its branches more frequent.
+    pub fn aim_at_forks(&mut self, cluster: &mut Cluster) -> Result<(), Violation> {
+        for (fault, name, weight) in FAULTS
+            .into_iter()
+            .filter(|(fault, ..)| FORK_FAULTS.contains(fault))
+        {
+            self.faults
+                .extend(std::iter::repeat_n((fault, name), weight));
+        }
+        self.has_forked = true;
+        cluster.statistics.count_event("fork");
+        let clone = cluster.fork_node(cluster.config.hub_count)?;
+        cluster.isolate_nodes(&[0, clone]);
+        Ok(())
     }
 
     /// Injects one fault or, when aiming at hubs, several at one instant.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 /// Runs kumo's protocol, storage and view code under random faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
-    /// The first seed.
+    /// The first seed. From 1000000000 on, every run has a forked writer.
     #[arg(long, default_value_t = 0)]
     seed: u64,
     /// The number of consecutive seeds.

@@ -19,6 +19,9 @@ const STEP_COUNTS: std::ops::Range<u32> = 30..120;
 /// How long a majority may take to replace its leader and confirm a write.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// From this seed on, every run starts with a forked device. Of the other runs, 1 in 16 has a fork.
+pub const FIRST_FORK_SEED: u64 = 1_000_000_000;
+
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     run_seed_with_defect(seed, None)
@@ -45,7 +48,9 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
         defect,
         ..ClusterConfig::draw(seed, random)
     };
-    let is_aimed_at_hubs = config.confirmer_count >= 3 && random.random_bool(0.4);
+    let is_aimed_at_forks = seed >= FIRST_FORK_SEED;
+    let is_aimed_at_hubs =
+        !is_aimed_at_forks && config.confirmer_count >= 3 && random.random_bool(0.4);
     if is_aimed_at_hubs {
         (config.device_count, config.spare_count) = (1, 0);
     }
@@ -54,6 +59,9 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     let mut injector = FaultInjector::new(random, is_aimed_at_hubs);
     let fault_percent = choose(random, &[8, 15, 30]);
     cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
+    if is_aimed_at_forks {
+        injector.aim_at_forks(&mut cluster)?;
+    }
     for _ in 0..random.random_range(STEP_COUNTS) {
         match random.random_range(0..100) {
             percent if percent < fault_percent => injector.inject_faults(&mut cluster, random)?,

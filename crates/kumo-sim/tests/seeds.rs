@@ -1,6 +1,6 @@
 //! A fixed set of random runs, the seeds that once failed, and proof that each checker can fail.
 
-use kumo_sim::{Defect, Property, run_seed, run_seed_with_defect};
+use kumo_sim::{Defect, FIRST_FORK_SEED, Property, run_seed, run_seed_with_defect};
 
 /// Seeds that found a bug in `journal/simulation.md`. A change of the protocol's timing changes what
 /// a seed does, so the bugs also have scripted tests in `scenarios`.
@@ -40,6 +40,11 @@ fn the_first_fixed_seeds_keep_every_promise() {
 #[test]
 fn the_next_fixed_seeds_keep_every_promise() {
     check_seeds(SEEDS_PER_TEST..2 * SEEDS_PER_TEST);
+}
+
+#[test]
+fn fixed_seeds_with_a_forked_writer_keep_every_promise() {
+    check_seeds(FIRST_FORK_SEED..FIRST_FORK_SEED + SEEDS_PER_TEST / 2);
 }
 
 #[test]
