@@ -15,6 +15,7 @@ production `Replica`, `Storage` and `ViewWorker` with the ledger in one thread, 
 | Forks | Two processes start from one disk with the same randomness. Both branches then take the production path, with no hand-made entries. |
 | Which writes may be lost | Only those that were unconfirmed when their own node's disk was wiped, restored or damaged, and those of a forked process. |
 | Fault mix | Each run enables a random subset of the fault kinds and draws tiny or production limits for segments, spilling and snapshots. |
+| Forks as a focus | Only 1 run in 16 had a fork, and forks caused two of the last three rare bugs (8023486 and 21063729). From seed 1,000,000,000 on, every run starts with one. The first 1,500 such runs found a bug that over 400,000 others had missed. Lower seeds are unchanged. |
 | Liveness | Before the faults end, an intact and connected majority of `current` confirmers must confirm a write within 30 s; about 4 runs in 10 have one. After the faults, all members must converge and go idle. Then a minority of confirmers is broken for good, and the rest must confirm a write. |
 
 ## Can the checkers fail?
@@ -77,6 +78,7 @@ guard the bugs marked with an asterisk, and those under [Directed tests](#direct
 | 8023486* | **A write ordered before an entry that its writer saw** | The fix of 2890 closed an anchor's cut over the local branch of a fork, and also removed what that added from the heads. A node with the other branch found no path to it. Only what an anchor lists now ceases to be a head. |
 | 8031794* | **Old history pruned on every node** | Two hubs swapped the confirmer role in consecutive checkpoints. Each pruned on the other's earlier report that it had everything. A report now counts only from the current epoch. |
 | 21063729* | **An honest hub's saved writes never confirmed** | Its fork proof followed its anchors of the losing branch in one log, so it waited for the closure that only it could bring. The other hub's proof was confirmed after that hub's demotion, and had no effect. A hub appended a proof once; now again whenever its entry is not held. |
+| 1000001207*, and 4 more in about 3,000 | **A membership change ordered before entries that its node had shown** | Its heads were computed at the append, after the round trip through a majority. A fork staged those entries again in between. The request now keeps the heads of the view. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

@@ -1,17 +1,19 @@
 //! Membership changes, which are appended only after a fresh round trip through a majority.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
 use kumo_chain::{Change, MAX_CHANGES, Member, Role, Roles};
 use kumo_confirm::{PROBE_LIFETIME, ProbeId};
-use kumo_log::{EntryId, Payload, PublicKey, codec};
+use kumo_log::{EntryId, Head, Payload, PublicKey, codec};
 use kumo_sync::{
     replication::{Probe, ProbeReply},
     topology::LinkId,
 };
+use kumo_view::ViewKind;
 use rand::RngExt;
 
 use crate::{Replica, Reply, RequestError, RequestId, writes::OwnLog};
@@ -32,6 +34,8 @@ pub(crate) struct MembershipRequests {
 #[derive(Debug)]
 struct PendingChange {
     changes: Vec<Change>,
+    /// The heads of the view at the request. A fork can stage those entries again before the append.
+    shown_heads: Vec<Head>,
     expires_at: Duration,
     probe_at: Duration,
     /// The probes whose replies still count.
@@ -56,8 +60,10 @@ impl Replica {
             return Err(RequestError::Overloaded);
         }
         self.find_new_confirmers(&changes)?;
+        let view = self.view.read(ViewKind::Latest);
         let request = PendingChange {
             changes,
+            shown_heads: view.map_or(Vec::new(), |view| view.compute_heads()),
             expires_at: self.now() + REQUEST_TIMEOUT,
             probe_at: self.now(),
             probes: Vec::new(),
@@ -194,7 +200,11 @@ impl Replica {
         let candidates: Vec<_> = match (request.has_majority, awaited.first()) {
             (false, _) if is_expired => return Err(RequestError::NoQuorum),
             (false, _) => vec![None],
-            (true, None) => return self.write_membership_entry(&request.changes).map(Some),
+            (true, None) => {
+                return self
+                    .write_membership_entry(&request.changes, &request.shown_heads)
+                    .map(Some);
+            }
             (true, Some(member)) if is_expired => {
                 return Err(RequestError::NotCaughtUp {
                     name: member.name.clone(),
@@ -254,15 +264,24 @@ impl Replica {
             })
             .collect();
         if !changes.is_empty() {
-            self.write_membership_entry(&changes)?;
+            self.write_membership_entry(&changes, &[])?;
         }
         Ok(())
     }
 
-    fn write_membership_entry(&mut self, changes: &[Change]) -> Result<EntryId, RequestError> {
+    /// Appends an entry that depends on every held entry, and on `shown_heads`.
+    fn write_membership_entry(
+        &mut self,
+        changes: &[Change],
+        shown_heads: &[Head],
+    ) -> Result<EntryId, RequestError> {
         let own_log = self.get_appendable_writer(OwnLog::Control).head().log;
         let graph = self.storage.graph().ok_or(RequestError::CatchingUp)?;
-        let heads = graph.snapshot().compute_heads(Some(own_log));
+        let mut heads = graph.snapshot().compute_heads(Some(own_log));
+        let is_withdrawn = |head: &&Head| graph.get_held_length(&head.log) < head.length;
+        heads.extend(shown_heads.iter().filter(is_withdrawn));
+        heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
+        heads.dedup_by_key(|head| head.log);
         self.write_control_entry(&heads, Payload::Membership(&codec::encode(changes)))
     }
 }

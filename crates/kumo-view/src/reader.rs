@@ -116,9 +116,14 @@ impl ViewReader {
         Ok(self.published.tail.compute_heads_hash()?)
     }
 
-    /// The number of heads that a new log's first entry would have.
+    /// The heads that a new log's first entry would have.
+    pub fn compute_heads(&self) -> Vec<kumo_log::Head> {
+        self.published.tail.compute_heads(None)
+    }
+
+    /// The number of those heads.
     pub fn count_heads(&self) -> usize {
-        self.published.tail.compute_heads(None).len()
+        self.compute_heads().len()
     }
 
     /// The state after the view's checkpoints.

@@ -282,3 +282,35 @@ fn a_fork_proof_that_waits_behind_the_losing_branch_is_appended_again() -> TestR
     assert_eq!(get_status(&cluster, 0).staged_entry_count, 0);
     Ok(())
 }
+
+#[test]
+fn a_membership_change_follows_shown_entries_that_a_fork_stages_before_it_is_appended() -> TestResult
+{
+    for seed in 0..8 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(3, 1)
+        })?;
+        let clone = cluster.fork_node(3)?;
+        cluster.isolate_nodes(&[0, clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+        confirm_write(&mut cluster, 3)?;
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, 0, losing).is_some()
+        })?;
+        let dependent = save_operations(&mut cluster, 0, &[PUT])?;
+        // The winning branch reaches hub 0 while the change waits for a majority.
+        (1..3).for_each(|hub| cluster.stop_node(hub, false));
+        let change = cluster.change_membership(0, Vec::new())?;
+        cluster.heal_network();
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, 0, dependent).is_none()
+        })?;
+        finish_scenario(&mut cluster)?;
+        let [dependent, change] =
+            [dependent, change].map(|write| find_receipt(&cluster, 0, write).unwrap());
+        assert!(dependent.position < change.position, "seed {seed}");
+    }
+    Ok(())
+}
