@@ -21,9 +21,9 @@ const POLL_NANOS_PER_ENTRY: u64 = 400;
 /// The least wait once checkpoints have displaced a backlog, since those that confirm it are about to follow.
 const BACKLOG_QUIET_INTERVAL: Duration = Duration::from_secs(1);
 /// A stream of late entries that never pauses delays a reorder for this many quiet intervals, within limits.
-const MAX_QUIET_INTERVALS: u32 = 16;
+const MAX_QUIET_INTERVALS: u32 = 32;
 const MIN_DELAY_LIMIT: Duration = Duration::from_secs(10);
-const MAX_DELAY_LIMIT: Duration = Duration::from_secs(120);
+const MAX_DELAY_LIMIT: Duration = Duration::from_secs(180);
 /// Late entries that are further apart belong to different streams.
 const MAX_STREAM_PAUSE: Duration = Duration::from_secs(20);
 
