@@ -47,6 +47,32 @@ TLS would make probes cheap, but tells a non-member something.
 With 400 camps and 8 of 15 hubs down, the busiest hub sent 14 MB/s, the traffic of about 245 camps: each site rotated one
 list of hubs, so all sites of the failed hubs arrived at the same next one. Fallbacks are now ordered by a hash of the site.
 
+## A route storm with a minority of hubs
+
+With 7 of 15 hubs reachable, 1,200 devices on 8 cores never finished reconnecting. The first guess was the link emulator, and it was
+half right: dials into the partition held all its connection permits, and 16,000 abandoned connections queued at the hubs' listeners.
+They now have their own limit. But 300 devices on 4 busy cores, far below any limit, still kept those cores full for the whole outage,
+at 96 to 176 kB/s per idle uplink in three runs. On less busy cores the same start settled in seconds, so the state sustains itself.
+
+A trace of one device showed dozens of `Majority` routes within half a second, although no hub had one. A device with no hub uses a new hub link
+before the hub's first status, assumed a majority, and announced it. That outranks the camp's real route to the minority, whose relay drops
+its uplink. Once the false route is withdrawn, the devices have no hub, dial one, and assume again.
+
+The topology simulator had at most 0.5 ms of jitter. With 1 s, six camps of 30 lose all hubs and get seven back. Seeds that passed 100,000
+statuses, of those that ran within 25 s:
+
+| Change | Storms |
+| --- | --- |
+| None | 4 of 6 |
+| Ignore a route if a linked node on it reports a worse group, against path exploration | 4 of 9 |
+| At most one route change per link and 100 ms | 3 of 6 |
+| Both | 3 of 8, and one with 60,000 |
+| **Announce an assumed route as the worst minority's** | 0 of 12, at 5,000 to 6,000 statuses |
+
+Path exploration, which the trace resembled, was the wrong guess: the first two changes add nothing to the last, and the rate limit
+made some seeds twice as slow. The device still ranks its own assumed route as a majority's, so it keeps the round trip that the assumption saves.
+The 300 devices then settled within 6 s, at 18 B/s, and reconnected in 7.1 s instead of 14 to 15 (one run, on a busier machine).
+
 ## Left open
 
 - `kumo cluster up` with 1,215 processes took 134 s and 370 s while other work kept the load average at 100 to 280. In a
