@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use rustix::thread::CpuSet;
 use serde::Serialize;
+use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 use super::probe::{ProbeConfig, ProbeKind, Probes};
@@ -48,6 +49,10 @@ pub struct BootstrapArgs {
     /// take no CPU time from the hubs and the residents, as on separate machines.
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_cores)]
     joiner_cores: Option<CpuSet>,
+    /// Keeps the joining devices' data below this directory. On another file system, their writes then do not
+    /// delay the syncs of the hubs and the residents.
+    #[arg(long, value_name = "DIRECTORY")]
+    joiner_directory: Option<PathBuf>,
     /// Number of items. The view has 450 stock rows per item.
     #[arg(long, default_value_t = 2_000)]
     items: usize,
@@ -123,6 +128,8 @@ struct Benchmark<'a> {
     saved: SavedOperations,
     residents: Vec<usize>,
     joiners: Vec<usize>,
+    /// Has the joiners' data, if that is not in the cluster's directory.
+    joiner_directory: Option<&'a Path>,
 }
 
 impl BootstrapArgs {
@@ -147,6 +154,9 @@ impl BootstrapArgs {
             links: self.links.build_profile(),
             ..ClusterConfig::new(plan)?
         };
+        let joiner_directory = self.joiner_directory.as_ref().map(TempDir::new_in);
+        let joiner_directory =
+            (joiner_directory.transpose()).context("cannot use --joiner-directory")?;
         let report = run_on_new_cluster(config, self.timeout_seconds, async |cluster| {
             let is_resident = |node: &usize| (node - self.confirmers).is_multiple_of(camp_size);
             let (residents, joiners): (_, Vec<_>) = cluster.list_devices().partition(is_resident);
@@ -160,6 +170,7 @@ impl BootstrapArgs {
                 saved: SavedOperations::default(),
                 residents,
                 joiners,
+                joiner_directory: joiner_directory.as_ref().map(TempDir::path),
             };
             benchmark.measure().await
         })?;
@@ -263,7 +274,14 @@ impl Benchmark<'_> {
         for &node in nodes {
             let path = self.cluster.get_nodes()[node].data_directory.join("data");
             if path.exists() {
-                std::fs::remove_dir_all(path)?;
+                std::fs::remove_dir_all(path.canonicalize()?)?;
+            }
+            if let Some(directory) = self.joiner_directory {
+                let target = std::path::absolute(directory.join(node.to_string()))?;
+                std::fs::create_dir(&target)?;
+                if !path.is_symlink() {
+                    std::os::unix::fs::symlink(target, path)?;
+                }
             }
         }
         Ok(())
@@ -351,7 +369,7 @@ impl Benchmark<'_> {
     }
 
     fn measure_disk(&self, node: usize) -> u64 {
-        measure_directory(&self.cluster.get_nodes()[node].data_directory)
+        measure_directory(&self.cluster.get_nodes()[node].data_directory.join("data"))
     }
 }
 
