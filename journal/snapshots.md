@@ -107,8 +107,67 @@ On `field`, with 31 devices, one run each:
 | And none for 5 s with no hub, since the truck's LAN is up 2 s before its uplink answers | 104 to 124 | 1.7 |
 | And 5 s instead of 1.5, since the first checkpoint after the jump took 3 s behind the upload | 60 to 73; the relay 125 | 0.7 (four devices; later build) |
 
-The cost is that the view which the snapshot gives is published up to 20 s later. Publishing it without the others' entries would need a tail
-that is restricted across a jump, which withdraws every held entry. The relay then still encoded each chunk once per peer; they now share it.
+The cost was that the view which the snapshot gives was published up to 20 s later. The relay then still encoded each chunk once per peer; they now share it.
+
+### Second pass
+
+The truck still peaked at 149 MiB, and at 137 with nothing missed. heaptrack, with the system allocator, found 63 to 67 MiB of live heap at the peak.
+The binary's pages are another 16.
+
+| Holder, on a device of a group of 12, or the relay | MiB of capacity |
+| --- | --- |
+| The window: records, payloads, slots and layers of the group's backlog, kept for a reorder | 25 to 30 |
+| The confirmed view's cache, layers and decoded batch, as on any device | 20 to 25 |
+| The unconfirmed batches | 5 to 20; the budget of 32 when each entry is a batch |
+
+| Change | Why |
+| --- | --- |
+| A backlog's window is freed when checkpoints displace it, and executed again only after 1 s of quiet. One byte per entry keeps the list of changed outcomes complete | The rest of it is about to be confirmed in another order. A tail that grew with a quorum keeps its window, or a bulk writer would wait |
+| The confirmed cache is dropped before a backlog is executed again | The two then do not peak together |
+| More than 4,096 batches, and 256 per log, become a block below the budget | A batch of one entry takes about 750 bytes. A lower budget would make blocks of one entry per run at 1,200 writers |
+| Withholding works across a jump, and lasts 5 s for a large batch | It replaces the 20 s rule. A jump still starts a new generation, but records that it withdrew nothing |
+| Only confirmers send partial packs | The relay decoded and encoded each pack once per device, and each device encoded it again |
+
+The first four were built and measured together, so their separate gains are unknown, except that only the third affects memory before the merge.
+34 processes on 4 loaded cores, `--profile fast`, one run each. Cells are the median device and the worst, which is the relay or close to it:
+
+| | Before | First four | And the fifth (with others' changes) |
+| --- | --- | --- | --- |
+| `lan`, nothing missed, batches of 8: peak MiB | 75; 127 | 66; 91 | 61; 84 |
+| CPU seconds | 0.50; 2.06 | 0.44; 2.09 | 0.44; 0.94 |
+| `field`, 600,000 missed, single writes: MiB before the merge | 70; 79 | 50; 59 | 50; 58 |
+| Peak MiB | 107; 142 | 88; 100 | 90; 98 |
+| CPU seconds | 1.7; 4.8 | 1.8; 3.0 | 1.9; 3.2 |
+
+On `field` the view thread now takes 1.16 s instead of 0.87, because it publishes during the upload. **The goal of 64 MiB is still missed there.** The truck's
+LAN is up 2 s before its uplink answers, so by reading the code every device fetches and verifies all 240,000 entries, about 26 MB, which it would
+otherwise get as packs. Delaying that fetch by 3 s was not built: it would delay every large write on a side with no hub.
+
+## 300 joins and the confirmation latency
+
+The p99 rose from 0.06 to 0.64 s on `lan`, and from 0.97 to 3.1 s on `field`. With the joiners on other cores it was still 3.2 s, so CPU time was not the cause there.
+
+| Attempt, with 2 camps of 30 on `field`, one run each | p99, s | Joiners' uplink bytes |
+| --- | --- | --- |
+| None | 3.1 | 204 KB |
+| An empty device dials nobody while a peer of its site claims a route | 3.4; 1.3 in another run | 181 KB |
+| And it dials its site in its own order and without long pauses; the relay dials the others when one arrives; a hub waits 1 s if it has met another empty device; it ranks last as a relay until it has caught up | 1.05, against 0.91 before the join | 8 KB |
+
+The first attempt worked in one camp and not in the other. Empty devices dialed their site by ascending address text, with 1 s after each
+peer that did not know them, and that camp's resident, `127.87.1.4`, sorted after `127.87.1.10`. The last four changes were not measured separately.
+
+300 joiners on 24 cores, and the hubs and residents on 8 others of an idle machine with one disk; 1 million entries; alternately, three runs each:
+
+| | Before | After |
+| --- | --- | --- |
+| `field`: p99 in s, against 0.9 before the join | 1.59, 4.13, 3.16 | 1.31, 1.47, 1.37 |
+| Joiners' uplink bytes, KB | 582, 961, 875 | 45, 56, 33 |
+| The resident's local write, p99 | 0.27, 0.30, 0.32 | 0.40, 0.53, 0.48 |
+| `lan`: p99, against 0.05 to 0.10 | 0.27, 0.23, 0.70 | 0.47, 0.62, 0.74 |
+| The resident's local write, p99 | 0.13, 0.15, 0.23 | 0.20, 0.43, 0.64 |
+| 30 empty devices with no resident, `field`, s | 11.3 | 12.2 |
+
+`lan` got worse, and what remains on both is about the resident's own fsync, behind 300 joiners on the same disk.
 
 ## What failed
 
@@ -126,14 +185,15 @@ that is restricted across a jump, which withdraws every held entry. The relay th
   It now keeps the older target until it has the view for a newer one.
 - **A supplier withheld checkpoints for good** from a peer that had passed the snapshot by another route.
 
-The simulator and its scenarios found most of these, with an interval of 4 or 16 entries.
+The simulator and its scenarios found most of these, with an interval of 4 or 16 entries. Writing the tests on real processes found three more:
+
+- **Each jump left a copy of the view on disk** until the next flush, since only compaction removes replaced rows: 18.9 MB for a view of 4.8 after four jumps.
+- **A repaired view kept its wrong receipts.** An installation keeps outcomes, which are not in a snapshot. One that repairs a divergence now drops them.
+- **A chunk that was bad when written was served without end.** Its checksum is valid, and the receiver's only link is to that relay. A supplier now verifies
+  the hash when it reads a chunk for the second time, which costs a single join nothing.
 
 ## Open
 
-- 300 joins at once raise the confirmation p99 on `field` to 3.1 s on 32 idle cores, and to 17 s on 6 loaded ones, where `lan` has 5 s. So CPU is
-  not the only cause. One untested suspect is a device that takes over as relay once its chain has jumped, while its view is still being installed.
-  Four joins at 51 million entries also gave 2.5 to 3.2 s on the loaded cores, and 0.9 s on idle ones.
-- The idle figures in `docs/performance/bootstrap.md` are from `c625f20`, just before the last dialing change, and the loaded ones from `6247aba`.
-- Every joining device opens a link to a hub before it finds its camp's relay, which costs a slow uplink about 10 KB each.
+- An empty device still links to a hub if no node of its site answers within 150 ms, or 1 s among other empty ones.
 - A device that jumps reuses the chunks of its stored snapshot, but does not build those of its newer view.
 - A device's own receipts are never pruned, and the log table grows by up to two logs per process start.
