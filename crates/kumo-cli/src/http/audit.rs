@@ -148,12 +148,13 @@ pub async fn list_competitors(
     Parameters { read, page, .. }: Parameters,
 ) -> ApiResult {
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
+    let own_key = state.node.public_key();
     let cursor = page.parse_numeric_cursor()?;
     respond_from_view(
         read.open_view(&state.node).await?,
         Cost::Heavy,
         move |reader| {
-            let position = read_receipt(reader, id)?.position;
+            let position = read_receipt(reader, id, own_key)?.position;
             let conflict = reader.read_history(position, 1)?.remove(0);
             let last_seen_header = conflict
                 .entry()

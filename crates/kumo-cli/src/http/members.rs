@@ -14,7 +14,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
-use super::operations::{Receipt, ReceiptStatus, Wait, read_receipt, wait_for_saved_entry};
+use super::operations::{Receipt, ReceiptStatus, Wait, read_own_receipt, wait_for_saved_entry};
 use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 
@@ -161,7 +161,7 @@ pub async fn apply_changes(state: &ApiState, changes: Vec<Change>, query: &ReadQ
         MEMBERSHIP_TIMEOUT
     };
     let reader = wait_for_saved_entry(&state.node, id, Some(timeout)).await?;
-    let (receipt, lengths) = (read_receipt(&reader, id)?, Lengths::from(&reader));
+    let (receipt, lengths) = (read_own_receipt(&reader, id)?, Lengths::from(&reader));
     if !receipt.is_confirmed {
         let mut receipt = Receipt::from(receipt);
         receipt.status = ReceiptStatus::Pending;

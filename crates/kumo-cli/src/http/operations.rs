@@ -6,10 +6,10 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, header};
 use bytes::Bytes;
-use kumo_log::{EntryId, Hash};
+use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{Node, NodeError, SavedEntries, WriteOptions, is_confirmed};
 use kumo_replica::{Idempotency, RequestError};
-use kumo_view::{Outcome, ViewKind, ViewReader};
+use kumo_view::{Outcome, ViewError, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -309,7 +309,7 @@ async fn respond_with_receipts(
         true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await?,
         false => {
             respond_from_view(reader, cost, move |reader| {
-                read_receipt(reader, saved.first).map(Receipt::from)
+                read_own_receipt(reader, saved.first).map(Receipt::from)
             })
             .await?
         }
@@ -348,13 +348,39 @@ pub async fn wait_for_saved_entry(
     })
 }
 
-pub fn read_receipt(reader: &ViewReader, id: EntryId) -> ApiResult<kumo_view::Receipt> {
-    Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?)
+/// The receipt of an entry that this node wrote.
+pub fn read_own_receipt(reader: &ViewReader, id: EntryId) -> ApiResult<kumo_view::Receipt> {
+    let receipt = reader.get_receipt(id).map_err(convert_own_receipt_error)?;
+    Ok(receipt.ok_or(NodeError::UnknownEntry(id))?)
+}
+
+/// The receipt of any member's entry, on the node with `own_key`.
+pub fn read_receipt(
+    reader: &ViewReader,
+    id: EntryId,
+    own_key: PublicKey,
+) -> ApiResult<kumo_view::Receipt> {
+    match reader.chain().logs().get(&id.log) {
+        Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
+        _ => Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?),
+    }
+}
+
+/// A node fetches the outcomes of its own entries that a snapshot skipped, so their absence is temporary. A 4xx
+/// would also tell a client that retries a write that it is not saved.
+fn convert_own_receipt_error(error: ViewError) -> ApiError {
+    match error {
+        ViewError::Pruned(entry) => ApiError::catching_up(format!(
+            "{entry} is confirmed, and its outcome is still being fetched from a confirmer"
+        )),
+        error => error.into(),
+    }
 }
 
 fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {
-    let receipts =
-        reader.get_receipts(saved.first.log, saved.first.index..saved.last().index + 1)?;
+    let receipts = reader
+        .get_receipts(saved.first.log, saved.first.index..saved.last().index + 1)
+        .map_err(convert_own_receipt_error)?;
     let lengths = Lengths::from(reader);
     let items = receipts.into_iter().map(|receipt| WithLengths {
         body: receipt.into(),
@@ -386,8 +412,9 @@ pub async fn get_receipt(
             .await?;
     }
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
+    let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {
-        read_receipt(reader, id).map(Receipt::from)
+        read_receipt(reader, id, own_key).map(Receipt::from)
     })
     .await
 }
