@@ -1,5 +1,6 @@
 //! The end of a run: waits until all nodes agree, and reads the final order.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
 use super::admin::Admins;
-use super::record::{Body, Entry, Request};
+use super::record::{Body, Entry, Event, Failure, Request};
 use super::recorder::Recorder;
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Page};
 use crate::tasks::map_concurrently;
@@ -77,6 +78,34 @@ async fn read_final_length(recorder: &Recorder, node: usize) -> Option<u64> {
         }
     }
     (digests[0].length == digests[1].length).then_some(digests[0].length)
+}
+
+/// Repeats each read of a receipt that got `catching_up`. Records a failure if one still does after
+/// `timeout`.
+pub async fn read_postponed_receipts(recorder: &Recorder, timeout: Duration) {
+    let is_postponed = |failure: &Failure| failure.code == "catching_up";
+    let find_receipt = |event: &Event| match (&event.request, &event.response) {
+        (Request::Receipt { id }, Err(failure)) if is_postponed(failure) => Some((event.node, *id)),
+        _ => None,
+    };
+    let receipts: BTreeSet<_> = (recorder.record.lock().events.iter())
+        .filter_map(find_receipt)
+        .collect();
+    let deadline = Instant::now() + timeout;
+    for (node, id) in receipts {
+        let client = &recorder.clients[node];
+        let read_receipt = || {
+            let request = client.build_request(Method::GET, format_args!("/v1/operations/{id}"));
+            recorder.send_request(node, Request::Receipt { id }, false, request)
+        };
+        while read_receipt().await.as_ref().is_err_and(is_postponed) {
+            if Instant::now() > deadline {
+                let message = format!("{} has no receipt for {id}", client.get_name());
+                return recorder.record.lock().run_failures.push(message);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
 }
 
 /// Records the checkpoints and the confirmed order. Each page comes from the next hub that has it.

@@ -13,6 +13,10 @@ use crate::check::recorder::MALFORMED_RESPONSE;
 const RESTART_SECONDS: f64 = 15.0;
 /// The documented time within which `no_quorum` arrives.
 const NO_QUORUM_SECONDS: f64 = 10.0;
+/// A node that jumped to a snapshot must have its own outcomes this long after the end of a fault.
+const OUTCOME_SECONDS: f64 = 60.0;
+/// In the message of a `catching_up` that is about one such outcome, and not about the view.
+pub(super) const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";
 
 /// When a member lost and gained the writer role.
 #[derive(Default)]
@@ -97,8 +101,12 @@ impl FailedRequest<'_> {
         match (&self.event.request, failure.status, failure.code.as_str()) {
             (_, None, _) => is_unresponsive,
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
-            // A restored node may remember a key, and still be fetching that write's outcome.
-            (Write { key }, _, "catching_up") if self.has_lost_disk_since_write(*key) => true,
+            // `convergence` requires that the node answers postponed receipts in the end.
+            (Write { .. } | Receipt { .. }, _, "catching_up")
+                if failure.message.contains(MISSING_OUTCOME_TEXT) =>
+            {
+                self.has_fault_since(start - OUTCOME_SECONDS, |_| true)
+            }
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
                 let last = self.find_last_success(|event| matches!(event.request, Write { .. }));

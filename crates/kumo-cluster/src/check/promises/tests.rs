@@ -391,15 +391,18 @@ fn refusal_that_does_not_fit_its_request_violates_p5() {
 }
 
 #[test]
-fn retry_on_a_restored_node_may_be_postponed_but_not_refused() {
-    let fail_retry = |status, code: &'static str| {
+fn retry_whose_outcome_a_jump_skipped_may_be_postponed_briefly_but_not_refused() {
+    let fail_retry = |status, code: &'static str, fault_end| {
         move |record: &mut Record| {
-            record.add_fault(FaultKind::Restore, 150.0, 151.0);
+            record.add_fault(FaultKind::Partition, 110.0, fault_end);
             record.add_failure(Request::Write { key: 1 }, Some(status), code);
+            let failure = record.events[2].response.as_mut().unwrap_err();
+            failure.message = failures::MISSING_OUTCOME_TEXT.into();
         }
     };
-    assert_passes(fail_retry(503, "catching_up"));
-    assert_violates(Promise::P5, fail_retry(410, "pruned"));
+    assert_passes(fail_retry(503, "catching_up", 141.0));
+    assert_violates(Promise::P5, fail_retry(503, "catching_up", 139.0));
+    assert_violates(Promise::P5, fail_retry(410, "pruned", 141.0));
 }
 
 #[test]
