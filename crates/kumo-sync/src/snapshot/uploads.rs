@@ -89,8 +89,8 @@ impl Uploads {
             .chain(self.retained.values().map(|retained| &retained.snapshot))
     }
 
-    /// Keeps the chunks of `snapshot`, which a newer one has replaced, for [`RETENTION_TIME`] after the
-    /// last request. Beyond [`MAX_RETAINED_COUNT`], those that no peer requested are released first.
+    /// Keeps the chunks of `snapshot`, which a newer one has replaced, for `RETENTION_TIME` after the
+    /// last request. Beyond `MAX_RETAINED_COUNT`, those that no peer requested are released first.
     pub fn retain_snapshot(&mut self, now: Duration, snapshot: SharedSnapshot) {
         if self.retained.len() >= MAX_RETAINED_COUNT {
             let retained = self.retained.iter();
