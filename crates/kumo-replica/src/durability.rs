@@ -152,8 +152,15 @@ impl Replica {
             match waiter {
                 Waiter::Reply(id, reply) => self.reply(id, Ok(reply)),
                 Waiter::OwnEntries(head) => {
-                    let length = self.own_logs.durable_lengths.entry(head.log).or_default();
-                    *length = head.length.max(*length);
+                    let has_unsynced_write = self.durability.waiters.iter().any(|(_, waiter)| {
+                        matches!(waiter, Waiter::OwnEntries(later) if later.log == head.log)
+                    });
+                    let length = if has_unsynced_write {
+                        head.length
+                    } else {
+                        u64::MAX
+                    };
+                    self.own_logs.durable_lengths.insert(head.log, length);
                     self.exchange
                         .record_stored(self.now(), &self.peers, head.log, None);
                 }

@@ -98,11 +98,6 @@ impl Replica {
                 losing_branch: last.signed_head(),
             },
         );
-        // A clone of this process wrote the other branch, whose entries are relayed like any others.
-        self.own_logs
-            .durable_lengths
-            .entry(log)
-            .and_modify(|length| *length = u64::MAX);
         let of_writer = self
             .forks
             .iter_proofs()

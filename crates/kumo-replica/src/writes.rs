@@ -40,7 +40,8 @@ pub(crate) enum OwnLog {
 #[derive(Debug)]
 pub(crate) struct OwnLogs {
     writers: [LogWriter; 2],
-    /// Every log that this process has written, and how much of it is durable.
+    /// Every log that this process has written, and how much of it is durable. That is `u64::MAX` once all its
+    /// writes are, since any further entry is from a clone of this process, and is relayed like any other.
     pub durable_lengths: BTreeMap<LogId, u64>,
     sweep_at: Option<Duration>,
 }
@@ -169,8 +170,6 @@ impl Replica {
     pub(crate) fn get_appendable_writer(&mut self, own_log: OwnLog) -> &LogWriter {
         // A clone of this process draws the same nonces, so a new incarnation may be in use too.
         while !self.is_appendable(own_log) {
-            let log = self.own_logs.writers[own_log as usize].head().log;
-            self.own_logs.durable_lengths.insert(log, u64::MAX);
             self.own_logs.writers[own_log as usize] = LogWriter::new(
                 self.config.keypair.clone(),
                 self.config.database,
@@ -315,10 +314,9 @@ impl Replica {
         let mut writer = self.own_logs.writers[own_log as usize].clone();
         self.storage
             .append_local_batch(Batch::encode(writer.append(entries)), changes)?;
-        self.own_logs
-            .durable_lengths
-            .entry(writer.head().log)
-            .or_default();
+        let Head { log, length } = self.own_logs.writers[own_log as usize].head();
+        let durable_length = self.own_logs.durable_lengths.entry(log).or_default();
+        *durable_length = length.min(*durable_length);
         self.wait_for_sync(Waiter::OwnEntries(writer.head()));
         self.own_logs.writers[own_log as usize] = writer;
         self.counters.written_entry_count += entries.len() as u64;

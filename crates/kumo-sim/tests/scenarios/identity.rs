@@ -5,6 +5,7 @@ use std::time::Duration;
 use kumo_log::LogWriter;
 use kumo_sim::{ClusterConfig, WriteState};
 
+use crate::snapshots::{count_jumps, create_config, write_history};
 use crate::support::*;
 
 #[test]
@@ -218,15 +219,27 @@ fn a_cloned_process_skips_the_incarnation_that_its_twin_has_opened() -> TestResu
 
 #[test]
 fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestResult {
-    let mut cluster = start_cluster(1, 2)?;
+    relay_winning_branch(ClusterConfig::new(1, 2), 0)
+}
+
+#[test]
+fn a_cloned_process_relays_the_winning_branch_after_a_jump_that_hid_the_fork() -> TestResult {
+    let mut config = ClusterConfig::new(1, 2);
+    config.snapshots = create_config(2).snapshots;
+    relay_winning_branch(config, 40)
+}
+
+/// The clone of node 1 wins. Node 1 misses `checkpoint_count` more checkpoints, and then carries a write of it.
+fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestResult {
+    let mut cluster = start_cluster_with(config)?;
     let (clone, carrier) = (cluster.fork_node(1)?, 2);
     run_seconds(&mut cluster, 6)?;
     cluster.isolate_nodes(&[1]);
     save_operations(&mut cluster, 1, &[PUT])?;
     let winning = save_operations(&mut cluster, clone, &[PUT; 3])?;
     wait_until_confirmed(&mut cluster, winning)?;
-    run_seconds(&mut cluster, 1)?;
-    // Node 1 learns that its branch lost, and then gets a later entry of the other one.
+    write_history(&mut cluster, checkpoint_count)?;
+    // Node 1 drops its branch, and then gets a later entry of the other one.
     cluster.isolate_nodes(&[0]);
     let relayed = save_operations(&mut cluster, clone, &[PUT])?;
     cluster.run_until(TIMEOUT, |cluster| {
@@ -240,6 +253,7 @@ fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestRes
     })?;
     cluster.heal_network();
     cluster.isolate_nodes(&[0, 1]);
+    assert_eq!(count_jumps(&cluster, 1) > 0, checkpoint_count > 0);
     wait_until_confirmed(&mut cluster, relayed)?;
     finish_scenario(&mut cluster)
 }
