@@ -21,8 +21,8 @@ const TABLET_HASHES: [&str; 2] = [
     "52d6cf658a6dc023391d01930f8a5624",
 ];
 const HUB_BUNDLE_HASHES: [&str; 2] = [
-    "3219dc5fb90247eea9a912055a22dfca",
-    "096657b53fd791f2443495da1a3b67a4",
+    "7a97666c7f108d3b31dde4e578c67302",
+    "60659083b9a600d6468d1d6a4b56470f",
 ];
 
 fn get_fixture_path(name: &str) -> PathBuf {
@@ -103,7 +103,7 @@ fn a_bundle_with_every_operation_type_gives_the_view_of_its_writer() {
     let path = get_fixture_path("hub.bundle");
     tablet.run_json(&["bundle", "import", path.to_str().unwrap()]);
     wait_until("the bundle's checkpoints are applied", || {
-        tablet.get("/v1/status").expect_ok()["confirmed_length"] == 70_188
+        tablet.get("/v1/status").expect_ok()["confirmed_length"] == 70_208
     });
     assert_eq!(get_hashes(&tablet, "confirmed"), HUB_BUNDLE_HASHES);
 }
