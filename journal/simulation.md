@@ -84,9 +84,10 @@ guard the bugs marked with an asterisk, and those under [Directed tests](#direct
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.
 
-Four failures were the simulator's own: a retry after a backup or a clone may repeat an unsynced write, since the idempotency
-key lives on the disk that was copied; a retry may run in a forked process; a rejected membership entry has an outcome; and
-a removed device was given an upstream peer that it did not know. One fix passed only with logging on, because it called a
+Five failures were the simulator's own: a retry after a backup or a clone may repeat an unsynced write, since the idempotency
+key lives on the disk that was copied; a retry may run in a forked process; a rejected membership entry has an outcome;
+a removed device was given an upstream peer that it did not know; and the last check waited for a device to repair its history
+after a late fork proof had removed it (seed 30059258). One fix passed only with logging on, because it called a
 function inside a `tracing` macro.
 
 The tests for the seeds from 5,000,000 on were run with their fixes removed. Two passed all the same, because an unflushed view

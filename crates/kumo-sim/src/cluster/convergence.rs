@@ -171,13 +171,12 @@ impl Cluster {
     /// A read may meet damage for the first time, so it has until a timeout to succeed.
     pub fn check_histories(&mut self) -> Result<(), Violation> {
         let deadline = self.now + CONVERGENCE_TIMEOUT;
-        for node in (0..self.nodes.len())
-            .filter(|node| self.is_member(*node))
-            .collect::<Vec<_>>()
-        {
-            while !self
-                .check_history(node)
-                .map_err(|violation| violation.at_node(node))?
+        for node in 0..self.nodes.len() {
+            // A late fork proof may remove the node meanwhile, and a removed node can refetch nothing.
+            while self.is_member(node)
+                && !self
+                    .check_history(node)
+                    .map_err(|violation| violation.at_node(node))?
             {
                 if self.now >= deadline {
                     self.log_statuses();
