@@ -1,6 +1,7 @@
 //! Devices that return with an old view.
 
 use kumo_cluster::client::Receipt;
+use reqwest::Method;
 
 use super::{HUB, TestCluster, WIDE_KEY_COUNT, WIDE_VALUE_DIGITS, build_increment};
 use crate::support::wait_until;
@@ -140,4 +141,46 @@ fn a_device_reads_and_writes_during_a_jump_and_each_of_its_writes_appears_once()
             (expected.position, expected.outcome)
         );
     }
+}
+
+#[test]
+fn a_skipped_receipt_is_a_retryable_error_until_a_confirmer_supplies_it() {
+    const SUPPLIER: usize = 2;
+    let test = TestCluster::start(1, 1, 2);
+    let [hub, device] = [HUB, DEVICE].map(|node| test.cluster.get_client(node));
+    let write_with_key = || {
+        let request = device.build_write(&build_increment("count").to_string(), "");
+        let response = device.fetch_json::<Receipt>(request.header("Idempotency-Key", "first"));
+        (test.runtime.block_on(response)).map_err(|error| error.get_status())
+    };
+    test.start_node(DEVICE);
+    test.wait_for_same_view(DEVICE);
+    test.cluster.get_emulator().set_partition(&[vec![DEVICE]]);
+    let id = write_with_key().unwrap().id;
+
+    // A bundle carries the write to the hub, so the device cannot see its confirmation.
+    let bundle = test.run_task(device.fetch_body(device.build_request(Method::GET, "/v1/bundle")));
+    test.cluster.stop_nodes([DEVICE]);
+    test.cluster.get_emulator().set_partition(&[]);
+    test.run_task(hub.fetch_body(hub.build_request(Method::POST, "/v1/bundle").body(bundle)));
+    let expected = test.run_task(hub.wait_for_confirmation(&id));
+    let length = test.write_until_snapshot(1, WIDE_KEY_COUNT, WIDE_VALUE_DIGITS);
+    test.start_node(SUPPLIER);
+    test.wait_for_same_view(SUPPLIER);
+    test.cluster.stop_nodes([HUB]);
+
+    test.start_node(DEVICE);
+    test.run_task(device.wait_for_confirmed_length(length));
+    let path = format!("/v1/operations/{id}");
+    assert_eq!(test.get_json(DEVICE, &path), Err(Some(503)));
+    assert_eq!(write_with_key().err(), Some(Some(503)));
+
+    test.start_node(HUB);
+    wait_until("the receipt is answered", || {
+        test.get_json(DEVICE, &path).is_ok()
+    });
+    let actual = write_with_key().unwrap();
+    assert_eq!((actual.id, actual.position), (id, expected.position));
+    test.wait_for_same_view(DEVICE);
+    assert_eq!(test.get_json(HUB, "/v1/kv/count").unwrap()["value"], 1);
 }
