@@ -206,6 +206,8 @@ fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everyth
             .len() as u64,
         INTERVAL
     );
+    // A confirmer keeps replaced snapshots for 30 minutes, for downloads that resume.
+    run_seconds(&mut cluster, 1800)?;
     assert_eq!(get_first_index(&cluster, 0), 0);
     let file_system = cluster.get_storage(0).unwrap().file_system();
     assert_eq!(
