@@ -120,15 +120,21 @@ impl Replica {
     /// Reports this node's status, and supplies the genesis record to members that lack it.
     pub(crate) fn advance_links(&mut self) {
         let has_majority = self.is_confirming();
+        let first_checkpoint_index = self.storage.history().get_first_index();
+        let complete_history_epoch = self
+            .get_durable_epoch()
+            .filter(|_| first_checkpoint_index == 0);
         let local = Status {
             needs_genesis: self.storage.chain().is_none(),
             is_catching_up: !self.readiness.is_readable(),
             checkpoint_count: self.get_checkpoint_count(),
-            first_checkpoint_index: self.storage.history().get_first_index(),
+            first_checkpoint_index,
             anchor_weight: self.compute_reported_weight(),
             quorum_distance: has_majority.then_some(0),
             leader: self.confirmation.get_leader().filter(|_| has_majority),
             is_receiver_removed: false,
+            complete_history_epoch,
+            is_history_replicated: complete_history_epoch.is_some() && self.is_history_replicated(),
         };
         let deadline = self.peers.advance(self.now(), local);
         self.wake_at(deadline);

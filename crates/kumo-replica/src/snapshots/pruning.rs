@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kumo_chain::{ChainState, Role};
 use kumo_store::StoreError;
+use kumo_sync::replication::Status;
 
 use super::get_count;
 use crate::Replica;
@@ -89,7 +90,34 @@ impl Replica {
         Ok(())
     }
 
-    /// A former confirmer may have the only copy, until the present ones have fetched it.
+    /// This node's epoch, if it is a confirmer and the checkpoint that started the epoch is durable.
+    pub(crate) fn get_durable_epoch(&self) -> Option<u64> {
+        let confirmers = self.storage.chain()?.confirmers();
+        (self.is_confirmer_key(&self.key)
+            && self.storage.history().durable_checkpoint_count() >= confirmers.first_index)
+            .then_some(confirmers.epoch)
+    }
+
+    /// Whether this confirmer and the linked ones that have all history are a majority.
+    pub(crate) fn is_history_replicated(&self) -> bool {
+        self.storage.chain().is_some_and(|chain| {
+            self.iter_complete_confirmers(chain).count() + 1 >= chain.confirmers().majority()
+        })
+    }
+
+    /// The status of each linked confirmer that has all history. A report from an earlier epoch may be that of
+    /// a node that has pruned since.
+    fn iter_complete_confirmers(&self, chain: &ChainState) -> impl Iterator<Item = Status> {
+        let epoch = Some(chain.confirmers().epoch);
+        self.peers.iter().filter_map(move |(_, peer)| {
+            peer.status.filter(|status| {
+                status.complete_history_epoch == epoch && self.is_confirmer_key(&peer.key)
+            })
+        })
+    }
+
+    /// A former confirmer may have the only intact copy, until a majority of the present ones has fetched it.
+    /// One is not enough, because its copy may have damage that it has not read yet.
     fn must_keep_history(&self, chain: &ChainState) -> bool {
         if !chain
             .membership()
@@ -97,15 +125,9 @@ impl Replica {
         {
             return false;
         }
-        let confirmers = self
-            .peers
-            .iter()
-            .filter(|(_, peer)| self.is_confirmer_key(&peer.key));
-        let mut statuses = confirmers.filter_map(|(_, peer)| peer.status);
-        // A report from before this epoch may be that of a device, which has pruned since.
-        let min_count = (self.snapshots.get_intact_count()).max(chain.confirmers().first_index);
-        let is_kept_elsewhere = statuses.any(|status| {
-            status.first_checkpoint_index == 0 && status.checkpoint_count >= min_count
+        let is_kept_elsewhere = self.iter_complete_confirmers(chain).any(|status| {
+            status.is_history_replicated
+                && status.checkpoint_count >= self.snapshots.get_intact_count()
         });
         self.is_confirmer_key(&self.key) || !is_kept_elsewhere
     }

@@ -229,3 +229,41 @@ fn a_device_builds_its_snapshot_at_once_when_its_view_needs_one() -> TestResult 
     })?;
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResult {
+    let mut config = ClusterConfig {
+        confirmer_count: 2,
+        ..create_snapshot_config(4, 0)
+    };
+    config.view.unflushed_bytes = 0;
+    (
+        config.snapshots.interval,
+        config.snapshots.retained_entry_count,
+    ) = (4, 0);
+    let (mut cluster, former) = (start_cluster_with(config)?, 1);
+    write_history(&mut cluster, 20)?;
+    run_seconds(&mut cluster, 310)?;
+    let get_first_index = |cluster: &Cluster, hub| {
+        cluster
+            .get_storage(hub)
+            .unwrap()
+            .history()
+            .get_first_index()
+    };
+    assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
+    // `HUB` does not notice the damage, and `former` can link to it alone.
+    (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
+    (2..4).for_each(|hub| cluster.block_direction(hub, former));
+    confirm_roles(
+        &mut cluster,
+        HUB,
+        &[
+            (former, ADMIN_ROLES),
+            (2, CONFIRMER_ROLES),
+            (3, CONFIRMER_ROLES),
+        ],
+    )?;
+    cluster.run_until(TIMEOUT, |cluster| get_first_index(cluster, former) > 0)?;
+    finish_scenario(&mut cluster)
+}

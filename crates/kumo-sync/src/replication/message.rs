@@ -133,6 +133,10 @@ pub struct Status {
     pub leader: Option<PublicKey>,
     /// Whether the receiver is a removed member, which gets no checkpoint that would show it.
     pub is_receiver_removed: bool,
+    /// On a confirmer, its epoch, once it durably has every checkpoint before that.
+    pub complete_history_epoch: Option<u64>,
+    /// Whether a majority of confirmers, this node included, has reported that epoch.
+    pub is_history_replicated: bool,
 }
 
 /// One checkpoint and its entries.
