@@ -53,6 +53,10 @@ and 600 requests per second. Builds used the `fast` profile unless stated.
 | 6247aba, df67e65 | Local seeds 331, 332, 341 and 342, 200 or 300 s, 300 requests per second, release builds | | No violation. |
 | c6e132f | 27 machines, 15 hubs, 330 devices, 1,860 s, release build | 3,852,918 | No violation. Three whole rounds spanned 1,710 s; a short fourth, to reach 30 minutes of faults, was not started in time. |
 | ea74f7c | Local seeds 351 to 354, 420 s, 3 to 7 hubs, release build | | No violation. |
+| 4eb41ab, cd2dc28, ba80ffd, 0ba7d4e | Local seeds 401, 402, 411 (twice), 412, 422 and 431 to 433, 240 s, 3 to 7 hubs | about 190,000 | Seed 411 first failed a wrong new rule, and seed 422 found bug 5. |
+| acabd63 | Local seeds 441 and 442, 240 s, 5 and 3 hubs | about 200,000 | Seed 441 failed to converge: see [the observations](#observations-that-are-not-violations). |
+| acabd63 | 27 machines, one round, 510 s | 1,132,450 | No violation. A bug in the schedule kept a hub's and a camp's disks full for 4 minutes, through a power loss; they recovered. |
+| 7eb00fa, 0829ee5 | 27 machines, stopped after 8 and 5 minutes for newer commits | | Not checked. |
 
 The first two runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
 leader and as the replaced one. Its declared intervals were the scheduled times plus 3 s, compared with the actual ones.
@@ -71,7 +75,7 @@ None lost an acknowledged write or changed a confirmed answer. No limit, timing 
 | 2 | A device answered 500 for history and could not supply its camp for more than a minute. | After a segment was truncated, the range to refetch grew by only one checkpoint per attempt. | 709cf95 |
 | 3 | A device with a view answered writes with `catching_up` for up to 150 ms. | It had just regained the writer role in its chain, but not yet in its published view. | daad787 answers `not_writer` until then |
 | 4 | As in 1, with no damage. | The hub was demoted and promoted while it was cut off, and applied both checkpoints milliseconds apart. It pruned as a device; the scan after the promotion read a view from before the queued prune. | 87aa802 |
-| 5 | A retry with the same idempotency key got 410 `pruned`, though a 4xx means that a write is not saved. Local seed 422. | The device had jumped to a snapshot and was cut off before it had fetched that write's outcome. The earlier check accepted any 410. | A 503, which clients retry |
+| 5 | A retry with the same idempotency key got 410 `pruned`, though a 4xx means that a write is not saved. Local seed 422. | The device had jumped to a snapshot and was cut off before it had fetched that write's outcome. The earlier check accepted any 410. | 7eb00fa answers 503 `catching_up`, which the check accepts until 60 s after a fault, if the receipt is answered in the end |
 
 The first guess for bug 4 was that the prune waited for a store flush. The record's request times showed the partition,
 and that the first `pruned` answer came within a second of the promotion.
@@ -81,6 +85,11 @@ and that the first `pruned` answer came within a second of the promotion.
 - After a power loss, devices reported a lower confirmed length than before, by up to 62,000 entries in one run: a device
   shows a checkpoint before it has synced it. The prefix is the same once it returns, so P2 holds. The limit is now in
   the guarantees.
+- In seed 441, two devices were wiped 0.3 s after 72 writes. A third had received those, but not yet the 4 earlier entries that
+  they depend on. They came back to the wiped devices, can never be ordered, and stay in `own_unconfirmed_count`, so the run did
+  not converge. Every later write was confirmed. P1's limit now names this case. **The check still fails on it**: a rule that
+  accepts staged entries was written and dropped, because the API does not show whether their dependencies survive, so it would also
+  have accepted a real stall. It happened once in about 85 local runs, and looked like a stall until the write-ahead logs were read.
 - The address file is not synced, and was empty after most power losses. Nodes ignore it and use their peers file.
 
 ## Does a side with 8 of 15 hubs stall?
@@ -131,6 +140,17 @@ The store passes both unchanged. The crash test's change, from the last synced r
 | Half of the simulated processes use jobs for tiny batches and packs | More coverage. One gap: a job for a received message runs at once there, so only real processes change the replica between such a job and its result. |
 | The simulator's links follow the members that a replica reports, not its chain | Closer to the transport. |
 | The test of empty devices that learn the members waits 5 s with full disks | The same assertions. It follows a product change, which sends the whole list after 3 s. |
+
+## Review of changes to fault tests, from 10464c3 on
+
+| Change | Verdict |
+| --- | --- |
+| The events test waits until the restarted hub is ready | As strict. It got the documented `catching_up`, and no assertion changed. |
+| `graph.rs` no longer discards an unreadable block and supplies it again | No loss for the product: only this test called `discard_batch`. A node stops writing until its restart instead. |
+| `history_repair.rs` truncates until a checkpoint is damaged | As strict. It fails if 20 truncations damage nothing, and the later assertions are unchanged. |
+| The simulator's last check skips a node that is removed while it waits | As strict. It already skipped removed nodes, and only read the members too early. |
+| A hub's count of snapshot files is checked 1,800 s later | Weaker in time only, as the design now keeps up to 8 replaced snapshots that long. It still finds a leak, `kumo-sync` tests the limit of 8, and the device's bound is checked before the wait. |
+| Simulator seeds from 1,000,000,000 on start with a fork | More coverage. Lower seeds draw the same numbers. |
 
 ## Regression seeds drift
 

@@ -70,3 +70,7 @@ durability.
 | `lsm-tree` | Its Bloom filter can describe a page. | The builder panics for no keys, which the caller excludes. The filter is stored in a checksummed block. The interface is not a documented one, and the version is pinned exactly. |
 | | A compaction deletes nothing that a restart needs. | The new version file and `current` are synced first. A table is removed only when its last reader drops it. |
 | | The store's directory is durable. | The library syncs it, but not its parent. If a power loss drops the directory, the view is rebuilt from the snapshot and the history. |
+| `zstd` | The third decompression call, for compact checkpoints, is bounded. | It is not streaming, and fills a buffer of at most 256 KiB. |
+| File syncs | A snapshot chunk needs no sync of the parent directory. | The commit syncs the parent, each chunk, the directory and then the manifest. |
+| | A removed file may be closed on another thread. | The unlink keeps its position among the syncs. Only the freeing of blocks is later. |
+| | A device may sync checkpoints up to 60 s late. | A write, a vote, a snapshot and a flush of the view still wait for a sync that covers all earlier changes. |
