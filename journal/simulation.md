@@ -81,6 +81,7 @@ guard the bugs marked with an asterisk, and those under [Directed tests](#direct
 | 1000001207*, and 4 more in about 3,000 | **A membership change ordered before entries that its node had shown** | Its heads were computed at the append, after the round trip through a majority. A fork staged those entries again in between. The request now keeps the heads of the view. |
 | 1000030722*, 1000034206, 1000035034 | Writes behind a cloned process never confirmed | The bug of 101363 again: a process sent no more of its log than it had synced itself. That fix lifted the limit when it saw the fork, which a snapshot jump can hide. The limit now exists only while an own write is unsynced. |
 | 31002929*, 31028262, 31045947 | **Old history lost after one damaged disk** | Hubs were demoted in turn, and each pruned on the report of one confirmer, whose file had damage that it had not read, or whose disk was then wiped. A majority must now report all history. A former hub links to only one of them, so each confirmer counts the reports and passes on the result. |
+| 1000033423*, 1000039162 | An endless storm of fork reports | New evidence was reported at once. Two runs displaced each other in a cycle of devices, and each wrote a record. These runs did not fail: they hung, and took 20 GB. Evidence now waits for the next report. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.

@@ -57,12 +57,18 @@ impl Forks {
 
     fn insert(&mut self, proof: ForkProof, evidence: Bytes) {
         let log = proof.losing_branch.head.log;
+        // New evidence waits for the next report. Otherwise two runs could displace each other forever, in
+        // a cycle of nodes that each take the next for their route.
+        let report_at = self
+            .open
+            .get(&log)
+            .map_or(Duration::ZERO, |fork| fork.report_at);
         self.open.insert(
             log,
             Fork {
                 proof,
                 evidence,
-                report_at: Duration::ZERO,
+                report_at,
                 proof_entry: None,
             },
         );

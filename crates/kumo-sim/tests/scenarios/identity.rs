@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use kumo_log::LogWriter;
-use kumo_sim::{ClusterConfig, WriteState};
+use kumo_log::{Head, LogId, LogWriter};
+use kumo_sim::{Cluster, ClusterConfig, WriteState};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::snapshots::{count_jumps, create_config, write_history};
 use crate::support::*;
@@ -325,6 +327,45 @@ fn a_membership_change_follows_shown_entries_that_a_fork_stages_before_it_is_app
         let [dependent, change] =
             [dependent, change].map(|write| find_receipt(&cluster, 0, write).unwrap());
         assert!(dependent.position < change.position, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn new_evidence_of_a_known_fork_is_not_reported_before_the_interval_ends() -> TestResult {
+    const OPERATION_BYTES: usize = 10_000;
+    let mut cluster = start_cluster(1, 2)?;
+    // Node 2 reports to node 1, and no confirmer closes the log.
+    cluster.stop_node(0, false);
+    run_seconds(&mut cluster, 10)?;
+    let import_branch = |cluster: &mut Cluster, seed| {
+        let mut operation = [0; OPERATION_BYTES];
+        ChaCha8Rng::seed_from_u64(seed).fill_bytes(&mut operation);
+        let mut log = LogWriter::new(
+            cluster.get_keypair(1).clone(),
+            *cluster.chain().database(),
+            [0; 16],
+        );
+        // The head does not exist, so that no view shows a branch.
+        let missing = Head {
+            log: LogId([9; 16]),
+            length: 1,
+        };
+        assert_eq!(
+            cluster.import_batch(2, &sign_operation(&mut log, &[missing], &operation))?,
+            Ok(())
+        );
+        cluster.run_for(Duration::from_millis(100))
+    };
+    import_branch(&mut cluster, 0)?;
+    let mut previous_bytes = cluster.statistics().message_bytes;
+    for (seeds, expected_report_count) in [(1..2, 1), (2..20, 0)] {
+        seeds
+            .into_iter()
+            .try_for_each(|seed| import_branch(&mut cluster, seed))?;
+        let sent_bytes = cluster.statistics().message_bytes - previous_bytes;
+        assert_eq!(sent_bytes / OPERATION_BYTES as u64, expected_report_count);
+        previous_bytes += sent_bytes;
     }
     Ok(())
 }
