@@ -7,6 +7,9 @@ use kumo_store::StorageConfig;
 use kumo_view::{RebaseStrategy, ViewConfig};
 use rand::{Rng, RngExt, seq::IndexedRandom};
 
+/// About 80 times the events of an average random run.
+const MAX_RANDOM_RUN_EVENTS: u64 = 1_000_000;
+
 /// Nodes are numbered from 0: hubs first, then devices, then spare devices.
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -34,6 +37,8 @@ pub struct ClusterConfig {
     pub view: ViewConfig,
     /// Every node's snapshot settings.
     pub snapshots: SnapshotConfig,
+    /// A run fails beyond this many events, so that a storm of messages ends it instead of hanging it.
+    pub max_event_count: u64,
     /// A deliberate bug, to show that a checker can fail.
     pub defect: Option<Defect>,
 }
@@ -95,6 +100,7 @@ impl ClusterConfig {
             storage: StorageConfig::default(),
             view: ViewConfig::default(),
             snapshots: SnapshotConfig::default(),
+            max_event_count: u64::MAX,
             defect: None,
         }
     }
@@ -115,6 +121,7 @@ impl ClusterConfig {
         let (hub_count, confirmer_count) = choose(random, &shapes);
         let mut config = Self::new(hub_count, random.random_range(1..=4));
         config.seed = seed;
+        config.max_event_count = MAX_RANDOM_RUN_EVENTS;
         config.confirmer_count = confirmer_count;
         config.spare_count = random.random_range(0..=1);
         config.is_genesis_preinstalled = random.random();

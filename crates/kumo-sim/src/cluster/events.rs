@@ -50,6 +50,12 @@ impl Cluster {
             let ((time, _), event) = entry.remove_entry();
             self.now = time;
             self.statistics.event_count += 1;
+            let limit = self.config.max_event_count;
+            ensure!(
+                self.statistics.event_count <= limit,
+                Robustness,
+                "event_count is above {limit} at {time:?}"
+            );
             match event {
                 Event::UpdateTopology => self.update_topology(),
                 Event::Deliver(link, packet) => self.deliver_packet(link, packet)?,
