@@ -189,8 +189,8 @@ The simulator and its scenarios found most of these, with an interval of 4 or 16
 
 - **Each jump left a copy of the view on disk** until the next flush, since only compaction removes replaced rows: 18.9 MB for a view of 4.8 after four jumps.
 - **A repaired view kept its wrong receipts.** An installation keeps outcomes, which are not in a snapshot. One that repairs a divergence now drops them.
-- **A chunk that was bad when written was served without end.** Its checksum is valid, and the receiver's only link is to that relay. A supplier now verifies
-  the hash when it reads a chunk for the second time, which costs a single join nothing.
+- **A supplier never noticed a chunk that was bad when written**, since its checksum is valid. It now verifies the hash when it reads a chunk for the
+  second time, which costs a single join nothing. The guess was that a receiver would ask that relay forever; in the test it closed the link and found the hub.
 
 ## Open
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kumo_store::{DiskFileSystem, snapshot::SnapshotStore};
 
 use super::{HUB, TestCluster};
+use crate::support::wait_until;
 
 const RESIDENT: usize = 1;
 const JOINER: usize = 2;
@@ -48,20 +49,24 @@ fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
     let store = SnapshotStore::new(Arc::new(file_system));
     test.wait_for_snapshot(RESIDENT, 1);
     let hashes = store.read_committed().unwrap().unwrap().manifest.row_chunks;
-    for has_valid_checksum in [false, true] {
+    let path = test.get_data_path(RESIDENT, &format!("snapshot/{}", hashes[1]));
+    let expected = std::fs::read(&path).unwrap();
+    for has_valid_checksum in [true, false] {
         test.wipe_node(JOINER);
         if has_valid_checksum {
             let other_bytes = store.read_compressed(&hashes[0]).unwrap();
             store.write_compressed(&hashes[1], &other_bytes).unwrap();
         } else {
-            let path = test.get_data_path(RESIDENT, &format!("snapshot/{}", hashes[1]));
-            let mut bytes = std::fs::read(&path).unwrap();
+            let mut bytes = expected.clone();
             *bytes.last_mut().unwrap() ^= 1;
-            std::fs::write(path, bytes).unwrap();
+            std::fs::write(&path, bytes).unwrap();
         }
         test.start_node(JOINER);
         test.wait_for_same_view(JOINER);
         assert_eq!(test.count_jumps(JOINER), 1);
+        wait_until("the resident has replaced its chunk", || {
+            std::fs::read(&path).is_ok_and(|actual| actual == expected)
+        });
     }
 }
 
