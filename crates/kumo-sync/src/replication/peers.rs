@@ -18,6 +18,9 @@ const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 const MAX_QUORUM_DISTANCE: u8 = 12;
 /// The shortest time between two reports of a changed checkpoint count.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// The most routes that are announced on one link per [`STATUS_INTERVAL`]. When a majority is lost, nodes on a
+/// cycle try every path around it, and each report would otherwise cause several more.
+const MAX_ROUTE_ANNOUNCEMENTS: u8 = 16;
 
 /// What a peer's key may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +63,8 @@ pub struct Peer {
     pub(super) is_subscribed: bool,
     sent_status: Option<Status>,
     next_status_at: Duration,
+    /// The end of the current interval of route announcements, and their number in it.
+    announcements: (Duration, u8),
     bulk_queue: BulkQueue,
 }
 
@@ -87,6 +92,20 @@ impl Peer {
     /// Whether a reply of bounded size may be queued, even behind a full window of other bulk data.
     pub fn has_reply_capacity(&self) -> bool {
         self.bulk_queue.byte_count < MAX_QUEUED_REPLY_BYTES
+    }
+
+    /// Counts `status` if it announces another route. Returns when it may be sent, if that is not `now`.
+    fn delay_announcement(&mut self, now: Duration, status: &Status) -> Option<Duration> {
+        let sent = self.sent_status?;
+        status
+            .quorum_distance
+            .filter(|_| status.quorum_distance != sent.quorum_distance)?;
+        let (end, count) = &mut self.announcements;
+        if now >= *end {
+            (*end, *count) = (now + STATUS_INTERVAL, 0);
+        }
+        *count = count.saturating_add(1);
+        (*count > MAX_ROUTE_ANNOUNCEMENTS).then_some(*end)
     }
 
     fn quorum_distance(&self) -> Option<u8> {
@@ -138,6 +157,7 @@ impl Peers {
             is_subscribed: false,
             sent_status: None,
             next_status_at: now,
+            announcements: (now, 0),
             bulk_queue: BulkQueue::default(),
         });
         peer.kind = kind;
@@ -310,6 +330,10 @@ impl Peers {
                     ..Status::default()
                 },
             };
+            if let Some(time) = peer.delay_announcement(now, &status) {
+                deadline = deadline.min(time);
+                continue;
+            }
             let is_urgent = peer.sent_status.is_none_or(|sent| {
                 Status {
                     checkpoint_count: sent.checkpoint_count,
@@ -364,5 +388,51 @@ impl Peers {
             ),
             _ => (None, local),
         };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn route_announcements_are_limited_per_interval_and_withdrawals_are_not() {
+        let (mut peers, upstream, downstream) = (Peers::default(), LinkId(0), LinkId(1));
+        for (link, kind) in [
+            (upstream, LinkKind::Upstream),
+            (downstream, LinkKind::Downstream),
+        ] {
+            peers.insert(
+                Duration::ZERO,
+                link,
+                PublicKey([0; 32]),
+                kind,
+                Access::Member,
+            );
+        }
+        let mut count_reports = |now, quorum_distance| {
+            peers.handle_status(
+                upstream,
+                Status {
+                    quorum_distance,
+                    ..Status::default()
+                },
+            );
+            let deadline = peers.advance(now, Status::default());
+            let transmits = std::iter::from_fn(|| peers.poll_transmit());
+            (
+                transmits
+                    .filter(|transmit| transmit.link == downstream)
+                    .count(),
+                deadline,
+            )
+        };
+        count_reports(Duration::ZERO, None);
+        for index in 0..MAX_ROUTE_ANNOUNCEMENTS {
+            assert_eq!(count_reports(Duration::ZERO, Some(index % 2)).0, 1);
+        }
+        assert_eq!(count_reports(Duration::ZERO, None).0, 1);
+        assert_eq!(count_reports(Duration::ZERO, Some(5)), (0, STATUS_INTERVAL));
+        assert_eq!(count_reports(STATUS_INTERVAL, Some(5)).0, 1);
     }
 }
