@@ -209,7 +209,10 @@ impl Spill {
     /// Runs one step of compaction or deletion, and returns whether there was any to do.
     pub fn maintain(&mut self) -> Result<bool, ViewError> {
         self.delete_stale_data()?;
-        Ok(!self.segments.is_empty() && self.store.compact()?)
+        // Only compaction removes the tables of a cleared store. If it fails, the store is cleared again.
+        let result = self.store.compact();
+        self.has_stale_data = result.is_err() && self.segments.is_empty();
+        Ok(result?)
     }
 
     fn delete_stale_data(&mut self) -> Result<(), ViewError> {

@@ -54,6 +54,26 @@ fn confirming_an_unchanged_tail_executes_nothing() {
 }
 
 #[test]
+fn the_disk_space_of_a_spilled_tail_is_freed_once_it_is_confirmed() {
+    let mut world = World::new(create_spilling_config());
+    let count_tables = |world: &World| {
+        let tables = std::fs::read_dir(world.directory.path().join("overlay/tables"));
+        tables.unwrap().count()
+    };
+    for _ in 0..3 {
+        world.append_operations(2, 0, &generate_operations(6000));
+        world.run_until_published();
+        assert!(world.handle.get_status().is_spilled);
+        world.confirm_everything();
+        world.run_until_published();
+    }
+    world.now += Duration::from_secs(10);
+    world.run_until_idle();
+    // The empty store has one table.
+    assert_eq!(count_tables(&world), 1);
+}
+
+#[test]
 fn a_late_write_executes_only_the_entries_whose_inputs_changed() {
     // One in 101 entries uses the account of the late write.
     for (rebase_strategy, expected_count) in [
