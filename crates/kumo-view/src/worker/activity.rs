@@ -37,6 +37,12 @@ impl Activity {
         }
     }
 
+    /// Counts a snapshot as a busy batch. Its later checkpoints are about to arrive, and would otherwise wait
+    /// for the syncs of a flush and a compaction.
+    pub fn record_installation(&mut self, now: Duration) {
+        self.record_batch(now, BUSY_ENTRY_COUNT);
+    }
+
     /// The earliest time for the next batch, unless it is a full one.
     pub fn find_batch_time(&self) -> Option<Duration> {
         let (first, last) = self.busy_period?;

@@ -207,6 +207,7 @@ impl ViewWorker {
                     self.maintenance.installed_count = import.point.checkpoint_count;
                     // Only compaction removes the replaced rows from the disk.
                     self.maintenance.record_commit();
+                    self.maintenance.activity.record_installation(now);
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
                     self.store_generation += 1;
