@@ -242,16 +242,21 @@ impl Confirmer {
         }
     }
 
+    /// Only the promises from before validation count. If one of their senders has become unreachable, a
+    /// later promise can replace it only in a new ballot, which need not wait for the phase to time out.
     pub(crate) fn handle_validated(&mut self, sender: Sender, ballot: Ballot) {
         if let Role::Electing(election) = &mut self.role
             && election.ballot == ballot
             && let Phase::Validate { validated } = &mut election.phase
-            && election
-                .promises
-                .get(&sender.index)
-                .is_some_and(|promise| promise.nonce == sender.nonce)
         {
-            validated.insert(sender.index);
+            let promise = election.promises.get(&sender.index);
+            if promise.is_some_and(|promise| promise.nonce == sender.nonce) {
+                validated.insert(sender.index);
+            } else if sender.is_current
+                && self.now >= election.progressed_at + self.timing.get_min_reply_timeout()
+            {
+                self.start_ballot(ballot.round);
+            }
         }
     }
 

@@ -76,11 +76,17 @@ impl Timing {
 
     /// How long a leader or candidate waits for the replies of a majority.
     pub(crate) fn get_reply_timeout(&self) -> Duration {
+        self.get_election_timeout()
+            .max(self.get_min_reply_timeout())
+    }
+
+    /// The reply timeout without the backoff of failed leaderships.
+    pub(crate) fn get_min_reply_timeout(&self) -> Duration {
         let round_trips = self
             .majority_round_trip
             .saturating_mul(ROUND_TRIPS_PER_TIMEOUT);
-        self.get_election_timeout()
-            .max(round_trips)
+        round_trips
+            .max(self.config.min_election_timeout)
             .min(MAX_TIMEOUT)
     }
 

@@ -321,3 +321,24 @@ fn probe_completes_only_through_a_majority_and_only_in_its_lifetime() {
     simulation.run_for(SECOND);
     assert_eq!(simulation.completed_probes, probes[1..]);
 }
+
+#[test]
+fn late_promise_replaces_one_whose_sender_is_cut_off_during_validation() {
+    let (mut simulation, candidate) = start_cluster(3, 100);
+    let (early, late) = ((candidate + 1) % 3, (candidate + 2) % 3);
+    let start_election = |simulation: &mut Simulation, duration| {
+        simulation.nodes[candidate]
+            .confirmer
+            .start_election(simulation.now);
+        simulation.advance_node(candidate);
+        simulation.run_for(duration);
+    };
+    // Short leaderships raise the timeout to 24 s.
+    (0..6).for_each(|_| start_election(&mut simulation, SECOND));
+    simulation.cut_links.insert((late, candidate));
+    start_election(&mut simulation, 110 * MILLISECOND);
+    simulation.cut_links.clear();
+    simulation.isolate(early);
+    assert_eq!(simulation.find_leader(), None);
+    expect_confirmation(&mut simulation, candidate, 2 * SECOND);
+}
