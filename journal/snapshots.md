@@ -167,7 +167,10 @@ peer that did not know them, and that camp's resident, `127.87.1.4`, sorted afte
 | The resident's local write, p99 | 0.13, 0.15, 0.23 | 0.20, 0.43, 0.64 |
 | 30 empty devices with no resident, `field`, s | 11.3 | 12.2 |
 
-`lan` got worse, and what remains on both is about the resident's own fsync, behind 300 joiners on the same disk.
+`lan` got worse. On both, most of what remains there is the resident's own fsync, behind 300 joiners on the same disk.
+
+That is not the only cause. With the joiners' data on tmpfs, but 50 joiners per core on a loaded machine, the local write's p99 was 0.06 to 0.18 s and the confirmation's still
+0.9 to 1.1 s on `lan`. Joiners that start so slowly miss the 150 ms and link to hubs (7 to 13 MB). An untested suspect is one that then catches up and takes the uplink from the resident by its smaller key.
 
 ## What failed
 
@@ -192,8 +195,13 @@ The simulator and its scenarios found most of these, with an interval of 4 or 16
 - **A supplier never noticed a chunk that was bad when written**, since its checksum is valid. It now verifies the hash when it reads a chunk for the
   second time, which costs a single join nothing. The guess was that a receiver would ask that relay forever; in the test it closed the link and found the hub.
 
+Measuring found a fourth. A device that had written 12.7 million operations in bulk had 509 MB on disk, where 100 were expected. **389 MB were tables of the overlay's
+store**, which was cleared but compacted only while something was spilled. The tests missed it because their devices write little.
+
 ## Open
 
+- In the 1,215-process merge on `lan` the last truck device finished 10 to 25 s after the fleet, against 1 s before this pass. By reading, its view flushed and compacted right after
+  the installation, behind the fleet's syncs; [truck-merge](truck-merge.md) has the figures.
 - An empty device still links to a hub if no node of its site answers within 150 ms, or 1 s among other empty ones.
 - A device that jumps reuses the chunks of its stored snapshot, but does not build those of its newer view.
 - A device's own receipts are never pruned, and the log table grows by up to two logs per process start.
