@@ -72,6 +72,18 @@ Timers around each step of the core thread and each sync then split the remainin
 | The fan-out, when 1,170 core threads compete at the same priority | One message took 209 ms, of which 197 were run-queue delay | None |
 | Wake-ups among 37 runnable view threads per core | The median of 8 ms; syncs of 10 to 13 ms with 9 ms of run-queue delay | None. The shorter slice did not help. |
 
+**The standard merge still stalls.** The short form above was a poor proxy for it. With 9.36 million missed operations, all of these changes
+(`0829ee5`) and three runs each:
+
+| Links | Write p50, ms | Write p99, ms | Longest confirmation pause, s | Write p99 before, median, ms |
+| --- | --- | --- | --- | --- |
+| `lan` | 2,713, 50, 373 | 12,780, 6,063, 9,030 | 7.0, 2.2, 4.2 | 10,684 |
+| `field` | 5.7, 4.6, 3.9 | 160, 565, 422 | 0.49, 0.76, 0.76 | 446 |
+
+So the p99 gained nothing measurable there. Those `lan` runs were not traced, and are not like the earlier ones: the last truck device
+finished 10 to 25 s after the fleet, so the measured period includes the fleet's flushes and compactions, about 20 MB on each of 1,170 devices.
+That is the first suspect, and spreading or shrinking those writes is the next step. Measure it with the standard merge.
+
 ## Returning memory
 
 Three mechanisms returned freed memory. Each was switched off alone, in the `fast` profile on a loaded machine, one run each.
