@@ -174,7 +174,8 @@ impl Graph {
         };
         let is_anchor_new = |anchor: &AnchorSummary| {
             let lengths = self.get_lengths(&anchor.id.log);
-            !(lengths.confirmed..lengths.held).contains(&anchor.id.index)
+            let end = ends.get(&anchor.id.log).copied().unwrap_or(0);
+            anchor.id.index < lengths.confirmed || (lengths.held..end).contains(&anchor.id.index)
         };
         insertion.forks.is_empty()
             && unconfirmed_runs.count() == insertion.stored.len()
