@@ -141,7 +141,7 @@ fleet's new checkpoints. Debug logs of four more runs (555, 579, 602 and 806 s; 
 
 Fix 1 alone showed no gain, because both of its runs met fault 2. **Most of the last row is the emulator's doing.** The larger window lengthens the
 measured round trip, and with it the timeout, beyond 8 s. The connection then survives, and the emulator has no retransmission backoff. With 16 s
-offline every cycle needs a new connection: 583 and 703 s, for about 200 s of transmission. Over the kernel's TCP between machines, with 2 to 6 s
+offline every cycle needs a new connection: 583 and 703 s, against about 200 s if no byte were repeated. Over the kernel's TCP between machines, with 2 to 6 s
 online and 8 s offline, one run took 669 s and three jumps, and uploaded 5.8 MB. That run had no counterpart before the fixes.
 
 A first version of fix 1 resumed its snapshot even when the only peer offered an older one, which stalled for good. Reading found that, not a run.
@@ -184,6 +184,8 @@ moment, and a fresh write's confirmation waits behind it. 317 processes on 8 cor
 
 The price is 4% more bytes, which leaves the merge no faster. 256 KiB was not tried, since it would pass 12 bytes per operation.
 The last row's 19,000 came from a short batch that made the uplink look fast, so an uplink now stays slow until its backlog ends.
+With that, 1,215 processes on 32 cores had a p99 of 2.3 to 2.8 s (4.1 before), 1.10 to 1.15 times the floor, and 11.8 to 11.9 bytes per operation;
+the view changed too. Three trucks on 8 saturated cores gained nothing: a p99 of 22 s in one run, against 13 and 19 s on another machine.
 
 512 KiB everywhere was wrong for a LAN. Medians of 7 runs with 34 processes on 8 cores, until the backlog is confirmed: 0.89 s with 1 MiB,
 0.97 s with 512 KiB, and 1.35 s where the relay divides its devices' batches of 1 MiB.

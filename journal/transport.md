@@ -110,8 +110,9 @@ The merge of that reproduction was no faster (58 and 62 s), because its upload a
 
 That failover is mostly the timeout, which reaches 11.6 s on a busy uplink. Capping it at 8 s was written and dropped: it would also end connections that
 survive an outage today. A relay now dials the other hubs once its own is overdue by 1 s plus a round trip, and keeps whichever link answers first.
-A false alarm costs a few handshakes. With the leader killed silently, write to confirmed had a p99 of 2.0 and 5.0 s, against 2.1 and 9.3 s in
-earlier runs; the higher figure is a camp that lost its hub.
+A false alarm costs a few handshakes. With the leader killed silently, write to confirmed had a p99 of 2.0 and 5.0 s on idle machines, and 1.9, 7.1
+and 8.1 s on a loaded one, against 2.1 and 9.3 s in earlier runs. The high figures are camps that lost their hub. So the gain is between 1 and 4 s, and
+these runs do not settle it.
 
 ## Invitations
 
