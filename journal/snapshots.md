@@ -201,7 +201,7 @@ store**, which was cleared but compacted only while something was spilled. The t
 ## Open
 
 - In the 1,215-process merge on `lan` the last truck device finished 10 to 25 s after the fleet, against 1 s before this pass. By reading, its view flushed and compacted right after
-  the installation, behind the fleet's syncs; [truck-merge](truck-merge.md) has the figures.
+  the installation, behind the fleet's syncs.
 - An empty device still links to a hub if no node of its site answers within 150 ms, or 1 s among other empty ones.
 - A device that jumps reuses the chunks of its stored snapshot, but does not build those of its newer view.
 - A device's own receipts are never pruned, and the log table grows by up to two logs per process start.
