@@ -142,7 +142,11 @@ entries** up to 700 ms:
 - A hub waits 300 ms before it takes up an offer from the mesh, but took a camp's at once. After a partition, a device that had
   reached another side's hub therefore uploaded its side's whole tail. A hub now waits 2 s before it fetches over 524,288 entries from a camp.
 
-Receipts under the write lock remain, and so does holding, in one step, staged entries that were spilled before their dependencies came.
+Receipts have since left the write lock ([rebase.md](rebase.md#what-a-local-write-waits-for-in-a-heal)). Holding, in one step, staged entries that were
+spilled before their dependencies came remains.
+
+With a tail of 3 million, one truck device and 4 busy cores, the truck's merge took 2.1 s, of which a device's view thread ran for about 0.4 s. The truck's own
+catch-up had up to two of those cores meanwhile. That device peaked at 188 MiB while the tail grew, against 198 at 9.6 million in another run.
 
 ## 12,000 writers
 

@@ -55,6 +55,8 @@ The first version took 23.6 ms for one late write and 57.7 ms for 8,000 (Zipf, c
 The worker takes only the newest target, so a slow rebase coalesces arrivals by itself. That is not enough: a 10 ms rebase
 keeps up with 100 late writes a second, at a full core.
 
+This section is the first rule. [One credit and one quiet interval](#one-credit-and-one-quiet-interval) replaced it.
+
 Each new entry earns 3 applies, and reusing 4 entries costs 1. A reorder deeper than 1,024 entries runs at once if it is the
 first in 5 s, or if half the credit covers it. Otherwise it waits until late entries have stopped for twice the stream's longest
 pause, or for at most 10 s (doubling to 40) plus 3 µs per entry. Reads and writes use the last published view meanwhile.
@@ -83,6 +85,62 @@ Two earlier rules failed the test in which the lighter side of a heal is rebased
 
 The bound of 3 holds for a stream. It cannot hold for arrivals that are over 5 s apart and must each become visible, or for
 reorders shallower than 1,024 entries; there, changed inputs keeps the count low.
+
+## One credit and one quiet interval
+
+That rule had an isolation interval, a follow-up interval, a quiet interval, a doubling limit and a size threshold, and devices over
+5 s apart each cost a reorder. Now:
+
+- Each published entry saves up 2 applies, to at most 524,288. A reorder that the savings cover runs at once, so an isolated one and
+  the second batch of a backlog need no timer, and the cap replaces the size threshold. Reusing 20 entries costs 1.
+- Otherwise it waits until late entries have paused for 1.5 times the stream's longest pause, and at most 32 such intervals, from 10 s to
+  3 minutes. A pause of 20 s ends a stream.
+- Two entries that are not published yet also pay for one apply. That bounds the wait of a view that replays checkpoints.
+
+No rule gives both 3 applies at every spacing and a bounded delay: 8,000 late writes change the inputs of a third of a 200,000-entry tail, so
+30 devices can afford about six reorders. The limit on the wait decides where the bound ends. Thirty devices 6 s apart on 4 busy cores, one run unless stated:
+
+| Longest wait | Applies per entry |
+| --- | --- |
+| 16 intervals, 60 s | 3.68 |
+| 16 intervals, 120 s | 3.00 |
+| 32 intervals, 180 s | 2.13, in each of five runs |
+
+The price is a view that shows no remote write for up to 3 minutes while such a stream lasts, to save about 0.1 s of CPU per arrival. A wait that
+grows with the stream's age would hold the bound at any spacing, and was rejected because it has no limit.
+
+Adding the two kinds of payment, instead of taking the greater, failed the test of a heal's lighter side: it spent everything before the
+reorder that ends the stream.
+
+## Publishing while behind
+
+A round applied every checkpoint of its target before it published, so a hub of low priority showed pauses of up to 91 s. A round now takes the published
+entries and the chain state 262,144 entries further, read from the history. Queueing the intermediate targets was rejected, since each keeps up to 64 MiB of
+batches alive. In a heal of 3 million on three hubs and 4 busy cores, one run each, `hub-00` served its first confirmation after 2.6 s instead of 15.5, and paused for
+1.9 s instead of 11.4. The heal itself took 16 s instead of 28, since the machine was less busy. The lighter sides' devices peaked at 199 MiB instead of 173.
+
+A lighter side must execute its own tail again for each publication, so it publishes once twice that many entries are confirmed. Publishing only the confirmed view
+would avoid that, but a node's `confirmed_length` would then depend on the view that a request selects.
+
+## What a local write waits for in a heal
+
+Timers with the thread's CPU time and run-queue delay, on the three devices of that first run (28 s, write p99 91 ms):
+
+| Waits of 5 ms or more | Count | Total, ms | Of which CPU; run queue |
+| --- | --- | --- | --- |
+| fsync | 282 | 4,098 | 12; 1,464 |
+| A peer's message on the core thread | 35 | 812 | 110; 560 |
+| Of those, decoding a block for a checkpoint's hash | 2 | 110 | 23; 89 |
+| A receipt | 2 | 23 | 0; 22 |
+| The view's write lock | 0 | | |
+
+**Both suspects were wrong at this size**: neither large segments nor the write lock showed. The disk and the cores, which all nodes share, did. The lock was still
+held while each local write of a round was looked up in the new order, which can order a segment, and a receipt could do that on a device's only network thread.
+Both have moved, with no gain measured. Decoding a block on the core thread remains, at about 12 ms each.
+
+**Wrong guess:** that one late write had become slower through mimalloc's purging. It causes about 200 page faults, and the kernel has about a tenth of the view thread's
+profile. The redo loop has 47%, and waits for memory: only a record's first slot was prefetched, and the others were 28% of `apply_records`. All are prefetched now.
+The shared machine's noise was larger than the gain.
 
 ## Spilling
 
