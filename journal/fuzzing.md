@@ -44,6 +44,17 @@ None found anything. `http` calls the router of a real node, so it also renders 
 | `replica` | 2, 40 minutes | 175,156 | 21,314 |
 | `storage` | 2, 40 minutes | 114,812 | 18,475 |
 
+At ce1c387, the twelve targets whose decoder had changed ran for 10 minutes each, six at a time on four shared cores.
+
+| Target | Executions | Target | Executions |
+| --- | --- | --- | --- |
+| `entry` | 95,540,183 | `csv` | 297,248 |
+| `invitation` | 31,163,733 | `bundle` | 63,157 |
+| `records` | 9,484,419 | `view_store` | 61,282 |
+| `page` | 3,181,716 | `replica` | 5,581 |
+| `transport` | 750,023 | `storage` | 1,962 |
+| `http` | 375,869 | `storage_frames` | Failed after about 40,000, and with that fix after about 200,000 |
+
 ## Bugs found
 
 Their inputs are in `fuzz/regressions`.
@@ -61,6 +72,11 @@ that is stored but staged, the node requests that one again, with backoff, and t
 **Two overflows behind valid checksums** (`storage_frames`). A WAL block's summary was trusted without comparing it with the
 block's directory, and a batch id of 2^64 - 1 overflowed the next id. Random damage cannot cause either. The first is now
 an error, and the second counts as a damaged frame.
+
+**Two more panics behind forged checksums** (`storage_frames`). A block's summary listed an anchor beyond the block, which made a log's
+anchored length exceed its held length. Such a block is now decoded instead. **The second is open:** a block takes the id of a batch that it
+does not replace, and `Graph::store_runs` asserts that the id is unused. `Tail::restore_batch` should return an error. Its input is
+`KxArCQIAPQM9` in Base64, and joins the regressions with the fix.
 
 ## What reading found and fuzzing could not
 

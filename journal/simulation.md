@@ -82,6 +82,8 @@ guard the bugs marked with an asterisk, and those under [Directed tests](#direct
 | 1000030722*, 1000034206, 1000035034 | Writes behind a cloned process never confirmed | The bug of 101363 again: a process sent no more of its log than it had synced itself. That fix lifted the limit when it saw the fork, which a snapshot jump can hide. The limit now exists only while an own write is unsynced. |
 | 31002929*, 31028262, 31045947 | **Old history lost after one damaged disk** | Hubs were demoted in turn, and each pruned on the report of one confirmer, whose file had damage that it had not read, or whose disk was then wiped. A majority must now report all history. A former hub links to only one of them, so each confirmer counts the reports and passes on the result. |
 | 1000033423*, 1000039162 | An endless storm of fork reports | New evidence was reported at once. Two runs displaced each other in a cycle of devices, and each wrote a record. These runs did not fail: they hung, and took 20 GB. Evidence now waits for the next report. |
+| 34028405*, 1000112157 | A burst of millions of status messages | After a majority was lost, nodes on a cycle counted their distance up to 12 along every path. Two such runs ended and passed after 1.3 and 3.4 million events, so only the new limit of a million events per run showed it. A link now announces at most 16 routes per 250 ms; the seven runs take 4,000 to 25,000 events. |
+| 34086250* | No confirmation for 33 s | A candidate's early promiser was cut off before it validated. A later promise does not count in that ballot, and the phase waited for two backed-off timeouts. A reply from outside the set now starts a new ballot after one timeout without backoff: 1.1 s instead of 48.6 s in the test in `kumo-confirm`. |
 | 388, 740 and others | Stalls around snapshots | Checkpoints withheld from a peer that had passed its snapshot; outcomes never refetched. |
 
 The simulator had no file truncation at first, and the fault check on real processes found a stall there. It has now.
@@ -153,11 +155,25 @@ member waits 30 s.
 | 8b14b3f to 12dc08a, as they changed | 6,000,000 | 88,500 | | 3: seeds 6400432, 6405837 and 6904648 |
 | 6247aba | 8,000,000 | over 31,000, then stopped | | 2: seeds 8023486 and 8031794 |
 | 9706556 | 10,000,000 | 125,000 | about 25 minutes on 10 to 16 cores, with `target-cpu=native` and thin LTO | 0 |
+| 2e535a6 to e31a5ba, as they changed | 20,000,000 | about 60,000 | | 2: seeds 21063729 and 21122127, which has the signs of 1000001207 |
+| 2630a2f to 5b16106, with forks | 1,000,000,000 | about 28,000 | | 5 like 1000001207, 3 like 1000030722, and 3 that hung like 1000033423 |
+| 7eb00fa | 30,000,000 | over 59,000, then stopped | | 1, the simulator's own: seed 30059258 |
+| 0829ee5 | 31,000,000 | over 45,000, then stopped | | 3, all like 31002929 |
+| 12a6b45 | 34,000,000 | 100,000 | 1,239 s, at a load average of 130 to 470 | 4: three like 34028405, and 34086250 |
+| 12a6b45, with forks | 1,000,100,000 | 20,000 | 971 s, at the same time | 4, all like 34028405 |
+| ce1c387 | 35,000,000 | 100,000 | 1,500 s, at a load average of 110 to 450 | 0 |
+| ce1c387, with forks | 1,000,200,000 | 10,000 | 1,386 s on 3 threads | 0 |
+| f8adcc0 | 37,000,000 | 48,000 | 424 s | 0 |
 
 The first 100,000 runs covered 29 simulated days, 4.4 million saved writes, 2.6 million checkpoints, 40 million checked views, 134,000
 crashes at an I/O call, 169,000 wipes and restores, 24,000 epoch changes and 6,300 forks.
 The stalled leader did not appear in them, so bugs of that rarity may remain. Seeds 6904648, 8023486 and 8031794 confirm it: their
 faulty code was already in 72fe16f, whose 100,000 seeds missed it.
+
+That clean run of 125,000 seeds was weak evidence. The next 300,000 or so found seven more bugs, all in code that it had run. Three
+first appeared in runs that start with a fork, and one needed the limit on events. The lost history of seed 31002929 came three times in 45,000
+seeds and never in the 59,000 before them, although the rule was the same. A run that hangs prints nothing: one batch ran for 25 minutes
+before that was noticed.
 
 In seed 4011259 the only confirmer rebooted without its last checkpoint in its history, and waited for a peer whose copy was damaged.
 It now counts its own accepted checkpoints.
