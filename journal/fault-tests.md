@@ -56,18 +56,31 @@ and 600 requests per second. Builds used the `fast` profile unless stated.
 | 4eb41ab, cd2dc28, ba80ffd, 0ba7d4e | Local seeds 401, 402, 411 (twice), 412, 422 and 431 to 433, 240 s, 3 to 7 hubs | about 190,000 | Seed 411 first failed a wrong new rule, and seed 422 found bug 5. |
 | acabd63 | Local seeds 441 and 442, 240 s, 5 and 3 hubs | about 200,000 | Seed 441 failed to converge: see [the observations](#observations-that-are-not-violations). |
 | acabd63 | 27 machines, one round, 510 s | 1,132,450 | No violation. A bug in the schedule kept a hub's and a camp's disks full for 4 minutes, through a power loss; they recovered. |
-| 7eb00fa, 0829ee5 | 27 machines, stopped after 8 and 5 minutes for newer commits | | Not checked. |
+| 7eb00fa, 0829ee5, 11c184e, 12a6b45 | 27 machines, stopped after 8, 5, 0 and 17 minutes for newer commits | | Not checked. |
+| ce1c387 | 27 machines, 15 hubs, 330 devices, 1,970 s, release build | 4,491,822 | No violation. The first and the last fault began 1,886 s apart, and the last ended 38 s later. |
 
 The first two runs on 27 machines used one scripted schedule of about 10 minutes, three times in the long run, with other hubs as the
 leader and as the replaced one. Its declared intervals were the scheduled times plus 3 s, compared with the actual ones.
 One of its three kills of the leader found no leader, and is not counted. The later ones used a schedule of 9 minutes that also
 corrupts files, and took the end of a restart from the time at which its step ran.
 
+The run on ce1c387 had four rounds of 8 minutes with no gap, and a checker built from 9d43839, whose rules are those of ce1c387.
+The schedule itself failed three times. The declarations were corrected from the steps' results before the record was checked:
+
+- The first replaced hub was started 5 minutes late, so it missed its restore and was absent for most of the second round. It had
+  been demoted, so the other 14 elected a leader after the power loss of everything.
+- An index error in the fourth round skipped its backup, restore, clock jump and full disk, and left one hub down for 2 minutes.
+- One of the power losses aimed at the leader hit a hub that had just lost that role. It counts as that of another hub.
+
+Of its 24 pauses of confirmation above 4 s, one was a failover of 5 s. The others had no connected majority of confirmers, or were
+the wait after a reboot. Each of the 8 on a side with 8 hubs had a demoted or absent hub among them.
+
 A seed fixes the draws but not thread timing, so a passing rerun is weak evidence for a fix.
 
 ## Bugs found
 
-None lost an acknowledged write or changed a confirmed answer. No limit, timing or workload of the check was changed.
+None lost an acknowledged write or changed a confirmed answer. No limit, timing or workload of the check was changed to make a run pass,
+except the two rules on own receipts that are described here.
 
 | | Symptom | Cause | Fix |
 | --- | --- | --- | --- |
