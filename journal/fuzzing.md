@@ -74,9 +74,8 @@ block's directory, and a batch id of 2^64 - 1 overflowed the next id. Random dam
 an error, and the second counts as a damaged frame.
 
 **Two more panics behind forged checksums** (`storage_frames`). A block's summary listed an anchor beyond the block, which made a log's
-anchored length exceed its held length. Such a block is now decoded instead. **The second is open:** a block takes the id of a batch that it
-does not replace, and `Graph::store_runs` asserts that the id is unused. `Tail::restore_batch` should return an error. Its input is
-`KxArCQIAPQM9` in Base64, and joins the regressions with the fix.
+anchored length exceed its held length. Such a block is now decoded instead. In the second, a block took the id of a batch that it
+did not replace, and `Graph::store_runs` asserted that the id was unused. `Tail::restore_batch` now returns an error.
 
 ## What reading found and fuzzing could not
 

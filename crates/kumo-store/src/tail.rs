@@ -214,16 +214,19 @@ impl Tail {
             (run.start..run.end).contains(&stored_length)
         };
         let is_used = directory.iter().any(is_new) && !wal.is_replaced(stored.id);
+        let id = BatchId(stored.id - u64::from(is_used && block.is_some()));
+        if is_used && self.graph.has_batch(id) {
+            return Err(kumo_log::DecodeError::Invalid("id of a WAL batch").into());
+        }
         if let (true, Some(block)) = (is_used, &block) {
             let summary: BlockSummary = codec::decode("block summary", &block.summary)?;
             if !summary.runs().iter().map(|(run, _)| run).eq(&directory) {
                 return Err(kumo_log::DecodeError::Invalid("block summary").into());
             }
             let loader = self.create_loader(Arc::clone(stored));
-            (self.graph).restore_block(BatchId(stored.id - 1), &summary, loader)?;
+            self.graph.restore_block(id, &summary, loader)?;
         } else if is_used {
-            self.graph
-                .insert(Batch::decode(bytes)?, BatchId(stored.id))?;
+            self.graph.insert(Batch::decode(bytes)?, id)?;
         }
         for run in directory {
             if self.is_after_gap(&run.log, run.start) {

@@ -69,7 +69,7 @@ impl Graph {
         content: BatchContent,
         runs: &[(RunInfo, u32)],
     ) -> Result<Insertion, LoadError> {
-        assert!(!self.batches.contains_key(&id), "{id:?} is in use");
+        assert!(!self.has_batch(id), "{id:?} is in use");
         let entry_count = runs.iter().map(|(run, _)| run.end - run.start).sum();
         let batch = StoredBatch::new(id, entry_count, content);
         let mut insertion = Insertion::default();

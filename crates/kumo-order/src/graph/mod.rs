@@ -181,6 +181,11 @@ impl Graph {
         self.memory_bytes
     }
 
+    /// Whether `id` is in use, so that no other batch may take it.
+    pub fn has_batch(&self, id: BatchId) -> bool {
+        self.batches.contains_key(&id)
+    }
+
     /// The batches and blocks that have ceased to have an unconfirmed run since the last call.
     pub fn take_released_batches(&mut self) -> Vec<BatchId> {
         std::mem::take(&mut self.released_batch_ids)
