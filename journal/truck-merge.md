@@ -139,6 +139,29 @@ function above 650. Timed as above, alone:
 | Varints of valid entries read as one word; prefetches per 12 entries instead of per slot; no per-entry buffers in the ordering | 301 to 282 | |
 | Steps of 50,000 entries instead of 100,000 (the limit is now 65,536) | 328 to 319 | 46 to 35 |
 
+## The fleet's `lan` merge got slower
+
+The changes above, and those to syncing, pacing and snapshot jumps, were each timed on a smaller case. **Their sum was first run at full size
+after all were merged, and it is worse.** Each row is another idle guest, so the rows were not alternated, and guests differ by a third in CPU time.
+
+| Commit | Until every peer has merged, s | The fleet's p99, s | A device's view thread, s | A truck device's, s | Write p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `6247aba`, before | 18.0, 16.0, 17.4 | 16.8, 14.7, 16.2 | 0.38, 0.33, 0.35 | | 12.8, 10.7, 6.8 |
+| `0829ee5` | 45.7, 25.9, 27.7 | 20.5, 15.4, 14.9 | 0.45, 0.35, 0.32 | 0.78, 0.67, 0.65 | 12.8, 6.1, 9.0 |
+| `ce1c387` | 29.8 | 22.6 | 0.48 | 0.81 | 5.0 |
+| `f8adcc0`: no flush or compaction right after a jump | 44.7, 29.4 | 23.0, 17.2 | 0.48, 0.38 | 0.76, 0.70 | 12.0, 7.5 |
+
+The view's gains in the component benchmark do not show here. The last truck device now ends 7 to 25 s after the fleet, not 1 s. With 600 devices on 16
+cores that lag did not appear, but the thread states showed what follows the merge: the fleet's flush writes 1.5 GB/s for more than 12 s, and
+nearly every view thread sits in `fsync`. A truck device needs twice the CPU time of the others, so it is the one still merging when that begins.
+
+**Wrong guess:** that the flush and compaction right after a jump were the syncs that it waits for. Removing them changed nothing. Not yet tested: the
+install's own commit, a flush while a partial round's reorder is deferred, the flush that now runs before the next batch, and the deferred syncs of the
+setup's history. Confirmation before the merge also slowed, from 0.2 s at p99 in two of three runs to 2 to 15 s, which points at the last of these.
+
+The small merge against `baseline`, alternately, on `ce1c387`: every peer has merged after 0.69, 0.67 and 0.64 s, against 1.40, 1.29 and 1.20. For the
+device that stayed, 0.52, 0.57 and 0.47 s against 0.88, 0.62 and 0.56, which overlap.
+
 ## Tried without gain
 
 | Attempt | Result |
