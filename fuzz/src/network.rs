@@ -178,7 +178,15 @@ impl Network {
             };
             if is_reachable {
                 let peer = get_keypair(remote).public_key();
-                self.handle_input(local, Input::LinkUp { link, peer, kind });
+                self.handle_input(
+                    local,
+                    Input::LinkUp {
+                        link,
+                        peer,
+                        kind,
+                        protocol_version: kumo_sync::replication::LINK_PROTOCOL_VERSION,
+                    },
+                );
             }
         }
     }

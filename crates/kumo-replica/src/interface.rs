@@ -44,6 +44,8 @@ pub enum Input {
         peer: PublicKey,
         /// Its role in the topology.
         kind: LinkKind,
+        /// The newest link protocol version that both ends support.
+        protocol_version: u8,
     },
     /// A link closed.
     LinkDown {

@@ -18,9 +18,16 @@ const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
 
 impl Replica {
-    pub(crate) fn add_link(&mut self, link: LinkId, key: PublicKey, kind: LinkKind) {
+    pub(crate) fn add_link(
+        &mut self,
+        link: LinkId,
+        key: PublicKey,
+        kind: LinkKind,
+        protocol_version: u8,
+    ) {
         let access = self.member_updates.get_access(self.storage.chain(), &key);
-        self.peers.insert(self.now(), link, key, kind, access);
+        self.peers
+            .insert(self.now(), link, key, kind, access, protocol_version);
         if kind == LinkKind::Upstream && self.is_confirmer_key(&key) {
             self.exchange.add_uplink(link);
         }

@@ -142,7 +142,12 @@ impl Replica {
         self.time = time;
         self.deadline = time.monotonic;
         match input {
-            Input::LinkUp { link, peer, kind } => self.add_link(link, peer, kind),
+            Input::LinkUp {
+                link,
+                peer,
+                kind,
+                protocol_version,
+            } => self.add_link(link, peer, kind, protocol_version),
             Input::LinkDown { link } => self.remove_link(link),
             Input::Message { link, bytes } => self.handle_message(link, &bytes),
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),

@@ -31,7 +31,7 @@ use crate::{
     gossip::Gossip,
     handle::Statistics,
     resume::PartialMessage,
-    tls::Session,
+    tls::{LINK_PROTOCOL, Session},
 };
 
 /// The heartbeat interval within a site and between hubs.
@@ -81,6 +81,7 @@ pub(crate) enum Input {
 struct Link {
     commands: mpsc::UnboundedSender<Command>,
     peer: PublicKey,
+    protocol_version: u8,
     is_outbound: bool,
     remote_address: SocketAddr,
     round_trip_micros: Arc<AtomicU64>,
@@ -336,6 +337,7 @@ impl Engine {
         let state = Link {
             commands,
             peer,
+            protocol_version: session.find_version(LINK_PROTOCOL).unwrap_or(1),
             is_outbound,
             remote_address: session.socket().remote_address,
             round_trip_micros: Arc::default(),
@@ -471,7 +473,16 @@ impl Engine {
                 tracing::debug!(link = link.0, ?peer, ?kind, "link up");
                 self.set_kind(link, kind);
                 self.offer_partial_messages(link);
-                (self.on_event)(Event::LinkUp { link, peer, kind });
+                let protocol_version = self
+                    .links
+                    .get(&link)
+                    .map_or(1, |state| state.protocol_version);
+                (self.on_event)(Event::LinkUp {
+                    link,
+                    peer,
+                    kind,
+                    protocol_version,
+                });
             }
             Action::LinkKindChanged(link, kind) => {
                 tracing::debug!(link = link.0, ?kind, "link kind changed");

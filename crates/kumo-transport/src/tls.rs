@@ -47,10 +47,10 @@ pub(crate) struct Tls {
     acceptor: TlsAcceptor,
 }
 
-/// The name and version of the protocol of links.
-pub(crate) const LINK_PROTOCOL: &str = "kumo/1";
+/// The names of the versions of the protocol of links, newest first.
+pub(crate) const LINK_PROTOCOL: &[&str] = &["kumo/2", "kumo/1"];
 /// The name and version of the protocol that redeems an invitation.
-pub(crate) const ENROLMENT_PROTOCOL: &str = "kumo-enrol/1";
+pub(crate) const ENROLMENT_PROTOCOL: &[&str] = &["kumo-enrol/1"];
 
 /// Names a database in cleartext, without revealing its id.
 pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
@@ -59,14 +59,16 @@ pub(crate) fn compute_database_tag(database: &DatabaseId) -> String {
 
 impl Tls {
     /// Creates handshakes that authenticate as `keypair` and agree on one of `protocols`. Outgoing
-    /// connections offer only the first.
+    /// connections offer only the versions of the first.
     ///
     /// The ALPN names include the tag of `database`, so a peer of another database or version is
     /// refused before it learns this node's key. A client that offers no name is refused after the
     /// handshake.
-    pub fn new(keypair: &Keypair, database: &DatabaseId, protocols: &[&str]) -> Self {
+    pub fn new(keypair: &Keypair, database: &DatabaseId, protocols: &[&[&str]]) -> Self {
         let tag = compute_database_tag(database);
+        let offered_count = protocols.first().map_or(0, |versions| versions.len());
         let protocols: Vec<_> = protocols
+            .concat()
             .iter()
             .map(|name| format!("{name}/{tag}").into_bytes())
             .collect();
@@ -94,7 +96,7 @@ impl Tls {
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
                 key.clone(),
             )));
-        client.alpn_protocols = protocols.iter().take(1).cloned().collect();
+        client.alpn_protocols = protocols[..offered_count].to_vec();
         client.resumption = Resumption::disabled();
 
         let mut server = ServerConfig::builder_with_details(provider, Arc::new(FixedTime))
@@ -136,8 +138,17 @@ impl Session {
     }
 
     pub fn is_enrolment(&self) -> bool {
-        let protocol = self.stream.get_ref().1.alpn_protocol();
-        protocol.is_some_and(|name| name.starts_with(ENROLMENT_PROTOCOL.as_bytes()))
+        self.find_version(ENROLMENT_PROTOCOL).is_some()
+    }
+
+    /// The negotiated version of `protocol`, or `None` if another protocol was negotiated.
+    pub fn find_version(&self, protocol: &[&str]) -> Option<u8> {
+        let negotiated = self.stream.get_ref().1.alpn_protocol()?;
+        let mut versions = protocol.iter().rev().zip(1..);
+        versions.find_map(|(name, version)| {
+            let suffix = negotiated.strip_prefix(name.as_bytes())?;
+            suffix.starts_with(b"/").then_some(version)
+        })
     }
 
     pub fn socket(&self) -> &Socket {

@@ -29,7 +29,7 @@ pub(super) struct Core {
     pub bulk_queues: BulkQueues,
     /// This node's key, if another process on this machine runs with the same one.
     pub duplicate_key: Option<PublicKey>,
-    pub peers: HashMap<LinkId, PublicKey>,
+    pub peers: HashMap<LinkId, (PublicKey, u8)>,
     pub reply_senders: HashMap<u64, ReplySender>,
     pub request_count: u64,
 }
@@ -136,13 +136,28 @@ impl Core {
 
     fn handle_peer_event(&mut self, event: Event) {
         match event {
-            Event::LinkUp { link, peer, kind } => {
-                self.peers.insert(link, peer);
-                self.handle_input(Input::LinkUp { link, peer, kind });
+            Event::LinkUp {
+                link,
+                peer,
+                kind,
+                protocol_version,
+            } => {
+                self.peers.insert(link, (peer, protocol_version));
+                self.handle_input(Input::LinkUp {
+                    link,
+                    peer,
+                    kind,
+                    protocol_version,
+                });
             }
             Event::LinkKindChanged { link, kind } => {
-                if let Some(&peer) = self.peers.get(&link) {
-                    self.handle_input(Input::LinkUp { link, peer, kind });
+                if let Some(&(peer, protocol_version)) = self.peers.get(&link) {
+                    self.handle_input(Input::LinkUp {
+                        link,
+                        peer,
+                        kind,
+                        protocol_version,
+                    });
                 }
             }
             Event::LinkDown { link } => {

@@ -14,6 +14,8 @@ use crate::{snapshot::SnapshotMessage, topology::Lane};
 
 /// The first byte of every encoded message.
 pub const PROTOCOL_VERSION: u8 = 1;
+/// The newest link protocol version. Version 1 has the messages up to `CompactCheckpoints`.
+pub const LINK_PROTOCOL_VERSION: u8 = 2;
 
 /// A message between two replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

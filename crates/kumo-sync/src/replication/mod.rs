@@ -17,7 +17,8 @@ mod tests;
 
 pub use entries::{EntryExchange, LocalLogs};
 pub use message::{
-    CheckpointItem, Envelope, LogRange, Message, PROTOCOL_VERSION, Probe, ProbeReply, Status,
+    CheckpointItem, Envelope, LINK_PROTOCOL_VERSION, LogRange, Message, PROTOCOL_VERSION, Probe,
+    ProbeReply, Status,
 };
 pub use peers::{Access, Peer, Peers, Transmit};
 pub use probes::ProbeRouter;

@@ -53,6 +53,8 @@ pub struct Peer {
     pub kind: LinkKind,
     /// What the peer may do.
     pub access: Access,
+    /// The negotiated link protocol version. The peer cannot decode messages of a later one.
+    pub protocol_version: u8,
     /// Its last report.
     pub status: Option<Status>,
     /// When the link opened.
@@ -146,11 +148,13 @@ impl Peers {
         key: PublicKey,
         kind: LinkKind,
         access: Access,
+        protocol_version: u8,
     ) {
         let peer = self.peers.entry(link).or_insert(Peer {
             key,
             kind,
             access,
+            protocol_version,
             status: None,
             opened_at: now,
             reported_count: 0,
@@ -408,6 +412,7 @@ mod tests {
                 PublicKey([0; 32]),
                 kind,
                 Access::Member,
+                crate::replication::LINK_PROTOCOL_VERSION,
             );
         }
         let mut count_reports = |now, quorum_distance| {

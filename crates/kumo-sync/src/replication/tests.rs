@@ -108,9 +108,14 @@ impl Network {
                 (parent, child, LinkKind::Downstream),
             ] {
                 let (link, key) = (LinkId(peer as u64), PublicKey([peer as u8; 32]));
-                nodes[node]
-                    .peers
-                    .insert(Duration::ZERO, link, key, kind, Access::Member);
+                nodes[node].peers.insert(
+                    Duration::ZERO,
+                    link,
+                    key,
+                    kind,
+                    Access::Member,
+                    super::LINK_PROTOCOL_VERSION,
+                );
             }
         }
         Self {
@@ -200,7 +205,14 @@ fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_car
     truck.logs.0.extend([(LOG, 1000), (other_log, 1000)]);
     let mut connect = |link: LinkId, request: Option<LogRange>| {
         let (key, kind) = (PublicKey([0; 32]), LinkKind::Upstream);
-        (truck.peers).insert(Duration::ZERO, link, key, kind, Access::Member);
+        (truck.peers).insert(
+            Duration::ZERO,
+            link,
+            key,
+            kind,
+            Access::Member,
+            super::LINK_PROTOCOL_VERSION,
+        );
         truck.exchange.add_uplink(link);
         (truck.exchange).advance(Duration::ZERO, &mut truck.peers, &mut truck.logs);
         (truck.exchange).handle_want(link, 1, Vec::from_iter(request), &truck.logs);
@@ -309,7 +321,14 @@ fn a_confirmer_announces_unanchored_entries_when_a_downward_link_joins_the_mesh(
     for (node, peer) in [(0, 1), (1, 0)] {
         let (link, key) = (LinkId(peer.into()), PublicKey([peer; 32]));
         let peers = &mut network.nodes[node].peers;
-        peers.insert(network.now, link, key, LinkKind::Mesh, Access::Member);
+        peers.insert(
+            network.now,
+            link,
+            key,
+            LinkKind::Mesh,
+            Access::Member,
+            super::LINK_PROTOCOL_VERSION,
+        );
     }
     network.run_until_idle();
     assert_eq!(network.get_lengths(), [5, 5]);
@@ -328,6 +347,7 @@ fn a_confirmer_fetches_a_long_tail_from_the_mesh_and_from_a_camp_only_if_none_of
             key,
             LinkKind::Mesh,
             Access::Member,
+            super::LINK_PROTOCOL_VERSION,
         );
         for (link, length) in [(LinkId(1), 1 << 20), (LinkId(2), mesh_length)] {
             let (log, indexes) = (LOG, 0..length);

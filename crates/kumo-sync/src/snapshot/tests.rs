@@ -43,6 +43,7 @@ fn add_peer(peers: &mut Peers, link: LinkId, kind: LinkKind, checkpoints: std::o
         PublicKey([link.0 as u8; 32]),
         kind,
         Access::Member,
+        crate::replication::LINK_PROTOCOL_VERSION,
     );
     let status = Status {
         first_checkpoint_index: checkpoints.start,

@@ -105,7 +105,9 @@ impl Node {
 
     pub async fn wait_for_link(&mut self) -> (LinkId, PublicKey, LinkKind) {
         self.wait_for(|event| match event {
-            Event::LinkUp { link, peer, kind } => Some((link, peer, kind)),
+            Event::LinkUp {
+                link, peer, kind, ..
+            } => Some((link, peer, kind)),
             _ => None,
         })
         .await
