@@ -14,6 +14,7 @@ use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
+use super::search::search_list;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -23,6 +24,8 @@ pub struct StockFilter {
     site: Option<String>,
     /// Only this item.
     item: Option<String>,
+    /// Only rows whose item, lot, handoff name or holder contain all these words, in any case.
+    search: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -33,6 +36,8 @@ pub struct TaskFilter {
     site: Option<String>,
     /// Only tasks that the member with this name owns.
     owner: Option<String>,
+    /// Only tasks whose title or owner contain all these words, in any case.
+    search: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -83,14 +88,17 @@ pub async fn list_stock(
     State(state): State<ApiState>,
     parameters: Parameters<StockFilter>,
 ) -> ApiResult {
-    let is_scan = parameters.route.site.is_none() && parameters.route.item.is_some();
+    let filter = &parameters.route;
+    let is_scan = filter.search.is_some() || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        query::list_stock(
-            rows,
-            get_filter(&filter.site),
-            get_filter(&filter.item),
-            request,
-        )
+        search_list(filter.search.as_deref(), request, |request| {
+            query::list_stock(
+                rows,
+                get_filter(&filter.site),
+                get_filter(&filter.item),
+                request,
+            )
+        })
     })
     .await
 }
@@ -113,12 +121,14 @@ pub async fn list_losses(
     parameters: Parameters<StockFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        query::list_losses(
-            rows,
-            get_filter(&filter.site),
-            get_filter(&filter.item),
-            request,
-        )
+        search_list(filter.search.as_deref(), request, |request| {
+            query::list_losses(
+                rows,
+                get_filter(&filter.site),
+                get_filter(&filter.item),
+                request,
+            )
+        })
     })
     .await
 }
@@ -130,14 +140,17 @@ pub async fn list_tasks(
     State(state): State<ApiState>,
     parameters: Parameters<TaskFilter>,
 ) -> ApiResult {
-    let is_scan = parameters.route.site.is_some() || parameters.route.owner.is_some();
+    let filter = &parameters.route;
+    let is_scan = filter.site.is_some() || filter.owner.is_some() || filter.search.is_some();
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        query::list_tasks(
-            rows,
-            get_filter(&filter.site),
-            get_filter(&filter.owner),
-            request,
-        )
+        search_list(filter.search.as_deref(), request, |request| {
+            query::list_tasks(
+                rows,
+                get_filter(&filter.site),
+                get_filter(&filter.owner),
+                request,
+            )
+        })
     })
     .await
 }
@@ -150,12 +163,14 @@ pub async fn list_handoffs(
     parameters: Parameters<StockFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        query::filter_handoffs(
-            rows,
-            get_filter(&filter.site),
-            get_filter(&filter.item),
-            request,
-        )
+        search_list(filter.search.as_deref(), request, |request| {
+            query::filter_handoffs(
+                rows,
+                get_filter(&filter.site),
+                get_filter(&filter.item),
+                request,
+            )
+        })
     })
     .await
 }
@@ -168,12 +183,14 @@ pub async fn list_reservations(
     parameters: Parameters<StockFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        query::filter_reservations(
-            rows,
-            get_filter(&filter.site),
-            get_filter(&filter.item),
-            request,
-        )
+        search_list(filter.search.as_deref(), request, |request| {
+            query::filter_reservations(
+                rows,
+                get_filter(&filter.site),
+                get_filter(&filter.item),
+                request,
+            )
+        })
     })
     .await
 }

@@ -19,6 +19,7 @@ mod openapi;
 mod operations;
 mod read;
 mod request;
+mod search;
 pub mod status;
 
 use std::ops::Deref;

@@ -12,6 +12,7 @@ mod operations;
 mod reads;
 mod recipes;
 mod replication;
+mod search;
 mod snapshots;
 mod stolen_key;
 mod support;
