@@ -65,6 +65,7 @@ fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
         name: (selector % 3).to_string(),
         is_admin: selector % 3 == 2,
         is_revoked: false,
+        rules_version: Ledger.rules_version(),
     };
     (
         writer,

@@ -148,6 +148,12 @@ impl ChainState {
         &self.membership
     }
 
+    /// The version of the rules for the entries that follow the last checkpoint.
+    pub fn rules_version(&self) -> u32 {
+        self.membership()
+            .get_rules_version_at(self.checkpoint_count())
+    }
+
     /// Each log that has a confirmed entry or is closed.
     pub fn logs(&self) -> &OrdMap<LogId, LogState> {
         &self.logs

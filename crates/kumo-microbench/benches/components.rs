@@ -104,6 +104,7 @@ fn benchmark_ledger(criterion: &mut Criterion) {
         name: "admin".into(),
         is_admin: true,
         is_revoked: false,
+        rules_version: Ledger.rules_version(),
     };
     let context = Context {
         id: EntryId {

@@ -82,7 +82,18 @@ pub struct Context<'a> {
     pub writer: &'a Writer,
 }
 
-/// The member that wrote an entry, with its roles at the entry's position in the order.
+impl Context<'_> {
+    /// The version of the rules that is in force at the entry's position. An entry that was written
+    /// before the version was raised can be ordered after that, so each version must accept the
+    /// operations of the earlier ones.
+    #[inline]
+    pub fn rules_version(&self) -> u32 {
+        self.writer.rules_version
+    }
+}
+
+/// The member that wrote an entry, with what the membership says at the entry's position in the order.
+/// The engine executes an unconfirmed entry again when any of it changes.
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Writer {
     /// The member's key.
@@ -93,6 +104,8 @@ pub struct Writer {
     pub is_admin: bool,
     /// Whether the member has lost the writer role. The engine rejects its operations by itself.
     pub is_revoked: bool,
+    /// The version of the rules that its entry is executed with.
+    pub rules_version: u32,
 }
 
 impl Writer {
@@ -105,6 +118,7 @@ impl Writer {
             name: member.map_or_else(String::new, |member| member.name.clone()),
             is_admin: roles.contains(Role::Admin),
             is_revoked: !roles.contains(Role::Writer),
+            rules_version: membership.get_rules_version_at(checkpoint_count),
         }
     }
 }

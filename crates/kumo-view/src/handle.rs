@@ -140,10 +140,7 @@ impl Shared {
 
     /// Whether the application implements the rules for entries that follow `chain`.
     pub fn is_supported(&self, chain: &ChainState) -> bool {
-        let version = chain
-            .membership()
-            .get_rules_version_at(chain.checkpoint_count());
-        version <= self.application.rules_version()
+        chain.rules_version() <= self.application.rules_version()
     }
 
     /// Makes the worker rebuild the view if `result`, read from `published`, says that a store is corrupt.

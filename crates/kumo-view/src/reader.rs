@@ -131,6 +131,11 @@ impl ViewReader {
         self.published.chain()
     }
 
+    /// The version of the rules that is in force at the end of the view.
+    pub fn rules_version(&self) -> u32 {
+        self.chain().rules_version()
+    }
+
     /// The number of entries of `log` in this view.
     pub fn get_log_length(&self, log: &LogId) -> u64 {
         match self.kind {

@@ -7,7 +7,7 @@ use anyhow::{Context as _, bail, ensure};
 use kumo_ledger::Ledger;
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Context, Reason, Writer};
+use kumo_view::{Application, Context, Reason, Writer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -159,6 +159,7 @@ impl HistoryChecker {
             key: PublicKey([0; 32]),
             is_admin: writer == "hub-00",
             is_revoked: false,
+            rules_version: Ledger.rules_version(),
             name: writer,
         };
         let context = Context {

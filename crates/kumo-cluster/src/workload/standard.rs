@@ -265,7 +265,7 @@ impl Workload for StandardWorkload {
 mod tests {
     use kumo_ledger::{Ledger, parse_operation};
     use kumo_log::{EntryId, LogId, PublicKey};
-    use kumo_view::{Context, Writer, reference::Replay};
+    use kumo_view::{Application, Context, Writer, reference::Replay};
     use serde_json::Value;
 
     use super::*;
@@ -332,6 +332,7 @@ mod tests {
                 name,
                 is_admin: false,
                 is_revoked: false,
+                rules_version: Ledger.rules_version(),
             };
             let context = Context {
                 id: EntryId {

@@ -4,7 +4,7 @@ use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Context, Writer};
+use kumo_view::{Application, Context, Writer};
 use serde_json::{Value, json};
 
 pub const ALL: PageRequest<'static> = PageRequest {
@@ -67,6 +67,7 @@ impl View {
                 name: writer.to_owned(),
                 is_admin: writer == "admin",
                 is_revoked: writer == "revoked",
+                rules_version: Ledger.rules_version(),
             },
             bytes: parse_operation(operation.to_string().as_bytes()).unwrap(),
         };

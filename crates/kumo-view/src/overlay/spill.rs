@@ -21,7 +21,7 @@ use crate::{
     rows::{Layer, METADATA_KEY, RowStack, SEGMENT_PREFIX, encode_overlay_value},
 };
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const SEGMENT_DIRECTORY: &str = "overlay-segments";
 
 /// The views before and after one segment.
@@ -117,12 +117,12 @@ impl Spill {
             self.has_stale_data = !self.list_files()?.is_empty();
             return Ok(None);
         };
-        let (version, segments, inputs): (u8, VecDeque<SegmentBounds>, _) =
+        if metadata.first() != Some(&FORMAT_VERSION) {
+            return Ok(None);
+        }
+        let (_, segments, inputs): (u8, VecDeque<SegmentBounds>, _) =
             codec::decode("overlay metadata", &metadata)?;
-        let Some(first) = segments
-            .front()
-            .filter(|_| version == FORMAT_VERSION && is_valid(&inputs))
-        else {
+        let Some(first) = segments.front().filter(|_| is_valid(&inputs)) else {
             return Ok(None);
         };
         let (start, mut outcomes) = (first.start.length, Vec::new());

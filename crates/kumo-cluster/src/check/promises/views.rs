@@ -7,7 +7,7 @@ use kumo_ledger::Ledger;
 use kumo_ledger::query::{self, PageRequest};
 use kumo_log::PublicKey;
 use kumo_view::reference::Replay;
-use kumo_view::{Context, Reason, Writer};
+use kumo_view::{Application, Context, Reason, Writer};
 use serde_json::{Value, json};
 
 use super::{Index, Promise, Report, order};
@@ -62,6 +62,7 @@ impl Model {
             name: entry.writer.clone(),
             is_admin: self.has_role(&entry.writer, "admin"),
             is_revoked: !self.has_role(&entry.writer, "writer"),
+            rules_version: Ledger.rules_version(),
         };
         let outcome = self.replay.apply_operation(
             &Context {
