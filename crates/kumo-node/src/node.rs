@@ -1,12 +1,13 @@
 //! The handle of a running node.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kumo_chain::Change;
-use kumo_log::{DatabaseId, EntryId, Keypair, PublicKey};
+use kumo_log::{DatabaseId, EntryId, Keypair, LogId, PublicKey};
 use kumo_replica::{Idempotency, Reply, Request, RequestError, Status};
 use kumo_store::HistoryReader;
 use kumo_transport::{EnrolmentRequest, Transport};
@@ -187,6 +188,12 @@ impl Node {
             .save_entries(Request::ChangeMembership(changes))
             .await?
             .first)
+    }
+
+    /// Saves a waiver of `logs`. The checkpoint that confirms it also confirms the entries that wait for
+    /// lost entries of those logs.
+    pub async fn waive_logs(&self, logs: BTreeSet<LogId>) -> Result<EntryId, NodeError> {
+        Ok(self.save_entries(Request::WaiveLogs(logs)).await?.first)
     }
 
     /// Returns the state of replication and confirmation.

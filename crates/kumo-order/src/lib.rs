@@ -21,6 +21,7 @@ mod stored_batch;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod waiver;
 mod window;
 
 pub use graph::{
@@ -32,3 +33,4 @@ pub use segment::{EntryLocation, SliceError, order_checkpoint, order_segment, ve
 pub use snapshot::TailSnapshot;
 pub use stored_batch::{BatchId, BatchLoader, LoadError};
 pub use tail::{OrderMark, OrderReader, OrderTracker, OrderedEntries, OrderedId, TailOrder};
+pub use waiver::{build_waiver_heads, iter_waived_logs};

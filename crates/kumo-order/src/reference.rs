@@ -3,7 +3,10 @@
 //! It shares no code with the incremental implementation, and derives every causal past from heads.
 //! Its cost is about the number of entries times the number of logs.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use kumo_log::{EntryId, Head, LogId};
 
@@ -17,7 +20,8 @@ pub struct Entry {
     pub id: EntryId,
     /// Its timestamp.
     pub timestamp_ms: i64,
-    /// Its heads. A head past the given entries of its log refers to a closed log.
+    /// Its heads. A head past the given entries of its log refers to a closed or a waived log. A head
+    /// of length 0 waives its log: a confirmed cut may then lack a dependency in that log.
     pub heads: Vec<Head>,
     /// Its weight, if it is an anchor whose writer is a confirmer in the newest checkpoint.
     pub anchor_weight: Option<u64>,
@@ -27,8 +31,13 @@ pub struct Entry {
 ///
 /// `confirmed_cuts` are the cuts of every checkpoint, each with at least the logs that grew.
 pub fn compute_order(entries: &[Entry], confirmed_cuts: &[Lengths]) -> Vec<EntryId> {
+    let heads = entries.iter().flat_map(|entry| &entry.heads);
     let mut model = Model {
         entries: entries.iter().map(|entry| (entry.id, entry)).collect(),
+        waived_logs: heads
+            .filter(|head| head.length == 0)
+            .map(|head| head.log)
+            .collect(),
         held: Lengths::new(),
         emitted: Lengths::new(),
         order: Vec::new(),
@@ -47,6 +56,7 @@ pub fn compute_order(entries: &[Entry], confirmed_cuts: &[Lengths]) -> Vec<Entry
 
 struct Model<'a> {
     entries: BTreeMap<EntryId, &'a Entry>,
+    waived_logs: BTreeSet<LogId>,
     held: Lengths,
     emitted: Lengths,
     order: Vec<EntryId>,
@@ -60,7 +70,12 @@ impl Model<'_> {
     /// Among the entries of `cut` whose dependencies are emitted, repeatedly emits the smallest.
     fn emit_segment(&mut self, cut: &Lengths) {
         let is_emitted = |emitted: &Lengths, head: &Head| {
-            head.length.min(get_length(&self.held, head.log)) <= get_length(emitted, head.log)
+            let limits = if self.waived_logs.contains(&head.log) {
+                cut
+            } else {
+                &self.held
+            };
+            head.length.min(get_length(limits, head.log)) <= get_length(emitted, head.log)
         };
         while let Some(entry) = (cut.iter())
             .filter_map(|(&log, &length)| {

@@ -1,11 +1,14 @@
 //! Orders and verifies self-contained slices, such as the pack of a checkpoint.
 
-use std::convert::Infallible;
+use std::{collections::BTreeSet, convert::Infallible};
 
 use kumo_chain::{ChainState, Checkpoint, Effect, LogUpdate};
 use kumo_log::{EntryId, Head, LogHeader, LogId, Slice, extend_chain};
 
-use crate::merge::{EntrySource, LogRange, Merger};
+use crate::{
+    merge::{EntrySource, LogRange, Merger},
+    waiver::collect_waived_logs,
+};
 
 /// Locates an entry in a list of slices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -120,7 +123,14 @@ pub(crate) fn verify_cuts_and_effects(
     checkpoint: &Checkpoint,
     slices: &[Slice],
 ) -> Result<(), SliceError> {
-    let order = emit_cuts(checkpoint, slices, Some(base));
+    let mut order = emit_cuts(checkpoint, slices, Some((base, &BTreeSet::new())));
+    // Finding waivers parses every entry, and nearly every checkpoint is closed without them.
+    if order.len() != count_entries(slices) {
+        let pairs = checkpoint.logs.iter().zip(slices);
+        let pairs = pairs.filter_map(|(log, slice)| Some((find_header(base, log)?.writer, slice)));
+        let waived_logs = collect_waived_logs(base, pairs);
+        order = emit_cuts(checkpoint, slices, Some((base, &waived_logs)));
+    }
     if order.len() != count_entries(slices) {
         return Err(SliceError::NotClosed(checkpoint.index));
     }
@@ -165,11 +175,11 @@ fn count_entries(slices: &[Slice]) -> usize {
 }
 
 /// Emits each cut. With `base`, it stops at the first cut that has a dependency outside itself, the
-/// earlier cuts and `base`.
+/// earlier cuts, the chain of `base` and the waived logs of `base`.
 fn emit_cuts(
     checkpoint: &Checkpoint,
     slices: &[Slice],
-    base: Option<&ChainState>,
+    base: Option<(&ChainState, &BTreeSet<LogId>)>,
 ) -> Vec<EntryLocation> {
     let find_slice = |log: &LogId| slices.binary_search_by_key(log, |slice| slice.log).ok();
     let last_cut: Vec<_> = slices
@@ -196,9 +206,10 @@ fn emit_cuts(
             }
         }
         let is_emitted_outside = |head: Head| {
-            base.is_none_or(|base| {
+            base.is_none_or(|(base, waived_logs)| {
                 find_slice(&head.log).is_some_and(|key| head.length <= lengths[key])
                     || is_confirmed(base, head)
+                    || waived_logs.contains(&head.log)
             })
         };
         emit_ranges(slices, ranges, is_emitted_outside, &mut order);

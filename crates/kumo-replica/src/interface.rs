@@ -1,10 +1,10 @@
 //! What a driver gives to a [`Replica`] and gets from it.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Change, ChangeError, Genesis};
-use kumo_log::{DatabaseId, EntryId, Hash, Keypair, PublicKey};
+use kumo_log::{DatabaseId, EntryId, Hash, Keypair, LogId, PublicKey};
 use kumo_store::{StoreError, SyncJob, SyncResult};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
 use kumo_view::{Reason, ViewError};
@@ -172,6 +172,9 @@ pub enum Request {
     /// Saves one membership entry after a round trip through a confirmer majority. Answered with
     /// [`Reply::Written`] once durable; the changes take effect when the entry is confirmed.
     ChangeMembership(Vec<Change>),
+    /// Saves a waiver, whose checkpoint confirms the entries that wait for lost entries of these logs.
+    /// Answered with [`Reply::Written`] once durable.
+    WaiveLogs(BTreeSet<LogId>),
     /// Answered with [`Reply::Status`].
     GetStatus,
     /// Makes a `recovering` confirmer `current` on the operator's word.
@@ -256,7 +259,7 @@ pub enum RequestError {
     #[error("item count {0} is outside the limits of one request")]
     ItemCount(usize),
     /// No confirmer majority answered.
-    #[error("no confirmer majority is reachable, so membership cannot change")]
+    #[error("no confirmer majority is reachable, so nothing was changed")]
     NoQuorum,
     /// A new confirmer must replicate first. If it was no member, it was added without that role.
     #[error("member {name:?} has not caught up yet; start that node and retry")]
@@ -267,6 +270,16 @@ pub enum RequestError {
     /// The membership changes are invalid.
     #[error(transparent)]
     Change(#[from] ChangeError),
+    /// A waiver names a log for which no entry waits, or whose entries a peer offers.
+    #[error(
+        "no entry on this hub waits for a lost entry of log {0}; `kumo status` lists the missing logs"
+    )]
+    LogNotMissing(LogId),
+    /// Some confirmer may refuse the checkpoint that applies a waiver.
+    #[error(
+        "a waiver needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs"
+    )]
+    WaiverUnsupported,
     /// The disk is full or failed. After a failed sync, the write may or may not have been saved.
     #[error("{0}")]
     Storage(String),

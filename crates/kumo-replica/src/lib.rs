@@ -29,6 +29,7 @@ mod marker;
 mod member_updates;
 mod membership;
 mod message_jobs;
+mod missing_logs;
 mod pack_jobs;
 mod quotas;
 mod readiness;
@@ -48,6 +49,7 @@ pub use interface::{
 pub use kumo_sync::snapshot::ReplayLimits;
 pub use member_updates::collect_members;
 pub use message_jobs::MessageJob;
+pub use missing_logs::BlockedWriter;
 pub use replica::Replica;
 pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};

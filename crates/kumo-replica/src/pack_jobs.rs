@@ -20,6 +20,7 @@ const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
     max_entries: 65_536,
     max_bytes: 4 << 20,
     max_cuts: kumo_chain::MAX_CUTS,
+    applies_waivers: false,
 };
 /// The most drafts of a leader, and the most packs that a follower encodes ahead.
 const MAX_PACK_JOBS: usize = 4;
@@ -115,6 +116,10 @@ impl Replica {
 
     /// Drafts one more checkpoint after `base` and the earlier drafts. Returns whether there was one.
     fn add_draft(&mut self, base: &ChainState) -> Result<bool, LoadError> {
+        let limits = ProposalLimits {
+            applies_waivers: self.can_apply_waivers(),
+            ..PROPOSAL_LIMITS
+        };
         let Some(graph) = self.storage.graph_mut() else {
             return Ok(false);
         };
@@ -125,8 +130,7 @@ impl Replica {
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
             Some(_) => return Ok(false),
         };
-        let Some(Draft { checkpoint, slices }) = graph.draft_proposal(base, &PROPOSAL_LIMITS)?
-        else {
+        let Some(Draft { checkpoint, slices }) = graph.draft_proposal(base, &limits)? else {
             return Ok(false);
         };
         let is_large = self.is_large_checkpoint(base, &checkpoint);

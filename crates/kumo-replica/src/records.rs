@@ -20,6 +20,8 @@ pub(crate) enum RecordKind {
     Idempotency = b'i',
     /// The newest incarnation that has an operation of this node.
     LastLog = b'l',
+    /// How long a confirmer has waited for each missing entry.
+    MissingEntryWaits = b'g',
     /// Present once the node has caught up for the first time.
     HasView = b'r',
     /// The confirmer's promise and accepted chain.

@@ -15,8 +15,9 @@ use crate::{
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
     durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
     healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
-    member_updates::MemberUpdates, membership::MembershipRequests, pack_jobs::PackJobs,
-    readiness::Readiness, snapshots::Snapshots, status::Counters, writes::OwnLogs,
+    member_updates::MemberUpdates, membership::MembershipRequests, missing_logs::MissingLogs,
+    pack_jobs::PackJobs, readiness::Readiness, records::RecordKind, snapshots::Snapshots,
+    status::Counters, writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -49,6 +50,7 @@ pub struct Replica {
     pub(crate) history_repair: HistoryRepair,
     pub(crate) member_updates: MemberUpdates,
     pub(crate) membership_requests: MembershipRequests,
+    pub(crate) missing_logs: MissingLogs,
     pub(crate) own_logs: OwnLogs,
     pub(crate) pack_jobs: PackJobs,
     pub(crate) readiness: Readiness,
@@ -94,6 +96,7 @@ impl Replica {
             healing: Healing::default(),
             anchoring: Anchoring::new(time.monotonic),
             forks: Forks::read(&storage),
+            missing_logs: MissingLogs::new(RecordKind::MissingEntryWaits.read(&storage, &[])),
             snapshots: Snapshots::open(&storage, &view),
             key: config.keypair.public_key(),
             config,
@@ -171,6 +174,7 @@ impl Replica {
         self.advance_anchoring();
         self.advance_forks();
         self.advance_fork_search();
+        self.advance_missing_logs();
         self.advance_membership_requests();
         self.update_view_target();
         self.advance_readiness();
@@ -295,6 +299,10 @@ impl Replica {
                 self.reply_when_durable(id, reply);
             }
             Request::ChangeMembership(changes) => self.start_membership_request(id, changes)?,
+            Request::WaiveLogs(logs) => {
+                let reply = self.write_waiver(&logs)?;
+                self.reply_when_durable(id, reply);
+            }
             Request::GetStatus => self.reply(id, Ok(Reply::Status(Box::new(self.get_status())))),
             Request::TrustDisk => {
                 self.accept_own_data();

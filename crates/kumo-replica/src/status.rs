@@ -4,7 +4,7 @@ use kumo_chain::Roles;
 use kumo_log::PublicKey;
 use kumo_sync::{replication::Access, topology::LinkKind};
 
-use crate::{Replica, records::RecordKind};
+use crate::{BlockedWriter, Replica, missing_logs::explain_blocked_entries, records::RecordKind};
 
 /// A replica's state, for operators.
 #[derive(Clone, Debug)]
@@ -37,6 +37,8 @@ pub struct Status {
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
     pub staged_entry_count: u64,
+    /// The writers whose staged entries wait for missing ones.
+    pub blocked_writers: Vec<BlockedWriter>,
     /// The wall-clock time at which this node last had a route to a confirmer.
     pub last_hub_contact_ms: Option<i64>,
     /// The linked peers.
@@ -96,6 +98,9 @@ impl Replica {
             checkpoint_count: peer.checkpoint_count(),
         });
         let peers: Vec<_> = peers.collect();
+        let blocked_writers = self.list_blocked_writers();
+        let mut problems = self.list_problems();
+        problems.extend(blocked_writers.iter().map(BlockedWriter::describe_problem));
         let checkpoint_count = self.get_checkpoint_count();
         let confirmer = self
             .confirmation
@@ -111,8 +116,11 @@ impl Replica {
                 true => ConfirmerState::Current,
                 false => ConfirmerState::Recovering,
             }),
-            confirmation_wait: (!has_quorum).then(|| self.explain_wait()),
-            problems: self.list_problems(),
+            confirmation_wait: (!has_quorum)
+                .then(|| self.explain_wait())
+                .or_else(|| explain_blocked_entries(&blocked_writers)),
+            problems,
+            blocked_writers,
             checkpoint_count,
             known_checkpoint_count: peers
                 .iter()

@@ -5,6 +5,7 @@ pub mod import;
 mod init;
 mod invite;
 mod list;
+mod log;
 mod member;
 pub mod serve;
 mod status;
@@ -60,6 +61,8 @@ pub enum Command {
     Import(Group<import::ImportCommand>),
     /// Synchronize through a file.
     Bundle(Group<bundle::BundleCommand>),
+    /// Recover from the loss of a log's entries.
+    Log(Group<log::LogCommand>),
     /// Recover a confirmer.
     Confirmer(Group<ConfirmerCommand>),
     /// Print the OpenAPI document of the HTTP API.
@@ -191,6 +194,7 @@ impl Command {
                 is_json,
             )),
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
+            Self::Log(group) => group.call(is_json, log::run_log_command),
             Self::Confirmer(group) => group.call(is_json, run_confirmer_command),
             Self::Openapi => Ok(print_json(&crate::http::build_openapi_document())?),
         }

@@ -44,6 +44,8 @@ impl From<RequestError> for ApiError {
                 );
             }
             RequestError::EntryTooLarge { .. } => return Self::too_large(error),
+            RequestError::LogNotMissing(_) => (StatusCode::CONFLICT, "log_not_missing"),
+            RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
             RequestError::NotCaughtUp { .. } => (StatusCode::CONFLICT, "not_caught_up"),
             RequestError::Change(ChangeError::NotFound(_)) => return Self::not_found(error),

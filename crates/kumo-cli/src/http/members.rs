@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use kumo_chain::{Change, MAX_CHANGES, Member, Role};
 use kumo_ledger::query::Page;
-use kumo_log::PublicKey;
+use kumo_log::{EntryId, PublicKey};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -155,6 +155,11 @@ pub async fn delete_member(
 
 pub async fn apply_changes(state: &ApiState, changes: Vec<Change>, query: &ReadQuery) -> ApiResult {
     let id = state.node.change_membership(changes).await?;
+    respond_when_confirmed(state, id, query).await
+}
+
+/// Responds with the receipt of the saved admin entry `id` once it is confirmed, or as `pending` on timeout.
+pub async fn respond_when_confirmed(state: &ApiState, id: EntryId, query: &ReadQuery) -> ApiResult {
     let timeout = if query.timeout_ms.is_some() {
         query.timeout()
     } else {

@@ -21,6 +21,7 @@ mod read;
 mod request;
 mod search;
 pub mod status;
+mod waivers;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -86,6 +87,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(events::stream_events))
         .routes(routes!(members::list_members, members::post_members))
         .routes(routes!(members::delete_member))
+        .routes(routes!(waivers::post_waiver))
         .routes(routes!(invitations::post_invitation))
         .routes(routes!(status::get_status))
         .routes(routes!(status::put_clock))

@@ -16,3 +16,4 @@ mod search;
 mod snapshots;
 mod stolen_key;
 mod support;
+mod waivers;

@@ -58,6 +58,7 @@ impl Graph {
             }
             self.wake_head_waiters(update.log, update.length);
         }
+        (self.waivers).retain(|id, _| id.index >= chain_after.get_log_length(&id.log));
         self.wake_checkpoint_waiters();
         for header in checkpoint
             .effects

@@ -8,7 +8,7 @@ use kumo_log::{Entry, EntryId, Head, Heads, LogId, PublicKey};
 use smallvec::SmallVec;
 
 use super::Graph;
-use crate::{BatchId, LoadError, LogSlot, anchor::decode_weight};
+use crate::{BatchId, LoadError, LogSlot, anchor::decode_weight, iter_waived_logs};
 
 /// Why the first staged entry of a log is not held.
 enum Wait {
@@ -74,6 +74,22 @@ impl Graph {
         waits.map(|(head, slot)| (self.state.get_tail(slot).header.writer, head.length))
     }
 
+    /// The writer of each staged entry that waits for entries that are not stored, with the first of those.
+    pub fn iter_missing_entries(&self) -> impl Iterator<Item = (PublicKey, EntryId)> {
+        self.waits
+            .by_head
+            .iter()
+            .filter_map(|&(Head { log, length }, slot)| {
+                let index = self.get_stored_length(&log);
+                (index < length).then(|| {
+                    (
+                        self.state.get_tail(slot).header.writer,
+                        EntryId { log, index },
+                    )
+                })
+            })
+    }
+
     /// Marks a log for examination if it has a staged entry that is not known to wait.
     pub(super) fn schedule_log(&mut self, slot: LogSlot) {
         let tail = self.state.get_tail(slot);
@@ -99,6 +115,7 @@ impl Graph {
         self.state.first_intact_generation = self.state.generation;
         self.state.anchors.clear();
         self.log_anchors.clear();
+        self.waivers.clear();
         self.waits = Waits::default();
         let slots: Vec<_> = self.active_logs.values().copied().collect();
         for slot in slots {
@@ -173,6 +190,10 @@ impl Graph {
                 if result.is_err() {
                     break;
                 }
+            }
+            for waived_log in iter_waived_logs(entry, roles) {
+                let (_, logs) = self.waivers.entry(id).or_insert((writer, Vec::new()));
+                logs.push(waived_log);
             }
             length += 1;
             for head in entry.heads {

@@ -17,7 +17,7 @@ use std::{
 
 use hashbrown::HashMap;
 use kumo_chain::ChainState;
-use kumo_log::{LogHeader, LogId, PublicKey, SignedHead, Slice};
+use kumo_log::{EntryId, LogHeader, LogId, PublicKey, SignedHead, Slice};
 
 pub use confirm::LosingBranch;
 pub use insert::{Insertion, RunStatus};
@@ -74,6 +74,8 @@ pub struct Graph {
     writer_usage: HashMap<PublicKey, WriterUsage>,
     log_anchors: HashMap<LogSlot, anchors::LogAnchors>,
     waits: hold::Waits,
+    /// The writer and the waived logs of each held waiver.
+    waivers: BTreeMap<EntryId, (PublicKey, Vec<LogId>)>,
     batches: BTreeMap<BatchId, BatchRecord>,
     memory_batch_ids: BTreeSet<BatchId>,
     memory_bytes: usize,
@@ -95,6 +97,7 @@ impl Graph {
             writer_usage: HashMap::new(),
             log_anchors: HashMap::new(),
             waits: hold::Waits::default(),
+            waivers: BTreeMap::new(),
             batches: BTreeMap::new(),
             memory_batch_ids: BTreeSet::new(),
             memory_bytes: 0,

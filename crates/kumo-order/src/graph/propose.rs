@@ -1,11 +1,11 @@
 //! What a confirmer derives from its graph: anchors, proposals, and the content of a proposal.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use kumo_chain::{ChainState, Checkpoint, Cut, LogUpdate, MAX_CUTS};
 use kumo_log::{
-    Anchor, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
+    Anchor, Entry, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
     pack::{self, MAX_PACK_BYTES, MAX_PACK_ENTRIES, Pack},
 };
 
@@ -15,6 +15,7 @@ use crate::{
     log_tail::LogTail,
     merge::{EntrySource, Item, LogRange, Merger},
     segment::{derive_effects, is_confirmed, verify_cuts_and_effects},
+    waiver::can_waive,
     window::WindowLoader,
 };
 
@@ -27,6 +28,9 @@ pub struct ProposalLimits {
     pub max_bytes: usize,
     /// The most cuts.
     pub max_cuts: usize,
+    /// Whether a checkpoint with a waiver also takes the staged entries that this releases. They have
+    /// the other limits to themselves.
+    pub applies_waivers: bool,
 }
 
 impl Default for ProposalLimits {
@@ -35,6 +39,7 @@ impl Default for ProposalLimits {
             max_entries: MAX_PACK_ENTRIES,
             max_bytes: MAX_PACK_BYTES - MAX_ENTRY_BYTES,
             max_cuts: MAX_CUTS,
+            applies_waivers: true,
         }
     }
 }
@@ -114,7 +119,20 @@ impl Graph {
             let tails = self.iter_active_tails();
             prefix.add_segment(tails.map(|tail| (tail.slot, tail.lengths.held)))?;
         }
+        let waived_logs = self.collect_waived_logs(&prefix);
+        if limits.applies_waivers && !waived_logs.is_empty() {
+            prefix.add_released_segment(waived_logs)?;
+        }
         prefix.build_draft()
+    }
+
+    /// The logs that the waivers in `prefix` name.
+    fn collect_waived_logs(&self, prefix: &OrderPrefix<'_>) -> BTreeSet<LogId> {
+        let waivers = self.waivers.iter().filter(|(id, (writer, _))| {
+            (prefix.base.get_log_length(&id.log)..prefix.get_length(&id.log)).contains(&id.index)
+                && can_waive(prefix.base.membership().get_roles(writer))
+        });
+        waivers.flat_map(|(_, (_, logs))| logs).copied().collect()
     }
 
     /// Loads the entries of `checkpoint`, which follows `base`, and checks its cuts and effects.
@@ -214,6 +232,8 @@ struct OrderPrefix<'a> {
     items: Vec<Item>,
     byte_count: usize,
     cuts: Vec<Cut>,
+    /// The logs whose entries past the current segment count as emitted.
+    waived_logs: BTreeSet<LogId>,
 }
 
 impl<'a> OrderPrefix<'a> {
@@ -226,12 +246,14 @@ impl<'a> OrderPrefix<'a> {
                 max_entries: limits.max_entries.clamp(1, caps.max_entries),
                 max_bytes: limits.max_bytes.clamp(1, caps.max_bytes),
                 max_cuts: limits.max_cuts.clamp(1, caps.max_cuts),
+                ..*limits
             },
             loader: WindowLoader::new(state),
             lengths: HashMap::new(),
             items: Vec::new(),
             byte_count: 0,
             cuts: Vec::new(),
+            waived_logs: BTreeSet::new(),
         }
     }
 
@@ -251,6 +273,74 @@ impl<'a> OrderPrefix<'a> {
                 ranges.push(LogRange::new(tail.id, slot.0, start, end));
             }
         }
+        self.emit_ranges(ranges)
+    }
+
+    /// Adds the staged entries that wait only for each other, and for missing entries of `waived_logs`.
+    ///
+    /// They are never held, so no node orders them before they are confirmed.
+    fn add_released_segment(&mut self, mut waived_logs: BTreeSet<LogId>) -> Result<(), LoadError> {
+        let (state, mut ranges) = (self.state, Vec::new());
+        for tail in state.iter_tails() {
+            let start = self.get_length(&tail.id);
+            if start < tail.lengths.held {
+                // The stored entries of a waived log must precede those that depend on them.
+                waived_logs.remove(&tail.id);
+            } else if start < tail.lengths.stored && self.is_on_base_branch(tail)? {
+                let end = self.find_valid_end(tail, start)?;
+                ranges.push(LogRange::new(tail.id, tail.slot.0, start, end));
+            }
+        }
+        let (caps, limits) = (ProposalLimits::default(), &mut self.limits);
+        limits.max_entries = caps.max_entries.min(self.items.len() + limits.max_entries);
+        limits.max_bytes = caps.max_bytes.min(self.byte_count + limits.max_bytes);
+        limits.max_cuts = caps.max_cuts;
+        self.waived_logs = waived_logs;
+        self.emit_ranges(ranges)
+    }
+
+    /// The end of the stored entries of `tail` from `start` on that are valid after `base`.
+    fn find_valid_end(&self, tail: &LogTail, start: u64) -> Result<u64, LoadError> {
+        let is_valid = |entry: &Entry<'_>| {
+            let (count, membership) = (entry.checkpoint_count, self.base.membership());
+            count <= self.base.checkpoint_count()
+                && membership
+                    .get_roles_at(&tail.header.writer, count)
+                    .permits(&entry.payload)
+        };
+        let mut end = start;
+        while end
+            < tail
+                .lengths
+                .stored
+                .min(start + self.limits.max_entries as u64)
+        {
+            let slice = tail.load_run(end)?.slice.intersect(end..u64::MAX);
+            end += slice.entries.iter().take_while(is_valid).count() as u64;
+            if end < slice.end() {
+                break;
+            }
+        }
+        Ok(end)
+    }
+
+    /// Whether the stored entries of `tail` continue those in `base`.
+    fn is_on_base_branch(&self, tail: &LogTail) -> Result<bool, LoadError> {
+        Ok(match self.base.logs().get(&tail.id) {
+            None => true,
+            Some(state) => {
+                !state.is_closed && tail.compute_hash_at(state.length)? == Some(state.hash)
+            }
+        })
+    }
+
+    /// The number of entries of `log` that are in `base` or this prefix.
+    fn get_length(&self, log: &LogId) -> u64 {
+        let length = self.lengths.get(log).copied().flatten();
+        length.unwrap_or_else(|| self.base.get_log_length(log))
+    }
+
+    fn emit_ranges(&mut self, ranges: Vec<LogRange>) -> Result<(), LoadError> {
         let earlier_byte_count = self.byte_count;
         let mut merger = Merger::new(ranges, self)?;
         while !self.is_full()
@@ -273,14 +363,8 @@ impl<'a> OrderPrefix<'a> {
         if let Some(length) = self.lengths.get(&tail.id) {
             return Ok(*length);
         }
-        let length = match self.base.logs().get(&tail.id) {
-            None => Some(0),
-            Some(state) if state.is_closed || state.length >= tail.lengths.held => None,
-            Some(state) => {
-                let hash = tail.compute_hash_at(state.length)?;
-                (hash == Some(state.hash)).then_some(state.length)
-            }
-        };
+        let start = self.base.get_log_length(&tail.id);
+        let length = (start < tail.lengths.held && self.is_on_base_branch(tail)?).then_some(start);
         self.lengths.insert(tail.id, length);
         Ok(length)
     }
@@ -335,5 +419,6 @@ impl EntrySource for OrderPrefix<'_> {
     fn is_emitted_outside(&self, head: Head) -> bool {
         matches!(self.lengths.get(&head.log), Some(Some(length)) if head.length <= *length)
             || is_confirmed(self.base, head)
+            || self.waived_logs.contains(&head.log)
     }
 }

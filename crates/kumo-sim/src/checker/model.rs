@@ -75,7 +75,7 @@ impl Model {
             "entries {:?} follow a gap or a cycle",
             by_id.keys()
         );
-        self.check_dependencies(&ordered)?;
+        self.check_dependencies(&ordered, !cuts.is_empty())?;
         Ok(ordered)
     }
 
@@ -113,8 +113,23 @@ impl Model {
         })
     }
 
-    /// Checks that each entry is valid, and comes after its heads and checkpoints.
-    fn check_dependencies(&self, ordered: &[ModelEntry]) -> Result<(), Violation> {
+    /// Checks that each entry is valid, and comes after its heads and checkpoints. Only a checkpoint
+    /// may lack a head, in a log that one of its own entries waives.
+    fn check_dependencies(
+        &self,
+        ordered: &[ModelEntry],
+        is_checkpoint: bool,
+    ) -> Result<(), Violation> {
+        let waived_logs: Vec<_> = ordered
+            .iter()
+            .filter(|_| is_checkpoint)
+            .flat_map(|entry| {
+                kumo_order::iter_waived_logs(
+                    entry.parse(),
+                    self.chain.membership().get_roles(&entry.writer),
+                )
+            })
+            .collect();
         let mut lengths = self.get_lengths();
         let is_closed = |log: &LogId| self.chain.logs().get(log).is_some_and(|s| s.is_closed);
         for entry in ordered {
@@ -134,7 +149,9 @@ impl Model {
             for head in parsed.heads {
                 let length = lengths.get(&head.log).copied().unwrap_or(0);
                 ensure!(
-                    head.length <= length || is_closed(&head.log),
+                    head.length <= length
+                        || is_closed(&head.log)
+                        || waived_logs.contains(&head.log),
                     CausalOrder,
                     "{id} is ordered before its head {head:?}"
                 );

@@ -110,6 +110,20 @@ impl Cluster {
         self.run_command(node, Request::TrustDisk).map(drop)
     }
 
+    /// Has the running `node` save a waiver of `log`, and returns the reply.
+    pub fn waive_log(
+        &mut self,
+        node: NodeId,
+        log: kumo_log::LogId,
+    ) -> Result<Result<(), RequestError>, Violation> {
+        self.run_command(node, Request::WaiveLogs([log].into()))
+    }
+
+    /// Sets the wait after which the running `node` waives a missing log.
+    pub fn set_waiver_timeout(&mut self, node: NodeId, timeout: Duration) {
+        self.get_process(node).replica.set_waiver_timeout(timeout);
+    }
+
     /// Gives `batch` to the running `node` as a record of a bundle, and returns the reply.
     pub fn import_batch(
         &mut self,

@@ -16,3 +16,4 @@ mod restart;
 mod snapshots;
 mod support;
 mod syncing;
+mod waivers;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use kumo_log::{Head, LogId};
+use kumo_log::{EntryId, Head, LogId};
 
 use super::{EntryExchange, LocalLogs, MESH_DELAY};
 use crate::{
@@ -51,6 +51,15 @@ impl EntryExchange {
             range.indexes.end = range.indexes.end.max(offered_end);
             session.record_offer(range, due_at);
         }
+    }
+
+    /// Whether a linked peer offers the entry `id`.
+    pub fn is_offered(&self, id: EntryId) -> bool {
+        let mut states = self
+            .sessions
+            .values()
+            .filter_map(|session| session.logs.get(&id.log));
+        states.any(|state| state.offer.contains(&id.index))
     }
 
     /// Ends the requests up to `sequence` on `link`. What did not arrive, and is still on offer, is

@@ -1,0 +1,34 @@
+//! `kumo log`.
+
+use anyhow::Result;
+use kumo_log::LogId;
+use reqwest::Method;
+use serde_json::{Value, json};
+
+use super::member::describe_change;
+use crate::client::Client;
+use crate::output::print_result;
+
+#[derive(Debug, clap::Subcommand)]
+pub enum LogCommand {
+    /// Confirm the writes that wait for lost entries of these logs. Run it on an admin's node.
+    ///
+    /// Use it only if no copy of those entries is left. One that turns up later is ordered after
+    /// the writes that had seen it.
+    Waive {
+        /// The missing logs that `kumo status` names.
+        #[arg(value_name = "LOG", required = true)]
+        logs: Vec<LogId>,
+    },
+}
+
+pub async fn run_log_command(
+    client: &Client,
+    LogCommand::Waive { logs }: LogCommand,
+    is_json: bool,
+) -> Result<()> {
+    let request = client.build_request(Method::POST, "/v1/waivers");
+    let response: Value = (client.fetch_json(request.json(&json!({"logs": logs})))).await?;
+    let text = describe_change("The waiver", &response);
+    Ok(print_result(is_json, &response, &text)?)
+}

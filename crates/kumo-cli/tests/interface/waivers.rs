@@ -1,0 +1,73 @@
+//! Writes whose dependency is lost.
+
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, build_receive, format_lines, wait_until};
+
+const WRITE_COUNT: usize = 5000;
+
+/// Inverts the first byte of each copy of the public key of `writer` in the write-ahead log of `node`.
+fn damage_entries(node: &TestNode, writer: &TestNode) {
+    let key = hex::decode(writer.identity["public_key"].as_str().unwrap()).unwrap();
+    for file in std::fs::read_dir(node.data_directory().join("data/wal")).unwrap() {
+        let path = file.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        while let Some(offset) = bytes.windows(key.len()).position(|window| window == key) {
+            bytes[offset] ^= 0xff;
+        }
+        std::fs::write(path, bytes).unwrap();
+    }
+}
+
+fn list_confirmed_ids(node: &TestNode) -> Vec<Value> {
+    let items = node.get_items("/v1/history?view=confirmed&limit=10000");
+    let items = items.as_array().unwrap().iter();
+    let operations = items.filter(|item| item["kind"] == "operation");
+    operations.map(|item| item["id"].clone()).collect()
+}
+
+#[test]
+fn writes_whose_dependency_is_lost_are_reported_and_confirmed_by_a_waiver() {
+    let mut hub = TestNode::start_founder();
+    let [mut lost, mut blocked] =
+        ["lost", "blocked"].map(|name| hub.start_member(name, &["writer"]));
+    lost.wait_for_same_view(&hub);
+    hub.kill();
+    assert!(blocked.terminate());
+    blocked.start(&["--site", "lost", "--peer", &lost.listen_address]);
+    let lost_id = lost.write(build_receive("north", "rice", 1))["id"].take();
+    wait_until("the other device shows the write", || {
+        blocked.get("/v1/stock").body["items"][0]["quantity"] == 1
+    });
+    let lines = format_lines(&vec![build_receive("south", "rice", 1); WRITE_COUNT]);
+    blocked.post_lines("", lines).expect_ok();
+    lost.kill();
+    assert!(blocked.terminate());
+    damage_entries(&blocked, &lost);
+
+    hub.start(&["--site", "hub"]);
+    blocked.start(&["--site", "blocked", "--peer", &hub.listen_address]);
+    let (log, _) = lost_id.as_str().unwrap().split_once(':').unwrap();
+    for node in [&hub, &blocked] {
+        wait_until("the status names the command", || {
+            let text = node.run_text(&["status"], b"");
+            text.contains(&format!("`kumo log waive {log}`")) && !text.contains("is working")
+        });
+    }
+    blocked.assert_command_fails(&["log", "waive", log], b"", "admin role");
+    let response = hub.post("/v1/waivers", &json!({"logs": ["0".repeat(32)]}));
+    response.assert_error(409, "log_not_missing", "kumo status");
+    assert_eq!(list_confirmed_ids(&hub).len(), 0);
+
+    assert_eq!(hub.run_json(&["log", "waive", log])["status"], "confirmed");
+    blocked.wait_for_same_view(&hub);
+    let mut expected_ids = list_confirmed_ids(&blocked);
+    assert_eq!(expected_ids.len(), WRITE_COUNT);
+    assert!(hub.run_text(&["status"], b"").contains("is working"));
+
+    lost.start(&["--site", "lost", "--peer", &hub.listen_address]);
+    lost.wait_for_same_view(&hub);
+    blocked.wait_for_same_view(&hub);
+    expected_ids.push(lost_id);
+    assert_eq!(list_confirmed_ids(&blocked), expected_ids);
+}

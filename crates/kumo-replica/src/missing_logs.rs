@@ -1,0 +1,278 @@
+//! Staged entries whose dependency no linked peer offers, and the waivers that confirm them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use kumo_chain::Role;
+use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey, codec};
+use kumo_order::build_waiver_heads;
+
+use crate::{Replica, Reply, RequestError, records::RecordKind};
+
+/// The time between two scans. It is also the longest step that counts, so a pause adds no waiting time.
+const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The wait before another writer's entry is reported, since its dependency is usually in transit.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
+/// How long a confirmer in a working majority waits for a missing entry before it waives the log.
+const DEFAULT_WAIVER_TIMEOUT: Duration = Duration::from_secs(30 * 24 * 3600);
+/// The waiting time after which it is stored again, and after which a waiver without effect is repeated.
+const RECORD_INTERVAL: Duration = Duration::from_secs(3600);
+/// The most missing logs that are tracked for the entries of one writer.
+const MAX_LOGS_PER_WRITER: usize = 2048;
+/// The first link protocol version whose confirmers acknowledge a checkpoint that applies a waiver.
+const WAIVER_PROTOCOL_VERSION: u8 = 2;
+
+/// For each writer, the first missing entry of each log that its staged entries wait for.
+type MissingEntries = BTreeMap<PublicKey, BTreeSet<EntryId>>;
+
+/// The staged entries of one writer that wait for entries which no linked peer offers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BlockedWriter {
+    /// The writer's member name.
+    pub name: String,
+    /// The number of its staged entries.
+    pub entry_count: u64,
+    /// The logs whose missing entries they wait for.
+    pub missing_logs: Vec<LogId>,
+}
+
+impl BlockedWriter {
+    pub(crate) fn describe_problem(&self) -> String {
+        let logs: Vec<_> = self.missing_logs.iter().map(LogId::to_string).collect();
+        let logs = logs.join(" ");
+        format!(
+            "{} saved entries of member {:?} cannot be confirmed: they depend on missing entries of \
+             log {logs}, which no linked peer offers. Connect a node that has them or, if no copy is \
+             left, run `kumo log waive {logs}` on an admin's node",
+            self.entry_count, self.name
+        )
+    }
+}
+
+/// Says why the entries of `writers` are not confirmed although a majority works.
+pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<String> {
+    let log = writers.first()?.missing_logs.first()?;
+    let entry_count: u64 = writers.iter().map(|writer| writer.entry_count).sum();
+    Some(format!(
+        "{entry_count} saved entries depend on missing entries, such as those of log {log}; other \
+         writes are confirmed, and the listed problems name the remedy"
+    ))
+}
+
+/// How long each missing entry has been waited for.
+#[derive(Debug)]
+pub(crate) struct MissingLogs {
+    waiver_timeout: Duration,
+    scan_at: Duration,
+    /// When this process first missed each entry.
+    first_missed_at: BTreeMap<EntryId, Duration>,
+    /// The wait for each entry while this node confirmed, earlier processes included.
+    confirming_waits: BTreeMap<EntryId, Duration>,
+    unrecorded_wait: Duration,
+}
+
+impl MissingLogs {
+    /// `record` is the last result of [`Self::take_record`] in an earlier process.
+    pub fn new(record: Option<BTreeMap<EntryId, Duration>>) -> Self {
+        Self {
+            waiver_timeout: DEFAULT_WAIVER_TIMEOUT,
+            scan_at: Duration::ZERO,
+            first_missed_at: BTreeMap::new(),
+            confirming_waits: record.unwrap_or_default(),
+            unrecorded_wait: Duration::ZERO,
+        }
+    }
+
+    fn record_scan(&mut self, now: Duration, missing: &MissingEntries, is_confirming: bool) {
+        assert!(now >= self.scan_at, "each scan counts for SCAN_INTERVAL");
+        self.scan_at = now + SCAN_INTERVAL;
+        let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
+        self.first_missed_at = missing.values().flatten().map(get_time).collect();
+        (self.confirming_waits).retain(|id, _| self.first_missed_at.contains_key(id));
+        if is_confirming && !missing.is_empty() {
+            self.unrecorded_wait += SCAN_INTERVAL;
+            for id in self.first_missed_at.keys() {
+                *self.confirming_waits.entry(*id).or_default() += SCAN_INTERVAL;
+            }
+        }
+    }
+
+    fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
+        (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
+    }
+
+    /// The logs whose wait has reached the timeout. One that stays missing is returned again later.
+    fn take_expired_logs(&mut self) -> BTreeSet<LogId> {
+        let mut logs = BTreeSet::new();
+        for (id, wait) in &mut self.confirming_waits {
+            if *wait >= self.waiver_timeout && logs.len() < MAX_HEADS {
+                *wait = self.waiver_timeout.saturating_sub(RECORD_INTERVAL);
+                logs.insert(id.log);
+            }
+        }
+        logs
+    }
+
+    /// The encoded waits, if they are due to be stored.
+    fn take_record(&mut self) -> Option<Vec<u8>> {
+        (self.unrecorded_wait >= RECORD_INTERVAL).then(|| {
+            self.unrecorded_wait = Duration::ZERO;
+            codec::encode(&self.confirming_waits)
+        })
+    }
+}
+
+impl Replica {
+    /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
+    pub fn set_waiver_timeout(&mut self, timeout: Duration) {
+        self.missing_logs.waiver_timeout = timeout;
+    }
+
+    pub(crate) fn advance_missing_logs(&mut self) {
+        if (self.storage.graph()).is_none_or(|graph| graph.counts().staged == 0) {
+            return self.missing_logs.first_missed_at.clear();
+        }
+        if !self.is_due(self.missing_logs.scan_at) {
+            return;
+        }
+        let (now, missing) = (self.now(), self.find_missing_entries());
+        let is_confirming = self.is_confirming();
+        self.missing_logs.record_scan(now, &missing, is_confirming);
+        self.wake_at(self.missing_logs.scan_at);
+        let key = RecordKind::MissingEntryWaits.build_key(&[]);
+        if let Some(record) = self.missing_logs.take_record()
+            && let Err(error) = self.storage.put_record(&key, record)
+        {
+            tracing::debug!("cannot store the waits for missing entries: {error}");
+        }
+        if self.confirmation.get_leader() == Some(self.key) && self.can_apply_waivers() {
+            let logs = self.missing_logs.take_expired_logs();
+            if !logs.is_empty() {
+                let result = self.write_control_entry(&build_waiver_heads(&logs), Payload::Empty);
+                tracing::warn!(?logs, ?result, "waiving logs after the waiver timeout");
+            }
+        }
+    }
+
+    /// Saves an admin's waiver of `logs`. The reply is valid once storage is synced.
+    pub(crate) fn write_waiver(&mut self, logs: &BTreeSet<LogId>) -> Result<Reply, RequestError> {
+        if !(1..=MAX_HEADS).contains(&logs.len()) {
+            return Err(RequestError::ItemCount(logs.len()));
+        }
+        if !self.get_own_roles().contains(Role::Admin) {
+            return Err(RequestError::NotAdmin);
+        }
+        if self.peers.local_status().quorum_distance.is_none() {
+            return Err(RequestError::NoQuorum);
+        }
+        // Only a confirmer is sent the staged entries, and linked to the other confirmers.
+        if self.confirmation.is_confirmer() {
+            let missing = self.find_missing_entries();
+            let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
+            if let Some(log) = logs.difference(&missing).next() {
+                return Err(RequestError::LogNotMissing(*log));
+            }
+            if !self.can_apply_waivers() {
+                return Err(RequestError::WaiverUnsupported);
+            }
+        }
+        Ok(Reply::Written {
+            first: self.write_control_entry(&build_waiver_heads(logs), Payload::Empty)?,
+            entry_count: 1,
+            is_retry: false,
+        })
+    }
+
+    /// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
+    /// confirmer would refuse it.
+    pub(crate) fn can_apply_waivers(&self) -> bool {
+        let peers = self.peers.iter().map(|(_, peer)| peer);
+        let versions: BTreeMap<_, _> = peers
+            .filter(|peer| self.is_confirmer_key(&peer.key))
+            .map(|peer| (peer.key, peer.protocol_version))
+            .chain([(self.key, WAIVER_PROTOCOL_VERSION)])
+            .collect();
+        let majority = (self.storage.chain()).map(|chain| chain.confirmers().majority());
+        majority.is_some_and(|majority| versions.len() >= majority)
+            && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
+    }
+
+    /// The dependencies of an own entry were stored here, so their absence is reported at once.
+    pub(crate) fn list_blocked_writers(&self) -> Vec<BlockedWriter> {
+        let describe_writer = |(writer, mut ids): (PublicKey, BTreeSet<EntryId>)| {
+            ids.retain(|id| writer == self.key || self.missing_logs.is_reportable(self.now(), id));
+            let graph = self.storage.graph().filter(|_| !ids.is_empty())?;
+            let logs = (graph.iter_logs()).filter(|(_, header, _)| header.writer == writer);
+            Some(BlockedWriter {
+                name: graph.chain().membership().get_member(&writer)?.name.clone(),
+                entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held)).sum(),
+                missing_logs: ids.iter().map(|id| id.log).collect(),
+            })
+        };
+        let missing = self.find_missing_entries();
+        missing.into_iter().filter_map(describe_writer).collect()
+    }
+
+    fn find_missing_entries(&self) -> MissingEntries {
+        let mut missing = MissingEntries::new();
+        let graph = self.storage.graph();
+        for (writer, id) in graph.iter().flat_map(|graph| graph.iter_missing_entries()) {
+            // A fork proof releases what waits for a discarded branch.
+            if !self.exchange.is_offered(id) && !self.forks.is_forked(&id.log) {
+                let ids = missing.entry(writer).or_default();
+                if ids.len() < MAX_LOGS_PER_WRITER {
+                    ids.insert(id);
+                }
+            }
+        }
+        missing
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{HONEST, get_keypair};
+
+    const LOG: LogId = LogId([9; 16]);
+
+    /// Scans for `duration` while the entry `index` of [`LOG`] is missing.
+    fn run_scans(logs: &mut MissingLogs, index: u64, duration: Duration, is_confirming: bool) {
+        let ids = BTreeSet::from([EntryId { log: LOG, index }]);
+        let missing = MissingEntries::from([(get_keypair(HONEST).public_key(), ids)]);
+        for _ in 0..duration.as_secs() / SCAN_INTERVAL.as_secs() {
+            logs.record_scan(logs.scan_at, &missing, is_confirming);
+        }
+    }
+
+    fn create_missing_logs(record: Option<Vec<u8>>) -> MissingLogs {
+        MissingLogs {
+            waiver_timeout: 2 * RECORD_INTERVAL,
+            ..MissingLogs::new(record.map(|bytes| codec::decode("record", &bytes).unwrap()))
+        }
+    }
+
+    #[test]
+    fn the_wait_counts_only_in_a_majority_and_survives_a_restart() {
+        let mut logs = create_missing_logs(None);
+        run_scans(&mut logs, 0, RECORD_INTERVAL, true);
+        run_scans(&mut logs, 0, 3 * RECORD_INTERVAL, false);
+        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
+
+        let mut logs = create_missing_logs(logs.take_record());
+        run_scans(&mut logs, 0, RECORD_INTERVAL, true);
+        assert_eq!(logs.take_expired_logs(), BTreeSet::from([LOG]));
+        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
+    }
+
+    #[test]
+    fn the_wait_restarts_when_the_log_grows() {
+        let mut logs = create_missing_logs(None);
+        for index in 0..3 {
+            run_scans(&mut logs, index, RECORD_INTERVAL, true);
+        }
+        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
+    }
+}

@@ -1,0 +1,122 @@
+//! Entries whose dependency is lost.
+
+use std::time::Duration;
+
+use kumo_chain::Role;
+use kumo_log::{EntriesBuilder, EntryFields, Head, LogWriter, Payload, batch::Batch};
+use kumo_replica::RequestError;
+use kumo_sim::{Cluster, NodeId, Violation};
+
+use crate::support::*;
+
+const HUBS: std::ops::Range<NodeId> = 0..3;
+const DEVICE: NodeId = 3;
+
+fn open_log(cluster: &Cluster, nonce: u8) -> LogWriter {
+    let keypair = cluster.get_keypair(DEVICE).clone();
+    LogWriter::new(keypair, *cluster.chain().database(), [nonce; 16])
+}
+
+fn deliver_batch(cluster: &mut Cluster, batch: &Batch) -> TestResult {
+    assert_eq!(cluster.import_batch(DEVICE, batch)?, Ok(()));
+    run_seconds(cluster, 1)
+}
+
+fn is_confirmed(cluster: &Cluster, head: Head) -> bool {
+    cluster.chain().get_log_length(&head.log) == head.length
+}
+
+/// Delivers a log whose entries each depend on another entry of a log that no node has. Returns the
+/// ends of both logs, and the undelivered batches.
+fn deliver_blocked_log(cluster: &mut Cluster) -> Result<(Head, Head, Vec<Batch>), Violation> {
+    let (mut blocked, mut lost) = (open_log(cluster, 0), open_log(cluster, 1));
+    let mut lost_batches = Vec::new();
+    for _ in 0..3 {
+        lost_batches.push(sign_operation(&mut lost, &[], b"lost"));
+        deliver_batch(
+            cluster,
+            &sign_operation(&mut blocked, &[lost.head()], b"blocked"),
+        )?;
+    }
+    run_seconds(cluster, 5)?;
+    Ok((blocked.head(), lost.head(), lost_batches))
+}
+
+#[test]
+fn a_waiver_confirms_the_waiting_entries_and_no_later_one() -> TestResult {
+    for admin in [0, 1, 2, DEVICE] {
+        let mut cluster = start_cluster(HUBS.len(), 1)?;
+        confirm_roles(
+            &mut cluster,
+            0,
+            &[
+                (DEVICE, ADMIN_ROLES),
+                (1, CONFIRMER_ROLES),
+                (2, CONFIRMER_ROLES),
+            ],
+        )?;
+        let (blocked, lost, lost_batches) = deliver_blocked_log(&mut cluster)?;
+        for node in HUBS.chain([DEVICE]) {
+            let status = get_status(&cluster, node);
+            let command = format!("`kumo log waive {}`", lost.log);
+            assert!(status.problems.concat().contains(&command), "{status:?}");
+            assert!(status.has_quorum && status.confirmation_wait.is_some());
+        }
+        let refusal = Err(RequestError::LogNotMissing(blocked.log));
+        assert_eq!(cluster.waive_log(0, blocked.log)?, refusal);
+        assert_eq!(cluster.waive_log(admin, lost.log)?, Ok(()));
+        cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
+
+        let mut later = open_log(&cluster, 2);
+        deliver_batch(&mut cluster, &sign_operation(&mut later, &[lost], b"later"))?;
+        run_seconds(&mut cluster, 10)?;
+        assert!(!is_confirmed(&cluster, later.head()));
+        (lost_batches.iter()).try_for_each(|batch| deliver_batch(&mut cluster, batch))?;
+        finish_scenario(&mut cluster)?;
+        assert!(is_confirmed(&cluster, lost) && is_confirmed(&cluster, later.head()));
+        assert_eq!(get_status(&cluster, 0).problems, [""; 0]);
+    }
+    Ok(())
+}
+
+#[test]
+fn the_leader_waives_a_missing_log_after_the_timeout() -> TestResult {
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    HUBS.for_each(|hub| cluster.set_waiver_timeout(hub, Duration::from_secs(100)));
+    let (blocked, ..) = deliver_blocked_log(&mut cluster)?;
+    run_seconds(&mut cluster, 80)?;
+    assert!(!is_confirmed(&cluster, blocked));
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_writer_can_neither_waive_a_log_nor_have_an_invalid_entry_confirmed_by_a_waiver() -> TestResult
+{
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Writer])])?;
+    let (blocked, lost, _) = deliver_blocked_log(&mut cluster)?;
+    assert_eq!(
+        cluster.waive_log(DEVICE, lost.log)?,
+        Err(RequestError::NotAdmin)
+    );
+    for (nonce, length, payload) in [(2, 0, Payload::Empty), (3, 1, Payload::Membership(&[0]))] {
+        let mut builder = EntriesBuilder::default();
+        builder.push(&EntryFields {
+            timestamp_ms: 0,
+            checkpoint_count: cluster.chain().checkpoint_count(),
+            heads: &[Head { length, ..lost }],
+            payload,
+        });
+        let runs = open_log(&cluster, nonce).append(&builder.finish());
+        deliver_batch(&mut cluster, &Batch::encode(runs))?;
+    }
+    run_seconds(&mut cluster, 10)?;
+    assert!(!is_confirmed(&cluster, blocked));
+
+    assert_eq!(cluster.waive_log(0, lost.log)?, Ok(()));
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
+    let invalid_log = open_log(&cluster, 3).head().log;
+    assert_eq!(cluster.chain().get_log_length(&invalid_log), 0);
+    Ok(())
+}
