@@ -21,7 +21,7 @@ use crate::tasks::run_command;
 use crate::workload::{StandardWorkload, WorkloadArgs, write_workload};
 
 const QUIET_INTERVAL: Duration = Duration::from_secs(1);
-/// A device syncs its history up to 5 s after the last checkpoint, and only then flushes its view.
+/// Longer than any delay between a merge and the background work that it causes.
 const QUIET_DURATION: Duration = Duration::from_secs(7);
 const QUIET_TIMEOUT: Duration = Duration::from_secs(90);
 /// A node is quiet if it uses less than this fraction of a core.

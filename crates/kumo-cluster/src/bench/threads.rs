@@ -1,4 +1,4 @@
-//! The CPU time of a local process by thread, from `/proc`.
+//! The CPU time of a local process by thread, and its disk writes, from `/proc`.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -29,6 +29,13 @@ pub fn read_thread_usages(pid: u32) -> ThreadUsages {
         total.run_count += usage.run_count;
     }
     usages
+}
+
+/// Reads the number of bytes that the process `pid` has caused to be written to block devices.
+pub fn read_written_bytes(pid: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    let mut lines = text.lines();
+    lines.find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok())
 }
 
 fn read_thread(task_directory: &Path) -> Option<(String, ThreadUsage)> {

@@ -7,7 +7,9 @@ use serde_json::json;
 
 use super::control::{self, ControlRequest};
 use crate::emulator::LinkArgs;
-use crate::launcher::{ClusterConfig, ClusterPlan, HostArgs, Placement, execute_as_child};
+use crate::launcher::{
+    ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs, execute_as_child,
+};
 use crate::output::print_result;
 
 /// Runs and disturbs a cluster of real processes.
@@ -20,7 +22,7 @@ pub enum ClusterCommand {
     /// Runs this host's share of a cluster that spans hosts, until SIGINT or SIGTERM.
     ///
     /// Start it on every host with the same options, except for --host.
-    Host(HostCommandArgs),
+    Host(Box<HostCommandArgs>),
     /// Silently drops all traffic between sides. Replaces the last partition.
     Partition(PartitionArgs),
     /// Ends the partition.
@@ -28,7 +30,14 @@ pub enum ClusterCommand {
     /// Kills nodes with SIGKILL.
     Stop(NodeArgs),
     /// Starts stopped nodes, and returns when their APIs answer.
-    Start(NodeArgs),
+    Start {
+        /// The nodes.
+        #[command(flatten)]
+        nodes: NodeArgs,
+        /// The `kumo` program that they run from now on, to test an upgrade.
+        #[arg(long, value_name = "PATH")]
+        node_binary: Option<PathBuf>,
+    },
     /// Suspends nodes with SIGSTOP.
     Pause(NodeArgs),
     /// Continues paused nodes with SIGCONT.
@@ -69,6 +78,8 @@ pub struct ShapeArgs {
     /// Number of devices.
     #[arg(long, default_value_t = 6)]
     devices: usize,
+    #[command(flatten)]
+    program: ProgramArgs,
 }
 
 /// The options of `kumo cluster up`.
@@ -159,7 +170,10 @@ impl ClusterCommand {
             }
             Self::Heal(cluster) => (cluster, Request::Partition(Vec::new())),
             Self::Stop(NodeArgs { cluster, names }) => (cluster, Request::Stop(names)),
-            Self::Start(NodeArgs { cluster, names }) => (cluster, Request::Start(names)),
+            Self::Start { nodes, node_binary } => {
+                let executable = node_binary.map(std::path::absolute).transpose()?;
+                (nodes.cluster, Request::Start(nodes.names, executable))
+            }
             Self::Pause(NodeArgs { cluster, names }) => (cluster, Request::Pause(names)),
             Self::Resume(NodeArgs { cluster, names }) => (cluster, Request::Resume(names)),
             Self::Clock(ClockArgs {
@@ -184,7 +198,7 @@ impl ShapeArgs {
         let plan = ClusterPlan::new(self.confirmers, self.camps, self.devices)?;
         Ok(ClusterConfig {
             directory: Some(self.cluster.directory),
-            ..ClusterConfig::new(plan)?
+            ..self.program.configure(ClusterConfig::new(plan)?)
         })
     }
 }

@@ -22,13 +22,14 @@ use crate::tasks::{run_until_signal, run_with_timeout};
 const CLUSTER_FILE: &str = "cluster.json";
 const CONTROL_FILE: &str = "control.json";
 const MAX_REQUEST_SIZE: u64 = 4 << 20;
+const LOG_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum ControlRequest {
     Partition(Vec<Vec<String>>),
     Stop(Vec<String>),
-    Start(Vec<String>),
+    Start(Vec<String>, Option<PathBuf>),
     Pause(Vec<String>),
     Resume(Vec<String>),
     Clock { name: String, offset_seconds: i64 },
@@ -56,6 +57,7 @@ pub(super) fn send_request(directory: &Path, request: ControlRequest) -> anyhow:
 pub(super) fn serve_cluster(config: ClusterConfig, is_json: bool) -> anyhow::Result<()> {
     run_until_signal::<()>(async {
         let has_emulator = matches!(config.placement, Placement::Local);
+        let is_benchmark_host = config.plan.trucks.iter().any(|truck| !truck.is_empty());
         let cluster = Cluster::create(config)?;
         let token = hex::encode(kumo_node::generate_random_bytes::<32>());
         let launcher = Arc::new(Launcher {
@@ -66,7 +68,10 @@ pub(super) fn serve_cluster(config: ClusterConfig, is_json: bool) -> anyhow::Res
         });
         launcher.remove_files();
         launcher.cluster.connect_all().await?;
-        launcher.serve_requests(is_json).await
+        tokio::select! {
+            result = launcher.serve_requests(is_json) => result,
+            error = launcher.wait_for_logged_error(), if is_benchmark_host => Err(error),
+        }
     })
     .map(drop)
 }
@@ -80,6 +85,16 @@ struct Launcher {
 }
 
 impl Launcher {
+    /// A benchmark cannot read another host's logs. That host stops its nodes, so that the run fails.
+    async fn wait_for_logged_error(&self) -> anyhow::Error {
+        loop {
+            if let Err(error) = self.cluster.check_logs() {
+                return error;
+            }
+            tokio::time::sleep(LOG_CHECK_INTERVAL).await;
+        }
+    }
+
     async fn serve_requests(self: &Arc<Self>, is_json: bool) -> anyhow::Result<()> {
         let listener = self.cluster.get_subnet().get_listener().try_clone()?;
         listener.set_nonblocking(true)?;
@@ -158,8 +173,14 @@ impl Launcher {
                 cluster.stop_nodes(self.find_nodes(&names)?);
                 self.write_cluster_file()
             }
-            ControlRequest::Start(names) => {
-                let result = cluster.start_nodes(self.find_nodes(&names)?).await;
+            ControlRequest::Start(names, executable) => {
+                let nodes = self.find_nodes(&names)?;
+                if let Some(executable) = executable {
+                    for &node in &nodes {
+                        cluster.set_executable(node, &executable);
+                    }
+                }
+                let result = cluster.start_nodes(nodes).await;
                 self.write_cluster_file().and(result)
             }
             ControlRequest::Pause(names) => set_paused(&names, true),

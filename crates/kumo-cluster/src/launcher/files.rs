@@ -75,10 +75,15 @@ impl ClusterDirectory {
         self.path.join("peers.txt")
     }
 
+    /// Returns the log of the node `name`, which is empty if the node has never run.
+    pub(super) fn read_log(&self, name: &str) -> String {
+        let bytes = fs::read(self.get_log_path(name)).unwrap_or_default();
+        String::from_utf8_lossy(&bytes).into_owned()
+    }
+
     /// Returns the last lines of the log of the node `name`.
     pub(super) fn read_log_tail(&self, name: &str) -> String {
-        let bytes = fs::read(self.get_log_path(name)).unwrap_or_default();
-        let text = String::from_utf8_lossy(&bytes);
+        let text = self.read_log(name);
         let lines: Vec<&str> = text.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
     }

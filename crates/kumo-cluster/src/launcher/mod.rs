@@ -11,10 +11,12 @@
 //! ```
 
 mod files;
+mod logs;
 mod node;
 mod placement;
 mod plan;
 mod process;
+mod program;
 mod startup;
 
 use std::ffi::OsString;
@@ -27,6 +29,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use kumo_chain::Genesis;
+use parking_lot::Mutex;
 use rustix::process::Signal;
 use rustix::thread::CpuSet;
 
@@ -37,6 +40,7 @@ pub use placement::{HostArgs, Placement};
 pub use plan::ClusterPlan;
 use process::Processes;
 pub use process::execute_as_child;
+pub use program::ProgramArgs;
 
 use crate::client::{NodeClient, create_connection_pool};
 use crate::emulator::{Emulator, Endpoint, LinkProfile};
@@ -81,7 +85,8 @@ pub struct Cluster {
     plan: ClusterPlan,
     genesis: Genesis,
     nodes: Vec<Node>,
-    executable: PathBuf,
+    /// The program of each node's next process.
+    executables: Mutex<Vec<PathBuf>>,
     enrolled_device_count: AtomicUsize,
     processes: Processes,
     emulator: Emulator,
@@ -109,6 +114,7 @@ impl Cluster {
                 directory.path.display()
             );
             plan.secret.clone_from(&stored.plan.secret);
+            plan.rules_version = stored.plan.rules_version;
         }
         let subnet = Subnet::claim(stored.as_ref().map(|stored| stored.subnet_number))?;
         let http = create_connection_pool()?;
@@ -140,9 +146,9 @@ impl Cluster {
                 .as_ref()
                 .map_or(0, |stored| stored.enrolled_device_count)
                 .into(),
+            executables: Mutex::new(vec![executable; nodes.len()]),
             plan,
             nodes,
-            executable,
             subnet,
             directory,
         };
@@ -260,6 +266,11 @@ impl Cluster {
         *self.nodes[node].cores.lock() = Some(cores);
     }
 
+    /// Makes the later processes of `node` run `executable`.
+    pub fn set_executable(&self, node: usize, executable: &Path) {
+        self.executables.lock()[node] = executable.to_owned();
+    }
+
     /// Removes the boot marker of the stopped `node`, as a reboot of its machine would.
     pub fn remove_boot_marker(&self, node: usize) {
         self.nodes[node].remove_boot_marker(&self.genesis);
@@ -335,21 +346,16 @@ impl Cluster {
             node.data_directory.clone().into(),
             format!("--clock-offset-seconds={offset_seconds}").into(),
         ];
+        let executable = self.executables.lock()[index].clone();
         let log_path = self.directory.get_log_path(&node.name);
         let result = self.processes.spawn(
             index,
-            &self.executable,
+            &executable,
             &arguments,
             &log_path,
             *node.cores.lock(),
         );
-        result.with_context(|| {
-            format!(
-                "cannot start {} from {}",
-                node.name,
-                self.executable.display()
-            )
-        })
+        result.with_context(|| format!("cannot start {} from {}", node.name, executable.display()))
     }
 }
 

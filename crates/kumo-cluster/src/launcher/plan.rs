@@ -23,6 +23,14 @@ pub struct ClusterPlan {
     pub trucks: Vec<Vec<usize>>,
     /// Every key and API token derives from it.
     pub secret: String,
+    /// The version of the ledger's rules in the genesis record.
+    #[serde(default = "get_first_rules_version")]
+    pub rules_version: u32,
+}
+
+/// The rules version of a plan that release 0.1.0 stored.
+fn get_first_rules_version() -> u32 {
+    1
 }
 
 impl ClusterPlan {
@@ -52,6 +60,7 @@ impl ClusterPlan {
             device_count,
             trucks: Vec::new(),
             secret,
+            rules_version: Ledger.rules_version(),
         })
     }
 
@@ -107,7 +116,7 @@ impl ClusterPlan {
         Genesis {
             nonce: std::array::from_fn(|index| nonce[index]),
             application: Ledger.name().to_owned(),
-            rules_version: Ledger.rules_version(),
+            rules_version: self.rules_version,
             members: (0..self.confirmer_count).map(create_member).collect(),
         }
     }

@@ -18,6 +18,7 @@ pub(super) enum Stream {
     Catalog,
     Setup,
     Scenario,
+    RichCatalog,
     Device(usize),
     Live(usize),
 }
@@ -29,6 +30,7 @@ impl Stream {
             Stream::Catalog => 0,
             Stream::Setup => 1,
             Stream::Scenario => 2,
+            Stream::RichCatalog => 3,
             Stream::Device(index) => (1 << 32) + index as u64,
             Stream::Live(index) => (2 << 32) + index as u64,
         });
@@ -43,7 +45,7 @@ pub(super) struct Zipf {
 }
 
 impl Zipf {
-    fn new(count: usize) -> Zipf {
+    pub(super) fn new(count: usize) -> Zipf {
         let weights: Vec<f64> = (1..=count.max(1)).map(|rank| 1.0 / rank as f64).collect();
         let weight_sum = weights.iter().sum();
         let sampler = WeightedAliasIndex::new(weights).expect("the weights are positive");
@@ -101,6 +103,7 @@ pub(super) struct ScarceLot {
 pub(super) struct Catalog {
     pub(super) site_names: Vec<String>,
     pub(super) item_names: Vec<String>,
+    /// One set of lots for all items, or one for each item.
     pub(super) lot_names: Vec<String>,
     pub(super) sites: Zipf,
     pub(super) items: Zipf,
@@ -156,6 +159,22 @@ impl Catalog {
 
     pub(super) fn sample_lot(&self, generator: &mut ChaCha8Rng) -> &str {
         &self.lot_names[self.lots.sample(generator)]
+    }
+
+    pub(super) fn get_lot_name(&self, item: usize, lot: usize) -> &str {
+        &self.lot_names[(item * LOT_COUNT + lot) % self.lot_names.len()]
+    }
+
+    /// Returns the JSON members of an issue of a scarce lot, or of a claim of a contested task.
+    pub(super) fn sample_contested_fields(&self, generator: &mut ChaCha8Rng) -> String {
+        let index = generator.random_range(0..self.scarce_lots.len());
+        if generator.random_bool(0.5) {
+            let fields = self.format_scarce_fields(self.scarce_lots[index]);
+            format!(r#""type":"stock.issue",{fields}"#)
+        } else {
+            let task = self.contested_tasks[index];
+            format!(r#""type":"task.claim","task":"{task}""#)
+        }
     }
 
     pub(super) fn sample_quantity(&self, generator: &mut ChaCha8Rng) -> usize {

@@ -43,7 +43,7 @@ impl DeviceOperations {
     /// Returns the JSON members of the next operation.
     fn generate_fields(&mut self) -> String {
         if self.generator.random_bool(self.contested_probability) {
-            return self.generate_contested();
+            return self.catalog.sample_contested_fields(&mut self.generator);
         }
         match self.generator.random_range(0..100) {
             0..25 => self.generate_single_site("stock.receive", 6),
@@ -58,23 +58,6 @@ impl DeviceOperations {
             }
             94..97 => self.generate_offer(),
             _ => self.generate_acceptance(),
-        }
-    }
-
-    fn generate_contested(&mut self) -> String {
-        let index = self
-            .generator
-            .random_range(0..self.catalog.scarce_lots.len());
-        if self.generator.random_bool(0.5) {
-            let fields = self
-                .catalog
-                .format_scarce_fields(self.catalog.scarce_lots[index]);
-            format!(r#""type":"stock.issue",{fields}"#)
-        } else {
-            format!(
-                r#""type":"task.claim","task":"{}""#,
-                self.catalog.contested_tasks[index]
-            )
         }
     }
 
@@ -171,6 +154,6 @@ impl Iterator for DeviceOperations {
     }
 }
 
-fn remove_random(names: &mut Vec<Uuid>, generator: &mut ChaCha8Rng) -> Option<Uuid> {
+pub(super) fn remove_random<T>(names: &mut Vec<T>, generator: &mut ChaCha8Rng) -> Option<T> {
     (!names.is_empty()).then(|| names.swap_remove(generator.random_range(0..names.len())))
 }

@@ -1,4 +1,4 @@
-//! Workloads on disk: `setup.jsonl`, `devices/NAME.jsonl` and `scenario.json`.
+//! Workloads on disk: `setup.jsonl`, `earlier/NAME.jsonl`, `devices/NAME.jsonl` and `scenario.json`.
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
@@ -11,6 +11,7 @@ use super::{OperationLines, Scenario, Workload};
 const SETUP_FILE: &str = "setup.jsonl";
 const SCENARIO_FILE: &str = "scenario.json";
 const DEVICES_DIRECTORY: &str = "devices";
+const EARLIER_DIRECTORY: &str = "earlier";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A workload that is read from a directory.
@@ -60,8 +61,12 @@ impl Workload for WorkloadDirectory {
         open_lines(&self.directory.join(SETUP_FILE))
     }
 
+    fn open_earlier(&self, name: &str) -> io::Result<OperationLines> {
+        open_lines(&get_device_path(&self.directory, EARLIER_DIRECTORY, name))
+    }
+
     fn open_device(&self, name: &str) -> io::Result<OperationLines> {
-        open_lines(&get_device_path(&self.directory, name))
+        open_lines(&get_device_path(&self.directory, DEVICES_DIRECTORY, name))
     }
 }
 
@@ -74,16 +79,20 @@ pub fn write_workload(workload: &dyn Workload, output_directory: &Path) -> io::R
     for name in workload.list_writers() {
         write_lines(
             workload.open_device(&name)?,
-            &get_device_path(output_directory, &name),
+            &get_device_path(output_directory, DEVICES_DIRECTORY, &name),
         )?;
+        let mut earlier_lines = workload.open_earlier(&name)?.peekable();
+        if earlier_lines.peek().is_some() {
+            fs::create_dir_all(output_directory.join(EARLIER_DIRECTORY))?;
+            let path = get_device_path(output_directory, EARLIER_DIRECTORY, &name);
+            write_lines(Box::new(earlier_lines), &path)?;
+        }
     }
     Ok(())
 }
 
-fn get_device_path(directory: &Path, name: &str) -> PathBuf {
-    directory
-        .join(DEVICES_DIRECTORY)
-        .join(format!("{name}.jsonl"))
+fn get_device_path(directory: &Path, subdirectory: &str, name: &str) -> PathBuf {
+    directory.join(subdirectory).join(format!("{name}.jsonl"))
 }
 
 /// Opens a UTF-8 file after its byte order mark, if it has one.

@@ -6,6 +6,7 @@
 mod catalog;
 mod device;
 mod directory;
+mod rich;
 mod standard;
 
 use std::io;
@@ -13,7 +14,7 @@ use std::io;
 use serde::{Deserialize, Serialize};
 
 pub use directory::{WorkloadDirectory, write_workload};
-pub use standard::{StandardWorkload, WorkloadArgs};
+pub use standard::{DataKind, StandardWorkload, WorkloadArgs};
 
 /// A stream of operations as JSON lines, without line terminators.
 pub type OperationLines = Box<dyn Iterator<Item = io::Result<String>> + Send>;
@@ -28,6 +29,9 @@ pub trait Workload: Send + Sync {
 
     /// Opens the operations that are confirmed everywhere before the truck leaves.
     fn open_setup(&self) -> io::Result<OperationLines>;
+
+    /// Opens what the device `name` writes after the setup and before the truck leaves.
+    fn open_earlier(&self, name: &str) -> io::Result<OperationLines>;
 
     /// Opens the operations of the device `name`. The stream is empty if it has none.
     fn open_device(&self, name: &str) -> io::Result<OperationLines>;

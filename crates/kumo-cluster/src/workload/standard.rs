@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::catalog::{Catalog, LOT_COUNT, SITE_COUNT, Stream};
 use super::device::DeviceOperations;
+use super::rich::{Languages, RichOperations, enrich_catalog};
 use super::{OperationLines, Scenario, Workload};
 use crate::names::{format_device_name, parse_device_index};
 
@@ -16,6 +17,8 @@ const FLEET_DEVICE_COUNT: usize = 1_170;
 const OPERATIONS_PER_DEVICE: usize = 8_000;
 const ITEM_COUNT: usize = 2_000;
 const MAX_SYNC_GROUP_SIZE: usize = 12;
+/// How long the truck is away.
+const OFFLINE_DAYS: u16 = 4;
 const MAX_SCALE: f64 = 100.0;
 
 /// The fraction of the truck's operations that compete for a scarce lot or a task.
@@ -25,9 +28,26 @@ const CONTENDERS_PER_KEY: f64 = 8.0;
 /// The standard deviation of one operation's effect on a stock key, in units.
 const QUANTITY_DEVIATION: f64 = 35.0;
 
-/// The size of the standard workload.
+type Lines = Box<dyn Iterator<Item = String> + Send>;
+
+/// The content of generated operations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum DataKind {
+    /// Short names, independent Zipf fields and ASCII notes.
+    Standard,
+    /// Long names, correlated fields, text in several scripts and JSON records.
+    Rich,
+}
+
+/// The size and content of a generated workload.
 #[derive(Clone, Debug, clap::Args)]
 pub struct WorkloadArgs {
+    /// The content of the generated operations.
+    #[arg(long, value_enum, default_value = "standard")]
+    pub data: DataKind,
+    /// The age of the database at the merge. The truck is away for the last four days.
+    #[arg(long, default_value_t = OFFLINE_DAYS, value_parser = clap::value_parser!(u16).range(4..))]
+    pub age_days: u16,
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -57,6 +77,8 @@ pub struct WorkloadArgs {
 impl Default for WorkloadArgs {
     fn default() -> WorkloadArgs {
         WorkloadArgs {
+            data: DataKind::Standard,
+            age_days: OFFLINE_DAYS,
             seed: 1,
             scale: 1.0,
             devices: None,
@@ -81,7 +103,10 @@ pub struct StandardWorkload {
     fleet_device_count: usize,
     backlog_length: usize,
     missed_operation_count: usize,
+    earlier_days: usize,
     catalog: Arc<Catalog>,
+    /// Set for rich data.
+    languages: Option<Arc<Languages>>,
 }
 
 impl StandardWorkload {
@@ -117,7 +142,11 @@ impl StandardWorkload {
         ensure!(item_count > 0, "--items is 0; expected at least 1");
         let contested_operations = (offline_count * backlog_length) as f64 * CONTESTED_FRACTION;
         let contested_count = (contested_operations / CONTENDERS_PER_KEY / 2.0) as usize + 1;
+        let mut catalog = Catalog::new(seed, item_count, contested_count);
+        let is_rich = args.data == DataKind::Rich;
         Ok(StandardWorkload {
+            languages: is_rich.then(|| Arc::new(enrich_catalog(&mut catalog, seed))),
+            earlier_days: args.age_days.saturating_sub(OFFLINE_DAYS).into(),
             seed,
             device_count,
             devices_per_truck,
@@ -126,7 +155,7 @@ impl StandardWorkload {
             missed_operation_count: args
                 .missed_operations
                 .unwrap_or(fleet_device_count * backlog_length),
-            catalog: Arc::new(Catalog::new(seed, item_count, contested_count)),
+            catalog: Arc::new(catalog),
         })
     }
 
@@ -149,6 +178,12 @@ impl StandardWorkload {
         &self,
         device_index: usize,
     ) -> impl Iterator<Item = String> + Send + use<> {
+        self.generate_device_stream(device_index)
+            .skip(self.count_earlier_operations(device_index))
+            .take(self.count_device_operations(device_index))
+    }
+
+    fn generate_device_stream(&self, device_index: usize) -> Lines {
         // The fleet as a whole tries each contested key about once.
         let key_count = 2 * self.catalog.scarce_lots.len();
         let fleet_fraction = key_count as f64 / self.missed_operation_count.max(1) as f64;
@@ -158,7 +193,6 @@ impl StandardWorkload {
             CONTESTED_FRACTION
         };
         self.generate_stream(Stream::Device(device_index), contested_fraction)
-            .take(self.count_device_operations(device_index))
     }
 
     /// Returns a receipt for every stock key, then the scarce lots and the contested tasks.
@@ -187,28 +221,47 @@ impl StandardWorkload {
         let item_count = catalog.item_names.len();
         let (site, lot) = (key_index / LOT_COUNT / item_count, key_index % LOT_COUNT);
         let item = key_index / LOT_COUNT % item_count;
-        let probability = catalog.sites.get_probability(site)
+        let site_probability = match self.languages {
+            // A device's few sites are uniform draws, and may make any of their keys a busy one.
+            Some(_) => catalog.sites.get_probability(0),
+            None => catalog.sites.get_probability(site),
+        };
+        let probability = site_probability
             * catalog.items.get_probability(item)
             * catalog.lots.get_probability(lot);
         let offline_count = self.device_count - self.fleet_device_count;
         let operation_count = self.missed_operation_count + offline_count * self.backlog_length;
         let deviation = QUANTITY_DEVIATION * (probability * operation_count as f64).sqrt();
         let quantity = base_quantity + (3.0 * deviation) as u64;
+        let lot = catalog.get_lot_name(item, lot);
         let (site, item) = (&catalog.site_names[site], &catalog.item_names[item]);
-        let lot = &catalog.lot_names[lot];
+
         format!(
             r#"{{"type":"stock.receive","site":"{site}","item":"{item}","lot":"{lot}","quantity":{quantity}}}"#
         )
     }
 
-    fn generate_stream(&self, stream: Stream, contested_fraction: f64) -> DeviceOperations {
-        let generator = stream.create_generator(self.seed);
-        DeviceOperations::new(
-            self.catalog.clone(),
-            generator,
-            self.device_count,
-            contested_fraction,
-        )
+    fn generate_stream(&self, stream: Stream, contested_fraction: f64) -> Lines {
+        let (catalog, generator) = (self.catalog.clone(), stream.create_generator(self.seed));
+        match self.languages.clone() {
+            Some(languages) => Box::new(RichOperations::new(
+                catalog,
+                languages,
+                generator,
+                contested_fraction,
+            )),
+            None => Box::new(DeviceOperations::new(
+                catalog,
+                generator,
+                self.device_count,
+                contested_fraction,
+            )),
+        }
+    }
+
+    fn count_earlier_operations(&self, device_index: usize) -> usize {
+        let day_count = self.earlier_days * usize::from(device_index < self.fleet_device_count);
+        self.count_device_operations(device_index) * day_count / usize::from(OFFLINE_DAYS)
     }
 
     fn count_device_operations(&self, device_index: usize) -> usize {
@@ -253,6 +306,16 @@ impl Workload for StandardWorkload {
 
     fn open_setup(&self) -> io::Result<OperationLines> {
         Ok(Box::new(self.generate_setup().map(Ok)))
+    }
+
+    fn open_earlier(&self, name: &str) -> io::Result<OperationLines> {
+        let device_index = parse_device_index(name).unwrap_or(self.device_count);
+        let lines = self.generate_device_stream(device_index);
+        Ok(Box::new(
+            lines
+                .take(self.count_earlier_operations(device_index))
+                .map(Ok),
+        ))
     }
 
     fn open_device(&self, name: &str) -> io::Result<OperationLines> {
@@ -359,6 +422,33 @@ mod tests {
             (600..900).contains(&rejected_count),
             "{rejected_count} of 24,000"
         );
+    }
+
+    #[test]
+    fn rich_operations_are_valid_and_continue_the_earlier_ones() {
+        let create = |age_days| {
+            let (data, defaults) = (DataKind::Rich, WorkloadArgs::default());
+            StandardWorkload::new(&WorkloadArgs {
+                data,
+                age_days,
+                ..defaults
+            })
+            .unwrap()
+        };
+        let (young, aged) = (create(4), create(8));
+        let lines: Vec<String> = young.generate_device(3).collect();
+        for line in lines
+            .iter()
+            .cloned()
+            .chain(young.generate_setup().take(100))
+        {
+            assert!(parse_operation(line.as_bytes()).is_ok(), "{line}");
+        }
+        assert!(lines.iter().any(|line| line.contains("kv.put")));
+        assert_eq!(young.open_earlier("device-0003").unwrap().count(), 0);
+        let earlier = aged.open_earlier("device-0003").unwrap();
+        assert_eq!(Vec::from_iter(earlier.map(Result::unwrap)), lines);
+        assert_ne!(Vec::from_iter(aged.generate_device(3)), lines);
     }
 
     #[test]

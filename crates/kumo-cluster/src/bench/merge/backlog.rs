@@ -1,21 +1,19 @@
-//! The truck's offline work, written entry by entry inside its sync groups.
+//! The truck's offline work, written entry by entry, and in turn inside each sync group.
 //!
-//! Four days pass in about a minute: before each write, the device's wall clock is set to the time of its
+//! Four days pass in minutes: before each write, the device's wall clock is set to the time of its
 //! sync group, which advances by a random interval per operation.
 
 use std::collections::HashMap;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kumo_log::{EntryId, LogId};
-use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 
 use super::Benchmark;
-use crate::client::NodeClient;
+use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, read_batch};
@@ -31,8 +29,6 @@ const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_SECONDS / 8_000.0;
 struct Device {
     client: NodeClient,
     lines: OperationLines,
-    /// The entries that it has written.
-    ids: Vec<EntryId>,
 }
 
 /// The wall clock of a sync group, in which writes are a Poisson process.
@@ -54,10 +50,9 @@ impl GroupClock {
 /// Devices that share a LAN.
 struct SyncGroup {
     clients: Vec<NodeClient>,
-    clock: Mutex<GroupClock>,
+    clock: GroupClock,
     saved: SavedOperations,
     batch_size: usize,
-    request_interval: Duration,
 }
 
 impl Benchmark {
@@ -97,7 +92,6 @@ impl Benchmark {
                 devices.push(Device {
                     client: client.clone(),
                     lines: self.workload.open_device(client.get_name())?,
-                    ids: Vec::new(),
                 });
             }
             let clock = GroupClock {
@@ -107,12 +101,11 @@ impl Benchmark {
             };
             let group = SyncGroup {
                 clients,
-                clock: Mutex::new(clock),
+                clock,
                 saved: self.saved.clone(),
                 batch_size: self.args.backlog_batch.into(),
-                request_interval: Duration::from_secs(1) / self.args.backlog_rate.min(1_000_000),
             };
-            sync_groups.push((Arc::new(group), devices));
+            sync_groups.push((group, devices));
         }
         let ids = map_concurrently(sync_groups, usize::MAX, |(group, devices)| {
             group.write_all(devices)
@@ -130,38 +123,27 @@ impl Benchmark {
 }
 
 impl SyncGroup {
-    async fn write_all(self: Arc<Self>, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
-        // One write per device proves that the group has connected, before the rest needs heads.
-        for device in &mut devices {
-            self.write_next(device).await?;
+    /// A random device writes next, once it shows the previous write and therefore all earlier ones.
+    async fn write_all(mut self, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
+        let mut ids: Vec<EntryId> = Vec::new();
+        while !devices.is_empty() {
+            let index = self.clock.generator.random_range(0..devices.len());
+            let Device { client, lines } = &mut devices[index];
+            let Some(batch) = read_batch(lines, self.batch_size)? else {
+                client.set_clock_offset(0.0).await?;
+                devices.swap_remove(index);
+                continue;
+            };
+            client
+                .set_clock_offset(self.clock.advance(batch.len()))
+                .await?;
+            if let Some(id) = ids.last() {
+                wait_until_shown(client, id).await?;
+            }
+            ids.extend(self.saved.write_batch(client, batch).await?);
         }
         self.wait_until_synced().await?;
-        let write = |device| self.clone().write_remaining(device);
-        let ids = map_concurrently(devices, usize::MAX, write).await?;
-        self.wait_until_synced().await?;
-        Ok(ids.concat())
-    }
-
-    async fn write_remaining(self: Arc<Self>, mut device: Device) -> anyhow::Result<Vec<EntryId>> {
-        let mut timer = interval(self.request_interval);
-        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while self.write_next(&mut device).await? {
-            timer.tick().await;
-        }
-        device.client.set_clock_offset(0.0).await?;
-        Ok(device.ids)
-    }
-
-    /// Sends one request. Returns `false` if `device` has run out of operations.
-    async fn write_next(&self, device: &mut Device) -> anyhow::Result<bool> {
-        let Some(batch) = read_batch(&mut device.lines, self.batch_size)? else {
-            return Ok(false);
-        };
-        let offset_seconds = self.clock.lock().advance(batch.len());
-        device.client.set_clock_offset(offset_seconds).await?;
-        let ids = self.saved.write_batch(&device.client, batch).await?;
-        device.ids.extend(ids);
-        Ok(true)
+        Ok(ids)
     }
 
     async fn wait_until_synced(&self) -> anyhow::Result<()> {
@@ -174,6 +156,20 @@ impl SyncGroup {
                 return Ok(());
             }
             sleep(SYNC_POLL_INTERVAL).await;
+        }
+    }
+}
+
+/// Polls with no pause at first: an entry usually arrives sooner than the shortest sleep ends.
+async fn wait_until_shown(client: &NodeClient, id: &EntryId) -> anyhow::Result<()> {
+    let (path, started_at) = (format!("/v1/operations/{id}"), Instant::now());
+    loop {
+        match client.get_json::<Receipt>(&path).await {
+            Err(error) if error.get_status() == Some(404) => {}
+            result => return Ok(result.map(drop)?),
+        }
+        if started_at.elapsed() > SYNC_POLL_INTERVAL {
+            sleep(SYNC_POLL_INTERVAL / 10).await;
         }
     }
 }

@@ -10,8 +10,8 @@ use super::fault::FaultReport;
 use super::observer::{Observer, Progress, wait_for_arrival, wait_for_peer};
 use super::setup::Setup;
 use crate::bench::probe::{ProbeConfig, ProbeResults, Probes};
-use crate::bench::reset_peak_memory;
-use crate::bench::threads::{ThreadUsages, read_thread_usages};
+use crate::bench::threads::{ThreadUsages, read_thread_usages, read_written_bytes};
+use crate::bench::{reset_peak_memory, wait_until_quiet};
 use crate::client::{NodeClient, Status};
 use crate::emulator::ByteCounts;
 use crate::output::print_step;
@@ -28,6 +28,8 @@ pub(super) struct NodeCounters {
     pub(super) bytes_received: u64,
     /// Empty for a node on another host.
     pub(super) threads: ThreadUsages,
+    /// Zero for a node on another host.
+    pub(super) disk_written_bytes: u64,
 }
 
 /// The traffic of each truck's uplink at one time.
@@ -99,8 +101,10 @@ impl Benchmark {
             heal_time.elapsed().as_secs_f64()
         ));
 
-        let after = self.read_counters().await?;
         let probes = probes.finish().await?;
+        print_step("counting costs until every node is idle");
+        wait_until_quiet(cluster).await?;
+        let after = self.read_counters().await?;
         let progress = progress.borrow().clone();
         Ok(Measurement {
             warmup_start,
@@ -135,6 +139,7 @@ impl Benchmark {
                 bytes_received: status.bytes_received,
                 confirmed_length,
                 threads: ThreadUsages::new(),
+                disk_written_bytes: 0,
                 status,
             })
         };
@@ -149,11 +154,9 @@ impl Benchmark {
         {
             counters[node].bytes_received =
                 self.cluster.get_emulator().get_node_bytes(node).received;
-            counters[node].threads = self
-                .cluster
-                .get_pid(node)
-                .map(read_thread_usages)
-                .unwrap_or_default();
+            let pid = self.cluster.get_pid(node);
+            counters[node].threads = pid.map(read_thread_usages).unwrap_or_default();
+            counters[node].disk_written_bytes = pid.and_then(read_written_bytes).unwrap_or(0);
         }
         Ok(counters)
     }

@@ -18,25 +18,25 @@ use fault::FaultArgs;
 use report::MergeReport;
 
 use crate::emulator::{LinkArgs, LinkProfile};
-use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement};
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs};
 use crate::names::{SiteKind, parse_device_index};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
 use crate::verify::{SavedOperations, verify_cluster};
 use crate::workload::{StandardWorkload, Workload, WorkloadArgs, WorkloadDirectory};
 
-const DEVICES_PER_CAMP: usize = 30;
+const DEVICES_PER_CAMP: usize = 8;
 
 /// The options of `kumo bench merge`.
 #[derive(Debug, clap::Args)]
 pub struct MergeArgs {
     /// A workload directory, in place of the generated workload.
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["truck_devices", "backlog", "missed_operations", "items"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["truck_devices", "backlog", "missed_operations", "items", "data", "age_days"])]
     workload: Option<PathBuf>,
     /// Number of hubs, each a confirmer.
     #[arg(long, default_value_t = 15)]
     confirmers: usize,
-    /// Number of camps [default: one per 30 devices].
+    /// Number of camps [default: one per 8 devices].
     #[arg(long)]
     camps: Option<usize>,
     #[command(flatten)]
@@ -49,10 +49,6 @@ pub struct MergeArgs {
     /// Seconds for which they write before the heal; gives the idle confirmation latency.
     #[arg(long, default_value_t = 1)]
     warmup_seconds: u32,
-    /// The most offline requests per second and device. A higher rate shortens the setup, but gives
-    /// entries fewer heads than four days of writing would.
-    #[arg(long, default_value_t = 140, value_parser = clap::value_parser!(u32).range(1..))]
-    backlog_rate: u32,
     /// Offline operations per request. More than 1 shortens the setup, but is not the standard.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
     backlog_batch: u16,
@@ -69,6 +65,8 @@ pub struct MergeArgs {
     interactive: bool,
     #[command(flatten)]
     hosts: HostArgs,
+    #[command(flatten)]
+    program: ProgramArgs,
 }
 
 /// One run of the benchmark.
@@ -189,7 +187,7 @@ impl Benchmark {
             placement,
             ..ClusterConfig::new(plan)?
         };
-        let cluster = Cluster::create_new(config)?;
+        let cluster = Cluster::create_new(args.program.configure(config))?;
         let is_on_truck =
             |&node: &usize| cluster.get_nodes()[node].get_site_kind() == SiteKind::Truck;
         let (truck, fleet) = cluster.list_devices().partition(is_on_truck);
@@ -227,6 +225,7 @@ impl Benchmark {
                 verify_cluster(&self.cluster, &self.saved),
             )
             .await;
+        let verification = self.cluster.check_logs().and(verification);
         print_step("stopping the cluster");
         Ok(self.build_report(&setup, &measurement, verification))
     }

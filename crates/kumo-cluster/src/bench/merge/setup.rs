@@ -1,6 +1,7 @@
 //! Brings the cluster into its state just before the truck returns. Links are unshaped meanwhile.
 
 use std::collections::HashMap;
+use std::io;
 
 use anyhow::bail;
 use kumo_log::LogId;
@@ -10,6 +11,7 @@ use crate::bench::wait_until_quiet;
 use crate::client::{NodeClient, Receipt};
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
+use crate::workload::{OperationLines, Workload};
 
 /// In a larger local fleet, devices write the missed work in waves of this size and are stopped in
 /// between, so that each catches up from a snapshot. Otherwise one machine would have to apply every
@@ -42,6 +44,8 @@ impl Benchmark {
         self.saved
             .write_confirmed(admin, self.workload.open_setup()?)
             .await?;
+        self.write_fleet_work(|workload, name| workload.open_earlier(name))
+            .await?;
         print_step(format_args!(
             "starting the truck's {} devices",
             self.truck.len()
@@ -51,8 +55,9 @@ impl Benchmark {
             "the truck leaves and writes its backlog; the fleet writes what the truck misses",
         );
         let groups = self.partition_truck()?;
+        let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));
         let ((backlog_count, backlog_lengths), missed_operation_count) =
-            tokio::try_join!(self.write_backlog(groups), self.write_missed_work())?;
+            tokio::try_join!(self.write_backlog(groups), missed_work)?;
         print_step(format_args!(
             "waiting for the fleet's {} devices to catch up",
             self.fleet.len()
@@ -110,12 +115,19 @@ impl Benchmark {
         Ok(length)
     }
 
-    /// Returns the number of operations written.
-    async fn write_missed_work(&self) -> anyhow::Result<u64> {
-        let (nodes, writer_names) = (self.cluster.get_nodes(), self.workload.list_writers());
+    /// Has each fleet device write what `open_lines` returns for it. Returns the number of operations.
+    async fn write_fleet_work(
+        &self,
+        open_lines: fn(&dyn Workload, &str) -> io::Result<OperationLines>,
+    ) -> anyhow::Result<u64> {
+        let nodes = self.cluster.get_nodes();
         let has_waves = self.fleet.len() > MAX_FLEET_SIZE_WITHOUT_WAVES && nodes[0].is_local();
         let mut writers = self.fleet.clone();
-        writers.retain(|&node| writer_names.binary_search(&nodes[node].name).is_ok());
+        // A stream that cannot be opened stays, so that its write reports the error.
+        writers.retain(|&node| {
+            !open_lines(&*self.workload, &nodes[node].name)
+                .is_ok_and(|mut lines| lines.next().is_none())
+        });
         let mut operation_count = 0;
         for wave in writers.chunks(if has_waves { WAVE_SIZE } else { usize::MAX }) {
             let length = self.start_caught_up(wave).await?;
@@ -124,7 +136,7 @@ impl Benchmark {
                 let workload = self.workload.clone();
                 async move {
                     saved
-                        .write_confirmed(&client, workload.open_device(client.get_name())?)
+                        .write_confirmed(&client, open_lines(&*workload, client.get_name())?)
                         .await
                 }
             };

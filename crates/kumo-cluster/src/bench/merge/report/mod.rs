@@ -53,6 +53,9 @@ struct Costs {
     threads_per_truck_device: ThreadUsages,
     threads_per_hub: ThreadUsages,
     harness_cpu_seconds: f64,
+    disk_bytes_per_peer: Option<f64>,
+    disk_bytes_per_truck_device: Option<f64>,
+    disk_bytes_per_hub: Option<f64>,
     wire_bytes_per_operation: f64,
     applies_per_entry: f64,
     peak_rss_bytes: u64,
@@ -78,6 +81,7 @@ struct Latencies {
 #[derive(Debug, Serialize)]
 struct TruckLink {
     truck_upload_bytes: u64,
+    upload_bytes_per_operation: f64,
     truck_download_bytes: u64,
     /// The transmission time of those bytes in the slower direction, if the link has a rate.
     truck_link_floor_seconds: Option<f64>,
@@ -219,7 +223,7 @@ impl Benchmark {
             largest_checkpoint_operations: measurement.progress.compute_largest_checkpoint(),
             costs: self.summarize_costs(setup, measurement, &hubs),
             latencies: measurement.summarize_latencies(end),
-            truck_link: self.summarize_truck_link(measurement),
+            truck_link: self.summarize_truck_link(setup, measurement),
             content: verification
                 .ok()
                 .map(|verification| summarize_content(setup, &verification)),
@@ -249,7 +253,19 @@ impl Benchmark {
         let idle_rss = measurement.collect_samples(&self.fleet, |node| {
             measurement.before[node].status.rss_bytes as f64
         });
+        let compute_disk_bytes = |nodes: &[usize]| {
+            let is_local = nodes
+                .iter()
+                .all(|&node| self.cluster.get_nodes()[node].is_local());
+            is_local.then(|| {
+                measurement
+                    .compute_mean_increase(nodes, |counters| counters.disk_written_bytes as f64)
+            })
+        };
         Costs {
+            disk_bytes_per_peer: compute_disk_bytes(&self.fleet),
+            disk_bytes_per_truck_device: compute_disk_bytes(&self.truck),
+            disk_bytes_per_hub: compute_disk_bytes(hubs),
             cpu_seconds_per_peer: compute_cpu(&self.fleet),
             cpu_seconds_per_truck_device: compute_cpu(&self.truck),
             cpu_seconds_per_hub: compute_cpu(hubs),
@@ -268,7 +284,7 @@ impl Benchmark {
         }
     }
 
-    fn summarize_truck_link(&self, measurement: &Measurement) -> TruckLink {
+    fn summarize_truck_link(&self, setup: &Setup, measurement: &Measurement) -> TruckLink {
         let compute_total = |get_bytes| {
             measurement
                 .list_link_bytes(get_bytes)
@@ -289,6 +305,7 @@ impl Benchmark {
             .filter_map(|(bytes, rate)| Some(bytes as f64 / rate?));
         TruckLink {
             truck_upload_bytes: upload_bytes,
+            upload_bytes_per_operation: upload_bytes as f64 / setup.backlog_count.max(1) as f64,
             truck_download_bytes: download_bytes,
             truck_link_floor_seconds: seconds.reduce(f64::max),
         }

@@ -62,7 +62,7 @@ impl TruckLink {
 }
 
 impl Costs {
-    fn format_rows(&self) -> [Row; 6] {
+    fn format_rows(&self) -> [Row; 7] {
         let cpu = format!(
             "{:.3} s per device, {:.3} s per truck device, {:.3} s per hub; {:.2} s in the benchmark",
             self.cpu_seconds_per_peer,
@@ -82,6 +82,14 @@ impl Costs {
             convert_to_mib(self.idle_rss_bytes),
             convert_to_mib(self.hub_peak_rss_bytes)
         );
+        let disk_bytes = [
+            (self.disk_bytes_per_peer, "device"),
+            (self.disk_bytes_per_truck_device, "truck device"),
+            (self.disk_bytes_per_hub, "hub"),
+        ];
+        let disk_writes = disk_bytes
+            .into_iter()
+            .filter_map(|(bytes, kind)| Some(format!("{:.1} MB per {kind}", bytes? / 1e6)));
         let truck_threads = format_thread_usages(&self.threads_per_truck_device);
         [
             ("CPU", cpu),
@@ -89,6 +97,7 @@ impl Costs {
             ("  truck device", truck_threads),
             ("  hub", format_thread_usages(&self.threads_per_hub)),
             ("Per device", per_device),
+            ("Disk writes", Vec::from_iter(disk_writes).join(", ")),
             ("Peak RSS", memory),
         ]
     }

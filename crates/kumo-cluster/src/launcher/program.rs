@@ -1,0 +1,25 @@
+//! The options that select another `kumo` program for the nodes.
+
+use std::path::PathBuf;
+
+use super::ClusterConfig;
+
+/// The program that a cluster's nodes run.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ProgramArgs {
+    /// The `kumo` program of the nodes [default: this one].
+    #[arg(long, value_name = "PATH")]
+    node_binary: Option<PathBuf>,
+    /// The ledger's rules version of a new database. Release 0.1.0 needs 1 [default: the newest].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    rules_version: Option<u32>,
+}
+
+impl ProgramArgs {
+    /// Returns `config` with the options that were given.
+    pub fn configure(&self, mut config: ClusterConfig) -> ClusterConfig {
+        config.executable = self.node_binary.clone().unwrap_or(config.executable);
+        config.plan.rules_version = self.rules_version.unwrap_or(config.plan.rules_version);
+        config
+    }
+}
