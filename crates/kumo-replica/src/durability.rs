@@ -1,17 +1,15 @@
 //! Group commit: one sync at a time, and the actions that wait for it.
+//!
+//! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
+//! that it does not cover: replies wait here, and views in the view engine. See `journal/durability.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::Head;
 use kumo_store::{RemovedFiles, StoreError, SyncResult};
 
-use crate::{Job, JobResult, Output, Replica, Reply, RequestId};
+use crate::{Job, JobResult, Output, Replica, Reply, RequestError, RequestId};
 
-/// How long changes that nothing waits for may stay unsynced.
-const BACKGROUND_SYNC_DELAY: Duration = Duration::from_secs(5);
-/// The same for checkpoints on a device that can fetch them again from a hub. Each device extends it by a
-/// fraction of its own, so that devices that share a disk do not sync at once. See `journal/core-thread.md`.
-const REPLACEABLE_HISTORY_SYNC_DELAY: Duration = Duration::from_secs(30);
 /// The delay before storage maintenance that failed is tried again.
 const MAINTENANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -19,7 +17,9 @@ const MAINTENANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Debug)]
 pub(crate) enum Waiter {
     /// A client is answered.
-    Reply(RequestId, Reply),
+    Reply(RequestId, Result<Reply, RequestError>),
+    /// The driver is told that reads may be served.
+    Readable,
     /// This process's own entries up to this head may be sent.
     OwnEntries(Head),
     /// The confirmer's vote record is persisted.
@@ -35,14 +35,27 @@ pub(crate) struct Durability {
     /// Each waiter and the storage sequence number that it needs, in ascending order.
     waiters: VecDeque<(u64, Waiter)>,
     is_syncing: bool,
-    /// When the oldest change that no sync covers was noticed.
-    first_unsynced_at: Option<Duration>,
+    /// The number of the newest sync, from 1, and the storage sequence number that it covers.
+    sync_number: u64,
+    covered_sequence: u64,
     maintain_at: Duration,
 }
 
 impl Replica {
     pub(crate) fn reply_when_durable(&mut self, id: RequestId, reply: Reply) {
-        self.wait_for_sync(Waiter::Reply(id, reply));
+        self.wait_for_sync(Waiter::Reply(id, Ok(reply)));
+    }
+
+    /// Answers with `error` once the state that it reveals, such as a precheck's view, is durable.
+    pub(crate) fn refuse_when_durable(&mut self, id: RequestId, error: RequestError) {
+        self.wait_for_sync(Waiter::Reply(id, Err(error)));
+    }
+
+    /// Hides what the view gets next until every change so far is durable.
+    pub(crate) fn require_sync_for_view(&self) {
+        let needs_next_sync = self.storage.sequence() > self.durability.covered_sequence;
+        self.view
+            .require_sync(self.durability.sync_number + u64::from(needs_next_sync));
     }
 
     pub(crate) fn wait_for_sync(&mut self, waiter: Waiter) {
@@ -54,8 +67,10 @@ impl Replica {
 
     pub(crate) fn finish_sync(&mut self, result: SyncResult) {
         self.durability.is_syncing = false;
-        if let Err(error) = self.storage.finish_sync(result) {
-            tracing::error!("{error}");
+        match self.storage.finish_sync(result) {
+            // This precedes the replies, so that a client reads its own write.
+            Ok(_) => self.view.finish_sync(self.durability.sync_number),
+            Err(error) => tracing::error!("{error}"),
         }
         self.release_waiters();
         let files = self.storage.take_removed_files();
@@ -76,39 +91,21 @@ impl Replica {
 
     pub(crate) fn advance_durability(&mut self) {
         self.release_waiters();
-        if !self.durability.is_syncing && self.storage.needs_sync() {
-            let now = self.now();
-            let changed_at = *self.durability.first_unsynced_at.get_or_insert(now);
-            if self.is_sync_awaited() || self.is_due(changed_at + self.get_sync_delay()) {
-                self.durability.is_syncing = true;
-                self.durability.first_unsynced_at = None;
-                self.counters.sync_count += 1;
-                self.outputs
-                    .push_back(Output::Sync(self.storage.begin_sync()));
-            }
+        let sequence = self.storage.sequence();
+        if !self.durability.is_syncing
+            && sequence > self.durability.covered_sequence
+            && self.storage.stop_cause().is_none()
+        {
+            self.durability.is_syncing = true;
+            self.durability.sync_number += 1;
+            self.durability.covered_sequence = sequence;
+            self.counters.sync_count += 1;
+            self.outputs
+                .push_back(Output::Sync(self.storage.begin_sync()));
         }
         if self.storage.stop_cause().is_none() && self.is_due(self.durability.maintain_at) {
             self.maintain_storage();
         }
-    }
-
-    /// Whether a waiter or a flush of the view needs the next sync.
-    fn is_sync_awaited(&self) -> bool {
-        !self.durability.waiters.is_empty()
-            || self.view.get_status().awaited_checkpoint_count
-                > self.storage.history().durable_checkpoint_count()
-    }
-
-    /// How long the unsynced changes may stay so if nothing waits for them.
-    fn get_sync_delay(&self) -> Duration {
-        let is_replaceable = !self.storage.has_unsynced_wal()
-            && !self.is_confirmer_key(&self.key)
-            && self.is_in_hub_contact();
-        if !is_replaceable {
-            return BACKGROUND_SYNC_DELAY;
-        }
-        let fraction = f64::from(self.key.0[0]) / f64::from(u8::MAX);
-        REPLACEABLE_HISTORY_SYNC_DELAY.mul_f64(1.0 + fraction)
     }
 
     fn maintain_storage(&mut self) {
@@ -150,7 +147,8 @@ impl Replica {
         let is_durable = |(sequence, _): &mut (u64, Waiter)| *sequence <= durable_sequence;
         while let Some((_, waiter)) = self.durability.waiters.pop_front_if(is_durable) {
             match waiter {
-                Waiter::Reply(id, reply) => self.reply(id, Ok(reply)),
+                Waiter::Reply(id, reply) => self.reply(id, reply),
+                Waiter::Readable => self.outputs.push_back(Output::Readable(true)),
                 Waiter::OwnEntries(head) => {
                     let has_unsynced_write = self.durability.waiters.iter().any(|(_, waiter)| {
                         matches!(waiter, Waiter::OwnEntries(later) if later.log == head.log)

@@ -7,7 +7,7 @@ use kumo_store::{Storage, StoreError};
 use kumo_sync::replication::Access;
 use kumo_view::ViewKind;
 
-use crate::{Output, Replica, ReplicaConfig, marker::MarkerState, records::RecordKind};
+use crate::{Replica, ReplicaConfig, marker::MarkerState, records::RecordKind};
 
 /// How long a node looks for a peer that is ahead before it settles for its own data.
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -124,8 +124,7 @@ impl Replica {
         // A device must work offline, so it serves its old view if no peer can supply a newer one.
         if is_regained || (is_alone && !self.is_confirmer_key(&self.key)) {
             self.readiness.is_readable = true;
-            self.outputs.push_back(Output::Readable(true));
-            self.wake_at(self.now());
+            self.wait_for_sync(crate::durability::Waiter::Readable);
         }
     }
 

@@ -159,7 +159,7 @@ impl Replica {
             Input::JobFinished(result) => (result.0)(self),
             Input::Request { id, request } => {
                 if let Err(error) = self.handle_request(id, request) {
-                    self.reply(id, Err(error));
+                    self.refuse_when_durable(id, error);
                 }
             }
         }
@@ -283,6 +283,7 @@ impl Replica {
 
     fn update_view_target(&mut self) {
         if let Some(graph) = self.storage.graph().filter(|_| self.is_target_stale) {
+            self.require_sync_for_view();
             self.view.set_target(graph.snapshot());
             self.is_target_stale = false;
         }

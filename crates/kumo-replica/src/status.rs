@@ -23,7 +23,7 @@ pub struct Status {
     pub confirmation_wait: Option<String>,
     /// Faults that need an operator's attention.
     pub problems: Vec<String>,
-    /// The number of checkpoints held.
+    /// The number of durable checkpoints.
     pub checkpoint_count: u64,
     /// The greatest number of checkpoints here or on a linked peer.
     pub known_checkpoint_count: u64,
@@ -121,7 +121,7 @@ impl Replica {
                 .or_else(|| explain_blocked_entries(&blocked_writers)),
             problems,
             blocked_writers,
-            checkpoint_count,
+            checkpoint_count: self.storage.history().durable_checkpoint_count(),
             known_checkpoint_count: peers
                 .iter()
                 .map(|peer| peer.checkpoint_count)

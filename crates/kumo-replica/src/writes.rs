@@ -8,7 +8,7 @@ use kumo_log::{
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
 use kumo_store::RecordChange;
-use kumo_view::{Outcome, ViewKind, WriteGuard};
+use kumo_view::{Outcome, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -122,6 +122,7 @@ impl Replica {
             changes.push(RecordChange::put(&key, codec::encode(&record)));
         }
         self.append_own_entries(OwnLog::Operations, &entries, changes)?;
+        self.require_sync_for_view();
         guard.commit(Slice {
             log: head.log,
             start: head.length,
@@ -195,8 +196,8 @@ impl Replica {
         };
         // A write is evaluated on the view, which drops entries that wait for a discarded branch.
         let is_in_view = own_log == OwnLog::Control
-            || (self.view.read(ViewKind::Latest))
-                .is_none_or(|view| view.get_log_length(&log) == length);
+            || (self.view.get_published_log_length(&log))
+                .is_none_or(|published| published == length);
         !is_closed && usable_length == length && is_in_view && !self.forks.is_forked(&log)
     }
 

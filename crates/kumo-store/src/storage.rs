@@ -320,11 +320,6 @@ impl Storage {
         self.sequence > self.syncing_sequence && self.stop_cause.is_none()
     }
 
-    /// Whether the changes that no sync job covers include more than committed checkpoints.
-    pub fn has_unsynced_wal(&self) -> bool {
-        self.wal.needs_sync()
-    }
-
     /// Returns the job that makes every change so far durable. Run one job at a time, and pass its
     /// result to [`finish_sync`](Self::finish_sync). Changes may continue meanwhile.
     pub fn begin_sync(&mut self) -> SyncJob {

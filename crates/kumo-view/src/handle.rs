@@ -7,7 +7,7 @@ use std::{
 };
 
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, LogHeader, PublicKey};
+use kumo_log::{EntryId, LogHeader, LogId, PublicKey};
 use kumo_order::TailSnapshot;
 use kumo_store::view_store::ViewStoreError;
 use parking_lot::{Condvar, Mutex, RwLock};
@@ -15,9 +15,9 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
     SnapshotImport, ViewError, ViewKind, ViewReader, WriteGuard,
-    events::EventLog,
     execution::OrderedBatch,
     published::{LocalWrite, Published},
+    visibility::Visibility,
 };
 
 /// Counters and conditions of the worker. The counters run from process start.
@@ -35,9 +35,6 @@ pub struct ViewStatus {
     pub applied_checkpoint_count: u64,
     /// The checkpoints in the store. A restart reads the history from this index on.
     pub flushed_checkpoint_count: u64,
-    /// The checkpoints that must be durable before a due flush can run, or 0. The listener is called when
-    /// it changes.
-    pub awaited_checkpoint_count: u64,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,
     /// Whether unconfirmed entries are spilled to disk.
@@ -73,6 +70,10 @@ pub(crate) struct Inbox {
     pub is_hubless: bool,
     pub is_jumping: bool,
     pub commands: VecDeque<Command>,
+    /// The sync that makes `target` and every local write so far durable.
+    pub sync_number: u64,
+    /// Views for the worker to free, since that may take long and delete files.
+    pub replaced_views: Vec<Arc<Published>>,
     is_signaled: bool,
 }
 
@@ -86,8 +87,9 @@ pub(crate) struct Shared {
     pub write_lock: Mutex<()>,
     pub inbox: Mutex<Inbox>,
     work_signal: Condvar,
+    /// The newest view, durable or not.
     published: RwLock<Option<Arc<Published>>>,
-    events: Mutex<EventLog>,
+    visibility: RwLock<Visibility<Published>>,
     pub status: Mutex<ViewStatus>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
@@ -104,7 +106,7 @@ impl Shared {
             inbox: Mutex::default(),
             work_signal: Condvar::new(),
             published: RwLock::default(),
-            events: Mutex::default(),
+            visibility: RwLock::new(Visibility::new()),
             status: Mutex::default(),
             history_cache: Mutex::default(),
         }
@@ -114,22 +116,41 @@ impl Shared {
         self.published.read().clone()
     }
 
-    /// Replaces the published view. The caller holds the write lock, and a reference to the old view so
-    /// that it is not freed under a lock that readers take.
-    pub fn publish(&self, published: Published, events: impl IntoIterator<Item = Event>) {
-        *self.published.write() = Some(Arc::new(published));
-        let mut log = self.events.lock();
-        events.into_iter().for_each(|event| log.push(event));
+    fn get_visible(&self) -> Option<Arc<Published>> {
+        self.visibility.read().get_visible()
     }
 
-    pub fn publish_local_write(&self, mut published: Published, write: LocalWrite, event: Event) {
+    /// Replaces the published view, which clients see after sync `sync_number`. Returns whether they see it
+    /// already. The caller holds the write lock.
+    pub fn publish(
+        &self,
+        published: Published,
+        sync_number: u64,
+        events: impl IntoIterator<Item = Event>,
+    ) -> bool {
+        let published = Arc::new(published);
+        *self.published.write() = Some(published.clone());
+        let mut visibility = self.visibility.write();
+        let _replaced_views = visibility.push_view(published, sync_number, events);
+        let is_visible = !visibility.has_pending_view();
+        drop(visibility);
+        is_visible
+    }
+
+    /// Like [`Self::publish`], for a view that adds `write`.
+    pub fn publish_local_write(
+        &self,
+        mut published: Published,
+        write: LocalWrite,
+        event: Event,
+    ) -> bool {
         self.status.lock().entries_evaluated += write.outcomes.len() as u64;
         let mut inbox = self.inbox.lock();
         if let Some(target) = &mut inbox.target {
             *target = target.with_local(write.header, &write.slice);
         }
         published.local_writes.push_back(write);
-        self.publish(published, [event]);
+        self.publish(published, inbox.sync_number, [event])
     }
 
     pub fn notify_listener(&self) {
@@ -211,6 +232,35 @@ impl ViewHandle {
         });
     }
 
+    /// Says that the targets and local writes that follow are durable only after sync `sync_number`.
+    /// Reads and events omit them until [`finish_sync`](Self::finish_sync) reports it.
+    pub fn require_sync(&self, sync_number: u64) {
+        self.shared.inbox.lock().sync_number = sync_number;
+    }
+
+    /// Shows the views that waited for the syncs up to `sync_number`.
+    pub fn finish_sync(&self, sync_number: u64) {
+        let mut visibility = self.shared.visibility.write();
+        let had_pending_view = visibility.has_pending_view();
+        let mut replaced = visibility.finish_sync(sync_number);
+        let visible = visibility.get_visible();
+        drop(visibility);
+        let Some(visible) = visible.filter(|_| had_pending_view) else {
+            return;
+        };
+        self.shared.notify_listener();
+        replaced.retain(|view| !Arc::ptr_eq(&view.base, &visible.base));
+        if !replaced.is_empty() {
+            self.shared
+                .signal_worker(|inbox| inbox.replaced_views.extend(replaced));
+        }
+    }
+
+    /// The number of entries of `log` in the view that the next write extends, durable or not.
+    pub fn get_published_log_length(&self, log: &LogId) -> Option<u64> {
+        Some(self.shared.get_published()?.get_log_length(log))
+    }
+
     /// Says whether the node is a device with no route to a majority and no anchor. A very large batch of other
     /// writers' entries then waits a few seconds, in case a hub is about to answer.
     pub fn set_hubless(&self, is_hubless: bool) {
@@ -237,9 +287,9 @@ impl ViewHandle {
         self.update_flag(|inbox| &mut inbox.has_quorum, has_quorum);
     }
 
-    /// The published view, or `None` until the worker has reached its first target.
+    /// The newest durable view, or `None` until the worker has reached its first target.
     pub fn read(&self, kind: ViewKind) -> Option<ViewReader> {
-        let published = self.shared.get_published()?;
+        let published = self.shared.get_visible()?;
         Some(ViewReader::new(self.shared.clone(), published, kind))
     }
 
@@ -252,7 +302,7 @@ impl ViewHandle {
     /// A number that changes whenever the published view's rows were replaced, rebuilt or pruned, which may
     /// lose outcomes. It is `None` until there is a published view.
     pub fn get_store_generation(&self) -> Option<u64> {
-        Some(self.shared.get_published()?.base.store_generation)
+        Some(self.shared.get_visible()?.base.store_generation)
     }
 
     /// The worker's counters and conditions.
@@ -262,15 +312,15 @@ impl ViewHandle {
 
     /// The sequence number that the next event will have.
     pub fn next_event_sequence(&self) -> u64 {
-        self.shared.events.lock().next_sequence()
+        self.shared.visibility.read().next_event_sequence()
     }
 
     /// Up to `limit` events from `sequence` on.
     pub fn read_events(&self, sequence: u64, limit: usize) -> EventPage {
-        self.shared.events.lock().read_page(sequence, limit)
+        self.shared.visibility.read().read_events(sequence, limit)
     }
 
-    /// Sets the function that is called after each publication, on the thread that made it, and when
+    /// Sets the function that is called when a view becomes visible, on the thread that caused it, and when
     /// `needs_snapshot` becomes true. It must not block. Only the first call has an effect.
     pub fn set_listener(&self, listener: impl Fn() + Send + Sync + 'static) {
         let _ = self.shared.listener.set(Box::new(listener));

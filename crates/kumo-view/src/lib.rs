@@ -29,6 +29,7 @@ mod receipt_index;
 pub mod reference;
 mod rows;
 mod snapshot;
+mod visibility;
 mod worker;
 mod write;
 

@@ -111,7 +111,7 @@ impl<'a> WriteGuard<'a> {
         self.shared.report_damage(&self.published, result)
     }
 
-    /// Makes the evaluated entries visible to reads, and returns the position of the first.
+    /// Publishes the evaluated entries, and returns the position of the first.
     ///
     /// `slice` must be those entries, with this guard's heads and checkpoint count, and every later target
     /// must include them.
@@ -145,10 +145,13 @@ impl<'a> WriteGuard<'a> {
             outcomes: self.outcomes.into(),
         };
         let end = next.digest.length;
-        self.shared
-            .publish_local_write(next, write, Event::Appended { start, end });
+        let is_visible =
+            self.shared
+                .publish_local_write(next, write, Event::Appended { start, end });
         drop(self._lock);
-        self.shared.notify_listener();
+        if is_visible {
+            self.shared.notify_listener();
+        }
         start
     }
 

@@ -1,91 +1,140 @@
-//! When a device syncs the checkpoints that it receives.
+//! A node shows only what survives a power loss.
 
 use std::time::Duration;
 
-use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_replica::RequestError;
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 
 use crate::support::*;
 
 const HUB: NodeId = 0;
 const DEVICE: NodeId = 1;
+const OTHER_DEVICE: NodeId = 2;
+/// A power loss keeps a random part of the unsynced data, so each scenario runs with several seeds.
+const SEED_COUNT: u64 = 12;
 
-fn count_unsynced_checkpoints(cluster: &Cluster, node: NodeId) -> u64 {
-    let storage = cluster.get_storage(node).unwrap();
-    storage.chain().unwrap().checkpoint_count() - storage.history().durable_checkpoint_count()
-}
-
-/// Starts a hub and a device, and returns 10 s after the hub confirmed a write of its own.
-fn receive_one_checkpoint(config: ClusterConfig) -> Result<Cluster, Violation> {
-    let mut cluster = start_cluster_with(config)?;
+/// Starts a cluster whose syncs are far slower than its views, with one confirmed unit of stock.
+fn start_with_slow_disks(seed: u64) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        seed,
+        max_sync_delay: Duration::from_millis(200),
+        ..ClusterConfig::new(1, 2)
+    })?;
+    save_operations(&mut cluster, HUB, &[format_stock_operation("receive", 1)])?;
     run_seconds(&mut cluster, 61)?;
-    confirm_write(&mut cluster, HUB)?;
-    run_seconds(&mut cluster, 10)?;
-    assert_eq!(count_unsynced_checkpoints(&cluster, HUB), 0);
     Ok(cluster)
 }
 
-fn create_cluster_with_unsynced_checkpoint() -> Result<Cluster, Violation> {
-    let cluster = receive_one_checkpoint(ClusterConfig::new(1, 1))?;
-    assert_eq!(count_unsynced_checkpoints(&cluster, DEVICE), 1);
-    Ok(cluster)
+/// Cuts the power of `DEVICE` as soon as `is_shown` holds, and boots it offline.
+fn cut_power_when(cluster: &mut Cluster, is_shown: impl Fn(&Cluster) -> bool) -> TestResult {
+    let step = Duration::from_micros(200);
+    let mut elapsed = Duration::ZERO;
+    while !is_shown(cluster) {
+        assert!(elapsed < TIMEOUT);
+        cluster.run_for(step)?;
+        elapsed += step;
+    }
+    cluster.isolate_nodes(&[DEVICE]);
+    restart_node(cluster, DEVICE, true)
 }
 
-#[test]
-fn a_device_syncs_checkpoints_within_a_minute() -> TestResult {
-    let mut cluster = create_cluster_with_unsynced_checkpoint()?;
-    run_seconds(&mut cluster, 51)?;
-    assert_eq!(count_unsynced_checkpoints(&cluster, DEVICE), 0);
+/// `writer` issues the last unit, and `DEVICE` loses power once it shows that.
+fn check_shown_issue_survives(writer: NodeId, is_offline: bool) -> TestResult {
+    for seed in 0..SEED_COUNT {
+        let mut cluster = start_with_slow_disks(seed)?;
+        if is_offline {
+            cluster.isolate_nodes(&[HUB]);
+            run_seconds(&mut cluster, 60)?;
+        }
+        cluster.write_operations(writer, &[format_stock_operation("issue", 1)], true)?;
+        cut_power_when(&mut cluster, |cluster| {
+            sum_stock(cluster, DEVICE, "north") == 0
+        })?;
+        assert_eq!(sum_stock(&cluster, DEVICE, "north"), 0, "seed {seed}");
+        save_operations(&mut cluster, DEVICE, &[PUT])?;
+        finish_scenario(&mut cluster)?;
+    }
     Ok(())
 }
 
 #[test]
-fn a_device_syncs_checkpoints_when_it_loses_its_hub() -> TestResult {
-    let mut cluster = create_cluster_with_unsynced_checkpoint()?;
-    cluster.isolate_nodes(&[DEVICE]);
-    cluster.reset_links(DEVICE);
-    run_seconds(&mut cluster, 1)?;
-    assert_eq!(count_unsynced_checkpoints(&cluster, DEVICE), 0);
+fn a_shown_confirmed_entry_survives_a_power_loss() -> TestResult {
+    check_shown_issue_survives(HUB, false)
+}
+
+#[test]
+fn a_shown_tentative_entry_survives_a_power_loss() -> TestResult {
+    check_shown_issue_survives(OTHER_DEVICE, true)
+}
+
+#[test]
+fn an_own_write_is_shown_only_once_it_is_durable() -> TestResult {
+    check_shown_issue_survives(DEVICE, true)
+}
+
+#[test]
+fn the_cause_of_a_precheck_refusal_survives_a_power_loss() -> TestResult {
+    for seed in 0..SEED_COUNT {
+        let mut cluster = start_with_slow_disks(seed)?;
+        let issue = [format_stock_operation("issue", 1)];
+        cluster.write_operations(DEVICE, &issue, true)?;
+        let second = cluster.write_operations(DEVICE, &issue, true)?;
+        cut_power_when(&mut cluster, |cluster| {
+            let state = cluster.get_write_state(second);
+            matches!(state, WriteState::Refused(RequestError::Rejected { .. }))
+        })?;
+        assert_eq!(sum_stock(&cluster, DEVICE, "north"), 0, "seed {seed}");
+    }
     Ok(())
 }
 
 #[test]
-fn a_saved_write_and_its_checkpoints_survive_a_power_loss() -> TestResult {
-    let mut cluster = create_cluster_with_unsynced_checkpoint()?;
-    let confirmed_length = read_view(&cluster, DEVICE).confirmed_length();
-    let write = save_operations(&mut cluster, DEVICE, &[PUT])?;
-    cluster.isolate_nodes(&[DEVICE]);
-    restart_node(&mut cluster, DEVICE, true)?;
-    assert!(read_view(&cluster, DEVICE).confirmed_length() >= confirmed_length);
-    assert!(find_receipt(&cluster, DEVICE, write).is_some());
-    finish_scenario(&mut cluster)
+fn the_checkpoint_count_of_a_status_survives_a_power_loss() -> TestResult {
+    let get_count = |cluster: &Cluster| get_status(cluster, DEVICE).checkpoint_count;
+    for seed in 0..SEED_COUNT {
+        let mut cluster = start_with_slow_disks(seed)?;
+        let previous_count = get_count(&cluster);
+        cluster.write_operations(HUB, &[PUT], true)?;
+        cut_power_when(&mut cluster, |cluster| get_count(cluster) > previous_count)?;
+        assert!(get_count(&cluster) > previous_count, "seed {seed}");
+    }
+    Ok(())
 }
 
 #[test]
-fn a_flush_of_the_view_does_not_wait_for_the_background_sync() -> TestResult {
+fn concurrent_writes_share_their_syncs() -> TestResult {
+    let count_syncs = |cluster: &Cluster| {
+        let counters = get_status(cluster, DEVICE).counters;
+        counters
+            .iter()
+            .find(|(name, _)| *name == "syncs")
+            .unwrap()
+            .1
+    };
+    let mut cluster = start_with_slow_disks(0)?;
+    cluster.isolate_nodes(&[DEVICE]);
+    run_seconds(&mut cluster, 60)?;
+    let previous_count = count_syncs(&cluster);
+    for _ in 0..100 {
+        cluster.write_operations(DEVICE, &[PUT], false)?;
+    }
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    assert!(count_syncs(&cluster) <= previous_count + 2);
+    Ok(())
+}
+
+#[test]
+fn a_flush_of_the_view_follows_the_sync_of_its_checkpoints() -> TestResult {
     let mut config = ClusterConfig::new(1, 1);
     config.view.unflushed_bytes = 0;
-    let cluster = receive_one_checkpoint(config)?;
-    assert_eq!(count_unsynced_checkpoints(&cluster, DEVICE), 0);
-    let status = cluster.get_view(DEVICE).unwrap().get_status();
-    let applied_count = status.applied_checkpoint_count;
-    assert_eq!(status.flushed_checkpoint_count, applied_count);
-    Ok(())
-}
-
-#[test]
-fn a_flush_that_is_due_by_age_costs_one_sync_in_a_stream_of_checkpoints() -> TestResult {
-    let mut cluster = start_cluster(1, 1)?;
-    for _ in 0..720 {
-        cluster.write_operations(HUB, &[PUT], false)?;
-        cluster.run_for(Duration::from_millis(500))?;
-    }
-    let view_status = cluster.get_view(DEVICE).unwrap().get_status();
-    assert!(
-        view_status.flushed_checkpoint_count > 500,
-        "{view_status:?}"
-    );
-    let counters = get_status(&cluster, DEVICE).counters;
-    let (_, sync_count) = counters.iter().find(|(name, _)| *name == "syncs").unwrap();
-    assert!(*sync_count <= 20, "sync_count is {sync_count}");
+    let mut cluster = start_cluster_with(config)?;
+    confirm_write(&mut cluster, HUB)?;
+    run_seconds(&mut cluster, 10)?;
+    let flushed_count = cluster
+        .get_view(DEVICE)
+        .unwrap()
+        .get_status()
+        .flushed_checkpoint_count;
+    assert_eq!(flushed_count, get_status(&cluster, HUB).checkpoint_count);
     Ok(())
 }

@@ -157,11 +157,6 @@ impl Wal {
         self.checkpoint_count = checkpoint_count;
     }
 
-    /// Whether there are writes that no sync job covers.
-    pub fn needs_sync(&self) -> bool {
-        self.first_unsynced_segment.is_some()
-    }
-
     /// Adds the unsynced files to `targets`, and their extent to `point`.
     pub fn begin_sync(&mut self, targets: &mut Vec<SyncTarget>, point: &mut SyncPoint) {
         if let Some(first) = self.first_unsynced_segment.take() {

@@ -12,7 +12,7 @@ const SETTLED_BYTES: usize = 1 << 20;
 const MAX_UNFLUSHED_ENTRIES: u64 = 524_288;
 const MAX_UNFLUSHED_AGE: Duration = Duration::from_secs(300);
 /// The wait for the history's fsync, which a flush must not overtake.
-const SYNC_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After a failed write, everything stays in memory for this long.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// Commits without an idle moment are followed by compaction once there are this many.
@@ -27,8 +27,10 @@ pub(super) struct Maintenance {
     /// When the oldest unflushed change was made.
     first_change: Option<Duration>,
     pub activity: Activity,
-    /// Whether there are unflushed outcomes from a peer, which a replay would not restore.
+    /// Whether there are unsynced outcomes from a peer, which a replay would not restore.
     pub has_imported_outcomes: bool,
+    /// Whether a flush was due before the history was durable.
+    is_flush_postponed: bool,
     uncompacted_commit_count: u32,
     is_compacted: bool,
     write_retry_deadline: Duration,
@@ -57,14 +59,13 @@ impl ViewWorker {
     /// Commits the confirmed view, so that a restart replays nothing. Call it before a clean shutdown, once
     /// the history is durable; it does nothing if the history is not.
     pub fn flush(&mut self) -> Result<(), ViewError> {
-        if self.needs_reload || !self.request_durable_history() {
+        if self.needs_reload || !self.check_durable_history() {
             return Ok(());
         }
-        self.status.awaited_checkpoint_count = 0;
+        self.maintenance.is_flush_postponed = false;
         if self.maintenance.first_change.is_some() {
             self.confirmed.flush()?;
             self.maintenance.first_change = None;
-            self.maintenance.has_imported_outcomes = false;
             self.maintenance.uncompacted_commit_count += 1;
             self.maintenance.record_commit();
             self.status.flushed_checkpoint_count = self.confirmed.point().checkpoint_count;
@@ -77,13 +78,33 @@ impl ViewWorker {
         }
     }
 
+    /// Makes outcomes from a peer durable before a receipt shows them. Returns when to try again if the
+    /// history's sync must finish first.
+    pub(super) fn save_imported_outcomes(
+        &mut self,
+        now: Duration,
+    ) -> Result<Option<Duration>, ViewError> {
+        if !self.maintenance.has_imported_outcomes || !self.maintenance.can_write(now) {
+            return Ok(None);
+        }
+        if !self.check_durable_history() {
+            return Ok(Some(now + SYNC_POLL_INTERVAL));
+        }
+        self.run_write(now, |worker| {
+            worker.flush()?;
+            worker.confirmed.store_mut().sync()?;
+            worker.maintenance.has_imported_outcomes = false;
+            Ok(None)
+        })
+    }
+
     /// Keeps the confirmed view's memory within its budgets, between batches. Also runs a flush that
     /// waited for the history's sync.
     pub(super) fn enforce_budgets(&mut self, now: Duration) -> Result<(), ViewError> {
         if self.confirmed.cache_bytes() > self.config.cache_bytes {
             self.confirmed.drop_cache();
         }
-        let is_due = self.is_over_budget() || self.status.awaited_checkpoint_count > 0;
+        let is_due = self.is_over_budget() || self.maintenance.is_flush_postponed;
         if is_due && self.maintenance.can_write(now) {
             self.run_write(now, Self::flush)?;
             if self.maintenance.uncompacted_commit_count >= MAX_UNCOMPACTED_COMMITS {
@@ -112,7 +133,7 @@ impl ViewWorker {
             .find_flush_time(settle_time)
             .map(|time| time.max(retry_time));
         if flush_time.is_some_and(|time| now >= time) {
-            if self.request_durable_history() {
+            if self.check_durable_history() {
                 self.run_write(now, Self::flush)?;
                 // Publishing again releases the flushed layers.
                 self.restart_round();
@@ -162,8 +183,7 @@ impl ViewWorker {
             return Some(first_change);
         }
         let age_limit = first_change + MAX_UNFLUSHED_AGE;
-        let is_worthwhile = self.maintenance.has_imported_outcomes
-            || self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
+        let is_worthwhile = self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
             || self.confirmed.unflushed_bytes() >= SETTLED_BYTES;
         Some(if is_worthwhile {
             settle_time.min(age_limit)
@@ -172,13 +192,11 @@ impl ViewWorker {
         })
     }
 
-    /// Returns whether the applied checkpoints are durable. If they are not, the status asks for a sync.
-    fn request_durable_history(&mut self) -> bool {
+    /// Returns whether the applied checkpoints are durable. If they are not, the flush is postponed.
+    fn check_durable_history(&mut self) -> bool {
         let checkpoint_count = self.confirmed.point().checkpoint_count;
         let is_durable = self.shared.history.durable_count() >= checkpoint_count;
-        if !is_durable {
-            self.status.awaited_checkpoint_count = checkpoint_count;
-        }
+        self.maintenance.is_flush_postponed |= !is_durable;
         is_durable
     }
 

@@ -45,6 +45,7 @@ pub fn open_view(
         overlay: Overlay::new(application, stores.overlay, stores.file_system),
         needs_reload: true,
         store_generation: 0,
+        sync_number: 0,
         tracker: None,
         round: None,
         withholding: None,
@@ -107,6 +108,8 @@ pub struct ViewWorker {
     /// Whether `confirmed` and `overlay` must return to the state of the store.
     needs_reload: bool,
     store_generation: u64,
+    /// The sync that makes every target taken so far durable.
+    sync_number: u64,
     /// The overlay is a prefix of this order, apart from what has been confirmed since.
     tracker: Option<OrderTracker>,
     round: Option<Round>,
@@ -127,15 +130,14 @@ impl ViewWorker {
     /// Failures are retried, and reported in [`ViewStatus::last_error`].
     pub fn step(&mut self, now: Duration) -> Step {
         let needed_snapshot = self.status.needs_snapshot;
-        let awaited_count = self.status.awaited_checkpoint_count;
+        let replaced_views = std::mem::take(&mut self.shared.inbox.lock().replaced_views);
+        drop(replaced_views);
         let step = self.try_step(now).unwrap_or_else(|error| {
             self.handle_error(&error);
             self.retry_later(now)
         });
         self.share_status();
-        if (self.status.needs_snapshot && !needed_snapshot)
-            || self.status.awaited_checkpoint_count != awaited_count
-        {
+        if self.status.needs_snapshot && !needed_snapshot {
             self.shared.notify_listener();
         }
         step
@@ -154,7 +156,8 @@ impl ViewWorker {
             self.run_command(command, now)?;
             return Ok(Step::Busy);
         }
-        if let Some(time) = self.find_batch_time(now) {
+        let wait_time = self.save_imported_outcomes(now)?;
+        if let Some(time) = wait_time.or_else(|| self.find_batch_time(now)) {
             return Ok(Step::Idle {
                 deadline: Some(time),
             });
@@ -217,9 +220,13 @@ impl ViewWorker {
                 (import.handle_result)(result);
             }
             Command::ImportOutcomes(first, outcomes) => {
+                // Outcomes past the confirmed end are saved with the snapshot that confirms them.
+                let confirmed_length = self.confirmed.point().digest.length;
+                self.maintenance.has_imported_outcomes |= outcomes
+                    .first()
+                    .is_some_and(|first| first.position < confirmed_length);
                 let mut layer = Layer::default();
                 receipt_index::push_rows(&mut layer, first, outcomes.into_iter());
-                self.maintenance.has_imported_outcomes = true;
                 self.confirmed.push_local_rows(layer);
             }
             Command::PruneOutcomes(position, kept_writer) => {

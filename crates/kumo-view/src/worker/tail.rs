@@ -229,7 +229,7 @@ impl ViewWorker {
             && (self.has_backlog || !self.shared.inbox.lock().has_quorum);
         self.status.last_error = None;
         self.share_status();
-        self.shared.publish(next, events);
+        self.shared.publish(next, self.sync_number, events);
     }
 
     fn build_published(&mut self) -> Published {

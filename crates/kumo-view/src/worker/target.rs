@@ -71,6 +71,7 @@ impl ViewWorker {
             return;
         };
         inbox.is_target_withheld = true;
+        self.sync_number = inbox.sync_number;
         // A snapshot is about to replace the view that the entries would be executed on.
         let is_jumping = inbox.is_jumping && inbox.has_quorum;
         let published = self.shared.get_published();
