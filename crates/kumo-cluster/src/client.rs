@@ -129,6 +129,8 @@ pub struct Digest {
 pub struct Status {
     /// `ready` or `catching_up`.
     pub state: String,
+    /// The version of the ledger's rules. Release 0.1.0, which has version 1, does not report it.
+    pub rules_version: Option<u32>,
     /// Whether a majority of confirmers is reachable.
     pub quorum: bool,
     /// The leader's name.

@@ -7,7 +7,7 @@ use anyhow::{Context as _, bail, ensure};
 use kumo_ledger::Ledger;
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Reason, Writer};
+use kumo_view::{Context, Reason, Writer};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
@@ -98,11 +98,14 @@ pub(super) struct HistoryChecker {
     unseen: FingerprintsByLog,
     logs: HashMap<LogId, LogSummary>,
     length: u64,
+    rules_version: u32,
 }
 
 impl HistoryChecker {
-    pub(super) fn new(saved: FingerprintsByLog) -> HistoryChecker {
+    /// `rules_version` must have been in force for the whole order.
+    pub(super) fn new(saved: FingerprintsByLog, rules_version: u32) -> HistoryChecker {
         HistoryChecker {
+            rules_version,
             replay: Replay::new(&Ledger),
             unseen: saved,
             logs: HashMap::new(),
@@ -159,7 +162,7 @@ impl HistoryChecker {
             key: PublicKey([0; 32]),
             is_admin: writer == "hub-00",
             is_revoked: false,
-            rules_version: Ledger.rules_version(),
+            rules_version: self.rules_version,
             name: writer,
         };
         let context = Context {
@@ -238,7 +241,7 @@ mod tests {
             )?;
         }
         change(&mut items);
-        let mut checker = HistoryChecker::new(saved.copy_fingerprints());
+        let mut checker = HistoryChecker::new(saved.copy_fingerprints(), 1);
         for item in parse_page(json!({"items": items}).to_string().as_bytes())? {
             checker.check_item(item)?;
         }

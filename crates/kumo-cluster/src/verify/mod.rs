@@ -57,7 +57,9 @@ pub async fn verify_history(
     saved: &SavedOperations,
 ) -> anyhow::Result<Verification> {
     let (sender, mut receiver) = mpsc::channel::<Vec<HistoryItem>>(MAX_PAGES_IN_FLIGHT);
-    let mut checker = HistoryChecker::new(saved.copy_fingerprints());
+    let status = cluster.get_client(sources.start).get_status().await?;
+    let mut checker =
+        HistoryChecker::new(saved.copy_fingerprints(), status.rules_version.unwrap_or(1));
     let (length, view_hash) = (digest.length, digest.view_hash.clone());
     let check = tokio::task::spawn_blocking(move || {
         while let Some(items) = receiver.blocking_recv() {

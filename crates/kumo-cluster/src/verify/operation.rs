@@ -12,6 +12,10 @@ pub(crate) type Fingerprint = NonZeroU64;
 
 /// Returns the fingerprint of a client's JSON `operation`.
 pub(crate) fn fingerprint_written(writer: &str, operation: &str) -> anyhow::Result<Fingerprint> {
+    let stripped = has_observation(operation)
+        .then(|| remove_observations(operation))
+        .transpose()?;
+    let operation = stripped.as_deref().map_or(operation, RawValue::get);
     let bytes = kumo_ledger::parse_operation(operation.as_bytes());
     Ok(compute_fingerprint(
         writer,
@@ -26,8 +30,8 @@ pub(crate) fn parse_recorded(
 ) -> anyhow::Result<(Vec<u8>, Fingerprint)> {
     let bytes = kumo_ledger::parse_recorded_operation(operation.as_bytes());
     let bytes = bytes.with_context(|| format!("cannot parse {operation}"))?;
-    let fingerprint = match operation.contains("observed_quantity") {
-        true => fingerprint_written(writer, remove_observations(operation)?.get())?,
+    let fingerprint = match has_observation(operation) {
+        true => fingerprint_written(writer, operation)?,
         false => compute_fingerprint(writer, &bytes),
     };
     Ok((bytes, fingerprint))
@@ -39,7 +43,11 @@ fn compute_fingerprint(writer: &str, operation: &[u8]) -> Fingerprint {
     NonZeroU64::MIN | hasher.finish()
 }
 
-/// Removes the fields that the writer's node adds to a `stock.count`, also inside a batch.
+fn has_observation(operation: &str) -> bool {
+    operation.contains("\"observed_")
+}
+
+/// Removes the fields that the writer's node adds to an operation, also inside a batch.
 fn remove_observations(operation: &str) -> serde_json::Result<Box<RawValue>> {
     let mut fields: BTreeMap<String, Box<RawValue>> = serde_json::from_str(operation)?;
     fields.retain(|name, _| !name.starts_with("observed_"));
