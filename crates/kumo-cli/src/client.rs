@@ -43,6 +43,17 @@ pub struct ResponseError {
     pub line: Option<usize>,
 }
 
+impl ResponseError {
+    /// A failure that a command derives from a successful response.
+    pub fn new(code: &str, message: impl Into<String>) -> Self {
+        Self {
+            code: code.to_owned(),
+            message: message.into(),
+            line: None,
+        }
+    }
+}
+
 #[derive(Deserialize)]
 struct ErrorBody {
     error: ResponseError,

@@ -49,7 +49,7 @@ pub fn run() -> ExitCode {
     }
     let message = format!("{error:#}");
     eprintln!("error: {message}");
-    if arguments.json {
+    if arguments.json && !error.is::<output::PrintedFailure>() {
         let response = error.downcast_ref::<ResponseError>();
         print_json_error(
             response.map_or("failed", |response| &response.code),

@@ -7,6 +7,8 @@ use serde::Serialize;
 use serde_json::Value;
 use unicode_width::UnicodeWidthStr;
 
+use crate::client::ResponseError;
+
 /// Prints `value` as one line of JSON.
 pub fn print_json(value: &impl Serialize) -> io::Result<()> {
     let mut stdout = io::stdout().lock();
@@ -21,6 +23,28 @@ pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> io::Re
     } else {
         writeln!(io::stdout(), "{text}")
     }
+}
+
+/// A failure that standard output already describes.
+#[derive(Debug, thiserror::Error)]
+#[error(transparent)]
+pub struct PrintedFailure(ResponseError);
+
+/// Prints a result that the user needs even after a `failure`, such as the receipt of a saved write, and
+/// returns that failure. The JSON object then has a member `error`, so the output stays one document.
+pub fn print_outcome(
+    is_json: bool,
+    mut json: Value,
+    text: &str,
+    failure: Option<ResponseError>,
+) -> anyhow::Result<()> {
+    let Some(failure) = failure else {
+        return Ok(print_result(is_json, &json, text)?);
+    };
+    json["error"] = serde_json::json!({"code": failure.code, "message": failure.message});
+    // A closed standard output must not turn the failure into a success.
+    let _ = print_result(is_json, &json, text);
+    Err(PrintedFailure(failure).into())
 }
 
 /// Formats a JSON value for a terminal. Control characters are escaped, since any writer can

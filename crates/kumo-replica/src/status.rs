@@ -67,6 +67,8 @@ pub struct PeerStatus {
     pub kind: LinkKind,
     /// The number of checkpoints that it is known to hold.
     pub checkpoint_count: u64,
+    /// Whether it has reported that count, and has a usable view.
+    pub is_ready: bool,
 }
 
 #[derive(Debug, Default)]
@@ -96,6 +98,7 @@ impl Replica {
             key: peer.key,
             kind: peer.kind,
             checkpoint_count: peer.checkpoint_count(),
+            is_ready: peer.status.is_some_and(|status| !status.is_catching_up),
         });
         let peers: Vec<_> = peers.collect();
         let blocked_writers = self.list_blocked_writers();

@@ -7,6 +7,7 @@ mod invite;
 mod list;
 mod log;
 mod member;
+mod rules;
 pub mod serve;
 mod status;
 mod write;
@@ -59,6 +60,8 @@ pub enum Command {
     Member(Group<member::MemberCommand>),
     /// Import members or opening stock from CSV, all or nothing.
     Import(Group<import::ImportCommand>),
+    /// Raise the version of the ledger's rules.
+    Rules(Group<rules::RulesCommand>),
     /// Synchronize through a file.
     Bundle(Group<bundle::BundleCommand>),
     /// Recover from the loss of a log's entries.
@@ -193,6 +196,7 @@ impl Command {
                 &group.connection,
                 is_json,
             )),
+            Self::Rules(group) => group.call(is_json, rules::run_rules_command),
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
             Self::Log(group) => group.call(is_json, log::run_log_command),
             Self::Confirmer(group) => group.call(is_json, run_confirmer_command),

@@ -6,20 +6,23 @@ use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use serde_json::Value;
 
-use crate::client::{Client, ConnectionArguments};
+use crate::client::{Client, ConnectionArguments, ResponseError};
 use crate::http::status::{NodeState, Status};
 use crate::http::{Lengths, WithLengths};
-use crate::output::{create_progress_bar, format_cell, print_result};
+use crate::output::{create_progress_bar, format_cell, print_outcome};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long `--wait` retries while the node does not answer.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long `--wait` waits for a route to a confirmer majority once there is nothing to download.
+const ROUTE_TIMEOUT: Duration = Duration::from_secs(15);
 /// More peers are only counted.
 const MAX_LISTED_PEERS: usize = 8;
 
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
-    /// First wait, with a progress bar, until the node has caught up with its peers.
+    /// First wait, with a progress bar, until the node has caught up with its peers. Fails if it reaches
+    /// none within 15 s.
     #[arg(long)]
     wait: bool,
 }
@@ -29,19 +32,18 @@ pub async fn print_status(
     arguments: StatusArguments,
     is_json: bool,
 ) -> Result<()> {
-    let json = match arguments.wait {
+    let (json, failure) = match arguments.wait {
         true => wait_until_caught_up(connection).await?,
-        false => fetch_status(&Client::from_arguments(connection)?).await?,
+        false => (
+            fetch_status(&Client::from_arguments(connection)?).await?,
+            None,
+        ),
     };
     let WithLengths {
         body: status,
         lengths,
     } = serde_json::from_value(json.clone())?;
-    Ok(print_result(
-        is_json,
-        &json,
-        &describe_status(&status, lengths),
-    )?)
+    print_outcome(is_json, json, &describe_status(&status, lengths), failure)
 }
 
 async fn fetch_status(client: &Client) -> Result<Value> {
@@ -59,16 +61,36 @@ async fn wait_for_status(connection: &ConnectionArguments) -> Result<Value> {
     }
 }
 
-/// Returns the first status that shows the node caught up.
-async fn wait_until_caught_up(connection: &ConnectionArguments) -> Result<Value> {
+/// Returns the first status that shows the node caught up, or else the last one and why the wait failed.
+async fn wait_until_caught_up(
+    connection: &ConnectionArguments,
+) -> Result<(Value, Option<ResponseError>)> {
     let progress = create_progress_bar("checkpoints", Some(0));
+    let mut route_deadline = None;
+    // Under load the peers are always slightly ahead, so their count at the previous poll is the target.
+    let mut previous_count = None;
     loop {
         let json = wait_for_status(connection).await?;
         let status: Status = serde_json::from_value(json.clone())?;
-        if status.state == NodeState::Ready
-            && status.checkpoint_count >= status.known_checkpoint_count
-        {
-            return Ok(json);
+        if status.rules_version > Some(status.newest_rules_version) {
+            let message =
+                "the node cannot catch up: the database uses newer rules than its release";
+            return Ok((json, Some(ResponseError::new("catching_up", message))));
+        }
+        let target_count = previous_count.unwrap_or(status.known_checkpoint_count);
+        previous_count = status.quorum.then_some(status.known_checkpoint_count);
+        let applied_count = (status.applied_checkpoint_count).unwrap_or(status.checkpoint_count);
+        if status.state != NodeState::Ready || applied_count < target_count {
+            route_deadline = None;
+        } else if status.quorum {
+            return Ok((json, None));
+        } else if *route_deadline.get_or_insert(Instant::now() + ROUTE_TIMEOUT) <= Instant::now() {
+            let message = "the node has reached no peer with a usable view, so it may be behind";
+            let is_isolated = !status.peers.iter().any(|peer| peer.ready);
+            return Ok((
+                json,
+                is_isolated.then(|| ResponseError::new("no_peer", message)),
+            ));
         }
         let (unit, position, length) = match &status.snapshot_download {
             Some(download) => (
@@ -76,11 +98,7 @@ async fn wait_until_caught_up(connection: &ConnectionArguments) -> Result<Value>
                 download.stored_chunk_count,
                 download.chunk_count,
             ),
-            None => (
-                "checkpoints",
-                status.checkpoint_count,
-                status.known_checkpoint_count,
-            ),
+            None => ("checkpoints", applied_count, status.known_checkpoint_count),
         };
         progress.set_message(unit);
         progress.set_length(length);
@@ -196,5 +214,6 @@ fn explain_state(status: &Status) -> Vec<String> {
             .iter()
             .map(|problem| format!("Problem: {problem}")),
     );
+    sentences.extend((status.notices.iter()).map(|notice| format!("Action needed: {notice}.")));
     sentences
 }

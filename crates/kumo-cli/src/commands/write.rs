@@ -1,16 +1,17 @@
 //! `kumo write` and `kumo receipt`.
 
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
-use reqwest::Method;
 use reqwest::header::{self, HeaderValue};
+use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use crate::client::{Client, encode_path_segment};
+use crate::client::{Client, ResponseError, encode_path_segment};
 use crate::http::NDJSON_MEDIA_TYPE;
+use crate::output::print_outcome;
 
 /// The only value of `--wait`.
 const CONFIRMED: &str = "confirmed";
@@ -18,7 +19,8 @@ const CONFIRMED: &str = "confirmed";
 /// Query parameters that make a request wait for confirmation.
 #[derive(Debug, clap::Args, Serialize)]
 pub struct WaitArguments {
-    /// Also wait for confirmation. After the timeout the receipt is still tentative.
+    /// Also wait for confirmation, and fail unless every entry is confirmed as applied. After a timeout the
+    /// entries are still saved.
     #[arg(long, value_name = CONFIRMED, num_args = 0..=1, default_missing_value = CONFIRMED)]
     wait: Option<String>,
     /// How long to wait for confirmation [default: 30000].
@@ -26,7 +28,20 @@ pub struct WaitArguments {
     timeout_ms: Option<u64>,
 }
 
+/// What every receipt must show for a command to succeed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Expectation {
+    Saved,
+    Applied,
+    ConfirmedAsApplied,
+}
+
 impl WaitArguments {
+    /// Returns what `--wait` expects, or `default` without that flag.
+    pub fn get_expectation(&self, default: Expectation) -> Expectation {
+        (self.wait.as_ref()).map_or(default, |_| Expectation::ConfirmedAsApplied)
+    }
+
     /// Returns the command's positional argument. The value of `--wait` is optional, so the parser
     /// assigns to it a positional argument that directly follows the flag.
     fn resolve_positional(&mut self, positional: Option<String>) -> Result<Option<String>> {
@@ -118,7 +133,11 @@ pub async fn write_operations(
     if let Some(key) = arguments.idempotency_key {
         request = request.header("idempotency-key", key);
     }
-    print_receipts(&client.send_request(request).await?.text().await?, is_json)
+    let expectation = arguments.wait.get_expectation(match arguments.no_precheck {
+        true => Expectation::Saved,
+        false => Expectation::Applied,
+    });
+    print_receipts(client, request, expectation, is_json).await
 }
 
 pub async fn print_receipt(
@@ -132,7 +151,8 @@ pub async fn print_receipt(
     let request = client
         .build_request(Method::GET, &path)
         .query(&arguments.wait);
-    print_receipts(&client.send_request(request).await?.text().await?, is_json)
+    let expectation = arguments.wait.get_expectation(Expectation::Saved);
+    print_receipts(client, request, expectation, is_json).await
 }
 
 #[derive(Deserialize)]
@@ -144,34 +164,60 @@ struct Receipt<'a> {
     guaranteed: bool,
 }
 
-/// `json` is one receipt, or an object with a list of them.
-fn print_receipts(json: &str, is_json: bool) -> Result<()> {
+impl Receipt<'_> {
+    fn format_line(&self) -> String {
+        let Self {
+            id,
+            status,
+            outcome,
+            ..
+        } = self;
+        match self.reason.or(self.guaranteed.then_some("guaranteed")) {
+            Some(detail) => format!("{id} {status} {outcome} ({detail})"),
+            None => format!("{id} {status} {outcome}"),
+        }
+    }
+
+    fn find_failure(&self, expectation: Expectation) -> Option<ResponseError> {
+        let Self { id, status, .. } = self;
+        if expectation == Expectation::ConfirmedAsApplied && *status != CONFIRMED {
+            let message = format!(
+                "entry {id} is saved, but was not confirmed before the timeout; do not write it again, and follow it with `kumo receipt {id} --wait`"
+            );
+            return Some(ResponseError::new("timeout", message));
+        }
+        let reason = self.reason.filter(|_| expectation != Expectation::Saved)?;
+        Some(ResponseError::new(
+            reason,
+            format!("entry {id} is rejected, and that outcome is {status}"),
+        ))
+    }
+}
+
+/// Sends `request`, whose response is one receipt or an object with a list of them, and prints those.
+pub async fn print_receipts(
+    client: &Client,
+    request: RequestBuilder,
+    expectation: Expectation,
+    is_json: bool,
+) -> Result<()> {
     #[derive(Deserialize)]
     struct Receipts<'a> {
         #[serde(borrow)]
         items: Option<Vec<Receipt<'a>>>,
     }
-    let mut output = BufWriter::new(io::stdout().lock());
-    if is_json {
-        writeln!(output, "{json}")?;
-        return Ok(output.flush()?);
-    }
-    let receipts = match serde_json::from_str::<Receipts>(json)?.items {
+    let json = client.send_request(request).await?.text().await?;
+    let receipts = match serde_json::from_str::<Receipts>(&json)?.items {
         Some(receipts) => receipts,
-        None => vec![serde_json::from_str(json)?],
+        None => vec![serde_json::from_str(&json)?],
     };
-    for Receipt {
-        id,
-        status,
-        outcome,
-        reason,
-        guaranteed,
-    } in receipts
-    {
-        match reason.or(guaranteed.then_some("guaranteed")) {
-            Some(detail) => writeln!(output, "{id} {status} {outcome} ({detail})")?,
-            None => writeln!(output, "{id} {status} {outcome}")?,
-        }
+    let text = match (is_json, receipts.is_empty()) {
+        (true, _) => json.clone(),
+        (false, true) => "Nothing was written.".to_owned(),
+        (false, false) => Vec::from_iter(receipts.iter().map(Receipt::format_line)).join("\n"),
+    };
+    match (receipts.iter()).find_map(|receipt| receipt.find_failure(expectation)) {
+        None => Ok(writeln!(io::stdout(), "{text}")?),
+        failure => print_outcome(is_json, serde_json::from_str(&json)?, &text, failure),
     }
-    Ok(output.flush()?)
 }

@@ -19,6 +19,7 @@ mod openapi;
 mod operations;
 mod read;
 mod request;
+mod rules;
 mod search;
 pub mod status;
 mod waivers;
@@ -89,6 +90,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(members::delete_member))
         .routes(routes!(waivers::post_waiver))
         .routes(routes!(invitations::post_invitation))
+        .routes(routes!(rules::upgrade_rules))
         .routes(routes!(status::get_status))
         .routes(routes!(status::put_clock))
         .routes(routes!(status::trust_disk))

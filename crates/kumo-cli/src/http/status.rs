@@ -4,10 +4,11 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use kumo_chain::Role;
+use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, PublicKey};
 use kumo_node::Node;
 use kumo_replica::ConfirmerState;
-use kumo_view::ViewKind;
+use kumo_view::{Application, ViewKind};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
@@ -17,6 +18,7 @@ use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
 use super::read::{Lengths, WithLengths};
 use super::request::{Parameters, ReadQuery, parse_json};
+use super::rules::describe_old_rules;
 use crate::process::ResourceUsage;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +39,9 @@ pub struct Peer {
     pub kind: String,
     /// The number of checkpoints that it is known to have.
     pub checkpoint_count: u64,
+    /// Whether it has reported that count, and has a usable view.
+    #[serde(default)]
+    pub ready: bool,
 }
 
 /// The progress of a snapshot's download.
@@ -67,6 +72,11 @@ pub struct Status {
     pub listen: String,
     /// The version of the program.
     pub version: String,
+    /// The version of the ledger's rules that the database uses. Null while the node has no view.
+    pub rules_version: Option<u32>,
+    /// The newest version of the rules that this node implements.
+    #[serde(default)]
+    pub newest_rules_version: u32,
     pub state: NodeState,
     /// Whether a majority of confirmers is reachable.
     pub quorum: bool,
@@ -78,7 +88,12 @@ pub struct Status {
     pub confirmation_wait: Option<String>,
     /// What else needs an operator's attention.
     pub problems: Vec<String>,
+    /// What the ledger asks a person to do, though the node works.
+    #[serde(default)]
+    pub notices: Vec<String>,
     pub checkpoint_count: u64,
+    /// The checkpoints that reads show. Null while the node has no view.
+    pub applied_checkpoint_count: Option<u64>,
     /// The highest checkpoint count among the peers.
     pub known_checkpoint_count: u64,
     /// The confirmed length of the certified snapshot that the node stores, or 0.
@@ -119,12 +134,23 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         public_key: peer.key,
         kind: format!("{:?}", peer.kind).to_lowercase(),
         checkpoint_count: peer.checkpoint_count,
+        ready: peer.is_ready,
     };
     let describe_confirmer = |state| match state {
         ConfirmerState::Current => "current".to_owned(),
         ConfirmerState::Recovering => "recovering".to_owned(),
     };
+    let chain = reader.as_ref().map(|reader| reader.chain());
+    let rules_version = chain.map(|chain| chain.rules_version());
     let status = Status {
+        rules_version,
+        newest_rules_version: Ledger.rules_version(),
+        notices: Vec::from_iter(
+            rules_version
+                .filter(|_| state == NodeState::Ready)
+                .and_then(describe_old_rules),
+        ),
+        applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
         name: replica.name,
         roles: replica.roles.iter().collect(),
         site: node.settings().site.clone(),

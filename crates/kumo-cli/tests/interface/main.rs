@@ -16,4 +16,5 @@ mod search;
 mod snapshots;
 mod stolen_key;
 mod support;
+mod waiting;
 mod waivers;
