@@ -1,19 +1,21 @@
-//! The truck's offline work, written entry by entry, and in turn inside each sync group.
+//! The truck's offline work, written entry by entry inside its sync groups.
 //!
-//! Four days pass in minutes: before each write, the device's wall clock is set to the time of its
+//! Four days pass in about a minute: before each write, the device's wall clock is set to the time of its
 //! sync group, which advances by a random interval per operation.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::sync::Arc;
+use std::time::Duration;
 
 use kumo_log::{EntryId, LogId};
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
-use tokio::time::sleep;
+use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
-use crate::client::{NodeClient, Receipt};
+use crate::client::NodeClient;
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
 use crate::verify::{SavedOperations, read_batch};
@@ -29,6 +31,8 @@ const WRITE_INTERVAL_SECONDS: f64 = OFFLINE_SECONDS / 8_000.0;
 struct Device {
     client: NodeClient,
     lines: OperationLines,
+    /// The entries that it has written.
+    ids: Vec<EntryId>,
 }
 
 /// The wall clock of a sync group, in which writes are a Poisson process.
@@ -50,9 +54,10 @@ impl GroupClock {
 /// Devices that share a LAN.
 struct SyncGroup {
     clients: Vec<NodeClient>,
-    clock: GroupClock,
+    clock: Mutex<GroupClock>,
     saved: SavedOperations,
     batch_size: usize,
+    request_interval: Duration,
 }
 
 impl Benchmark {
@@ -92,6 +97,7 @@ impl Benchmark {
                 devices.push(Device {
                     client: client.clone(),
                     lines: self.workload.open_device(client.get_name())?,
+                    ids: Vec::new(),
                 });
             }
             let clock = GroupClock {
@@ -101,11 +107,12 @@ impl Benchmark {
             };
             let group = SyncGroup {
                 clients,
-                clock,
+                clock: Mutex::new(clock),
                 saved: self.saved.clone(),
                 batch_size: self.args.backlog_batch.into(),
+                request_interval: Duration::from_secs(1) / self.args.backlog_rate.min(1_000_000),
             };
-            sync_groups.push((group, devices));
+            sync_groups.push((Arc::new(group), devices));
         }
         let ids = map_concurrently(sync_groups, usize::MAX, |(group, devices)| {
             group.write_all(devices)
@@ -123,27 +130,38 @@ impl Benchmark {
 }
 
 impl SyncGroup {
-    /// A random device writes next, once it shows the previous write and therefore all earlier ones.
-    async fn write_all(mut self, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
-        let mut ids: Vec<EntryId> = Vec::new();
-        while !devices.is_empty() {
-            let index = self.clock.generator.random_range(0..devices.len());
-            let Device { client, lines } = &mut devices[index];
-            let Some(batch) = read_batch(lines, self.batch_size)? else {
-                client.set_clock_offset(0.0).await?;
-                devices.swap_remove(index);
-                continue;
-            };
-            client
-                .set_clock_offset(self.clock.advance(batch.len()))
-                .await?;
-            if let Some(id) = ids.last() {
-                wait_until_shown(client, id).await?;
-            }
-            ids.extend(self.saved.write_batch(client, batch).await?);
+    async fn write_all(self: Arc<Self>, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
+        // One write per device proves that the group has connected, before the rest needs heads.
+        for device in &mut devices {
+            self.write_next(device).await?;
         }
         self.wait_until_synced().await?;
-        Ok(ids)
+        let write = |device| self.clone().write_remaining(device);
+        let ids = map_concurrently(devices, usize::MAX, write).await?;
+        self.wait_until_synced().await?;
+        Ok(ids.concat())
+    }
+
+    async fn write_remaining(self: Arc<Self>, mut device: Device) -> anyhow::Result<Vec<EntryId>> {
+        let mut timer = interval(self.request_interval);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while self.write_next(&mut device).await? {
+            timer.tick().await;
+        }
+        device.client.set_clock_offset(0.0).await?;
+        Ok(device.ids)
+    }
+
+    /// Sends one request. Returns `false` if `device` has run out of operations.
+    async fn write_next(&self, device: &mut Device) -> anyhow::Result<bool> {
+        let Some(batch) = read_batch(&mut device.lines, self.batch_size)? else {
+            return Ok(false);
+        };
+        let offset_seconds = self.clock.lock().advance(batch.len());
+        device.client.set_clock_offset(offset_seconds).await?;
+        let ids = self.saved.write_batch(&device.client, batch).await?;
+        device.ids.extend(ids);
+        Ok(true)
     }
 
     async fn wait_until_synced(&self) -> anyhow::Result<()> {
@@ -156,20 +174,6 @@ impl SyncGroup {
                 return Ok(());
             }
             sleep(SYNC_POLL_INTERVAL).await;
-        }
-    }
-}
-
-/// Polls with no pause at first: an entry usually arrives sooner than the shortest sleep ends.
-async fn wait_until_shown(client: &NodeClient, id: &EntryId) -> anyhow::Result<()> {
-    let (path, started_at) = (format!("/v1/operations/{id}"), Instant::now());
-    loop {
-        match client.get_json::<Receipt>(&path).await {
-            Err(error) if error.get_status() == Some(404) => {}
-            result => return Ok(result.map(drop)?),
-        }
-        if started_at.elapsed() > SYNC_POLL_INTERVAL {
-            sleep(SYNC_POLL_INTERVAL / 10).await;
         }
     }
 }

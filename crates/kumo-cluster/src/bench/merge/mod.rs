@@ -49,6 +49,10 @@ pub struct MergeArgs {
     /// Seconds for which they write before the heal; gives the idle confirmation latency.
     #[arg(long, default_value_t = 1)]
     warmup_seconds: u32,
+    /// The most offline requests per second and device. A higher rate shortens the setup, but gives
+    /// entries fewer heads than four days of writing would.
+    #[arg(long, default_value_t = 140, value_parser = clap::value_parser!(u32).range(1..))]
+    backlog_rate: u32,
     /// Offline operations per request. More than 1 shortens the setup, but is not the standard.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
     backlog_batch: u16,
