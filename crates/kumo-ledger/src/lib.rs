@@ -17,6 +17,7 @@ mod application;
 pub mod audit;
 mod json;
 mod limits;
+pub mod names;
 mod operation;
 pub mod query;
 pub mod reason;

@@ -2,22 +2,22 @@
 
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod stock;
 
 use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use kumo_chain::{MAX_NAME_BYTES, Role};
-use kumo_log::{Hash, PublicKey};
-use reqwest::{Method, header};
+use kumo_ledger::names::clean_name;
+use kumo_log::PublicKey;
+use reqwest::Method;
 use serde_json::{Value, json};
-use unicode_normalization::UnicodeNormalization;
 
+use self::stock::import_stock;
 use super::member::{describe_change, send_change};
 use super::write::read_input;
-use crate::client::{Client, ConnectionArguments, ResponseError};
-use crate::http::limits::MAX_LINE_COUNT;
-use crate::http::{NDJSON_MEDIA_TYPE, REPLAY_HEADER};
+use crate::client::{Client, ConnectionArguments};
 use crate::output::print_result;
 use crate::spreadsheet::{CsvOptions, Row, Schema, parse_quantity, read_rows};
 
@@ -34,14 +34,14 @@ const STOCK_SCHEMA: Schema = Schema {
 pub enum ImportCommand {
     /// Add members from a CSV file with the columns name, public_key and roles.
     Members(SourceArguments),
-    /// Receive stock from a CSV file with the columns site, item, quantity, and optionally lot and note.
+    /// Receive opening stock from a CSV file with the columns site, item, quantity, and optionally lot and note.
     Stock {
         #[command(flatten)]
         source: SourceArguments,
         /// The file's decimal separator, needed for a quantity such as 1,200.
         #[arg(long, value_parser = [".", ","])]
         decimal_separator: Option<String>,
-        /// Import the rows even if this node has imported the same ones in the last 7 days.
+        /// Add every row to the present stock, as for a delivery, even if it was imported before.
         #[arg(long)]
         repeat: bool,
     },
@@ -132,9 +132,18 @@ fn read_items(
     read().with_context(|| format!("nothing was imported from {}", source.file.display()))
 }
 
+fn read_name(row: &Row, column: &str) -> Result<String> {
+    let name = clean_name(row.get_cell(column));
+    ensure!(
+        !name.is_empty(),
+        "{column} has only spaces or invisible characters"
+    );
+    Ok(name.into_owned())
+}
+
 /// `seen_rows` has the row number of each name and key so far.
 fn convert_member(row: &Row, seen_rows: &mut HashMap<String, u64>) -> Result<Value> {
-    let name: String = row.get_cell("name").nfc().collect();
+    let name = read_name(row, "name")?;
     ensure!(
         name.len() <= MAX_NAME_BYTES,
         "name has {} bytes; the limit is {MAX_NAME_BYTES}",
@@ -167,11 +176,15 @@ fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Option<Va
     if quantity == 0 {
         return Ok(None);
     }
-    let mut operation = json!({"type": "stock.receive", "quantity": quantity});
-    for column in ["site", "item", "lot", "note"] {
-        let text = row.get_cell(column);
+    let (site, item) = (read_name(row, "site")?, read_name(row, "item")?);
+    let mut operation =
+        json!({"type": "stock.receive", "site": site, "item": item, "quantity": quantity});
+    for (field, text) in [
+        ("lot", &*clean_name(row.get_cell("lot"))),
+        ("note", row.get_cell("note")),
+    ] {
         if !text.is_empty() {
-            operation[column] = text.nfc().collect::<String>().into();
+            operation[field] = text.into();
         }
     }
     kumo_ledger::parse_operation(operation.to_string().as_bytes())?;
@@ -200,52 +213,4 @@ async fn import_members(client: &Client, items: &Items) -> Result<(Value, String
     response["row_count"] = items.len().into();
     let text = describe_change(&format!("Importing {} members", items.len()), &response);
     Ok((response, text))
-}
-
-/// Saves all rows in one request, which the node saves whole or not at all.
-async fn import_stock(
-    client: &Client,
-    items: &Items,
-    is_repeat_allowed: bool,
-) -> Result<(Value, String)> {
-    let rows_per_line = items.len().div_ceil(MAX_LINE_COUNT);
-    let format_line = |chunk: &[(u64, Value)]| match chunk {
-        [(_, operation)] => format!("{operation}\n"),
-        _ => {
-            let operations: Vec<&Value> = chunk.iter().map(|(_, operation)| operation).collect();
-            format!("{}\n", json!({"type": "batch", "operations": operations}))
-        }
-    };
-    let body: String = items.chunks(rows_per_line).map(format_line).collect();
-    let mut request = client
-        .build_request(Method::POST, "/v1/operations")
-        .header(header::CONTENT_TYPE, NDJSON_MEDIA_TYPE);
-    if !is_repeat_allowed {
-        let key = Hash::compute("kumo stock import 1", &[body.as_bytes()]);
-        request = request.header("idempotency-key", key.to_string());
-    }
-    let response = client
-        .send_request(request.body(body))
-        .await
-        .map_err(|error| {
-            let line = error
-                .downcast_ref::<ResponseError>()
-                .and_then(|error| error.line);
-            match line.and_then(|line| items.chunks(rows_per_line).nth(line.saturating_sub(1))) {
-                Some([(number, _)]) => error.context(format!("nothing was imported: row {number}")),
-                Some([(first, _), .., (last, _)]) => {
-                    error.context(format!("nothing was imported: rows {first} to {last}"))
-                }
-                _ => error,
-            }
-        })?;
-    let is_replay = response.headers().contains_key(REPLAY_HEADER);
-    let text = match is_replay {
-        true => "This node has already imported these rows, so nothing was saved. Pass --repeat to add them again.".to_owned(),
-        false => format!("Imported {} rows of stock.", items.len()),
-    };
-    Ok((
-        json!({"row_count": items.len(), "already_imported": is_replay}),
-        text,
-    ))
 }

@@ -14,6 +14,7 @@ use super::entry_json::{EntryWriter, HistoryItem, get_writer_name};
 use super::error::{ApiError, ApiResult};
 use super::history::explain_history_error;
 use super::limits::MAX_COMPETITOR_DISTANCE;
+use super::names::filter_by_names;
 use super::operations::{ReceiptStatus, read_receipt};
 use super::read::{Cost, List, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
@@ -71,12 +72,10 @@ pub async fn list_card_lines(
         read.open_view(&state.node).await?,
         Cost::Heavy,
         move |reader| {
-            read_card(
-                reader,
-                StockCard::new(&route.site, &route.item),
-                skipped_count,
-                page.limit(),
-            )
+            filter_by_names([&Some(route.site), &Some(route.item)], |[site, item]| {
+                let card = StockCard::new(site.unwrap_or_default(), item.unwrap_or_default());
+                read_card(reader, card, skipped_count, page.limit())
+            })
             .map_err(|error| explain_history_error(&state.node, error))
         },
     )

@@ -89,6 +89,12 @@ impl ApiError {
         self
     }
 
+    /// Appends `detail` to the message, if there is one.
+    pub fn with_detail(mut self, detail: Option<String>) -> Self {
+        (self.body.error.message).extend(detail.map(|detail| format!("; {detail}")));
+        self
+    }
+
     /// Reports the lengths of the view that produced the error.
     pub fn with_lengths(mut self, lengths: Lengths) -> Self {
         self.body.lengths = Some(lengths);

@@ -8,12 +8,12 @@ use axum::extract::State;
 use kumo_chain::Role;
 use kumo_node::InvitationError;
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
 use utoipa::ToSchema;
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
+use super::names::resolve_member_name;
 use super::request::{Parameters, parse_json};
 
 /// The terms of a new invitation.
@@ -54,7 +54,7 @@ pub async fn post_invitation(
 ) -> ApiResult<Json<InvitationItem>> {
     let request: InvitationRequest =
         parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
-    let name: String = request.name.nfc().collect();
+    let name = resolve_member_name(&state.node, &request.name);
     let roles = request.roles.into_iter().collect();
     let lifetime = Duration::from_secs(request.lifetime_seconds);
     match state.node.create_invitation(&name, roles, lifetime) {

@@ -12,6 +12,7 @@ use utoipa::IntoParams;
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
+use super::names::filter_by_names;
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
 use super::search::search_list;
@@ -58,11 +59,6 @@ pub struct KeyFilter {
     prefix: Option<String>,
 }
 
-/// Returns an empty filter, as a form sends it, as no filter. No name is empty.
-fn get_filter(text: &Option<String>) -> Option<&str> {
-    text.as_deref().filter(|text| !text.is_empty())
-}
-
 /// Answers with the page that `list` reads. `is_scan` says that it may read far more than it returns.
 pub async fn respond_with_page<F: Send + 'static, T: Serialize + 'static>(
     state: &ApiState,
@@ -92,12 +88,9 @@ pub async fn list_stock(
     let is_scan = filter.search.is_some() || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            query::list_stock(
-                rows,
-                get_filter(&filter.site),
-                get_filter(&filter.item),
-                request,
-            )
+            filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                query::list_stock(rows, site, item, request)
+            })
         })
     })
     .await
@@ -122,12 +115,9 @@ pub async fn list_losses(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            query::list_losses(
-                rows,
-                get_filter(&filter.site),
-                get_filter(&filter.item),
-                request,
-            )
+            filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                query::list_losses(rows, site, item, request)
+            })
         })
     })
     .await
@@ -144,12 +134,9 @@ pub async fn list_tasks(
     let is_scan = filter.site.is_some() || filter.owner.is_some() || filter.search.is_some();
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            query::list_tasks(
-                rows,
-                get_filter(&filter.site),
-                get_filter(&filter.owner),
-                request,
-            )
+            filter_by_names([&filter.site, &filter.owner], |[site, owner]| {
+                query::list_tasks(rows, site, owner, request)
+            })
         })
     })
     .await
@@ -164,12 +151,9 @@ pub async fn list_handoffs(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            query::filter_handoffs(
-                rows,
-                get_filter(&filter.site),
-                get_filter(&filter.item),
-                request,
-            )
+            filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                query::filter_handoffs(rows, site, item, request)
+            })
         })
     })
     .await
@@ -184,12 +168,9 @@ pub async fn list_reservations(
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
-            query::filter_reservations(
-                rows,
-                get_filter(&filter.site),
-                get_filter(&filter.item),
-                request,
-            )
+            filter_by_names([&filter.site, &filter.item], |[site, item]| {
+                query::filter_reservations(rows, site, item, request)
+            })
         })
     })
     .await
@@ -203,12 +184,9 @@ pub async fn list_conflicts(
     parameters: Parameters<ConflictFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        query::list_conflicts(
-            rows,
-            get_filter(&filter.writer),
-            get_filter(&filter.site),
-            request,
-        )
+        filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
+            query::list_conflicts(rows, writer, site, request)
+        })
     })
     .await
 }

@@ -15,12 +15,14 @@ mod ledger;
 pub mod limits;
 mod members;
 mod metrics;
+mod names;
 mod openapi;
 mod operations;
 mod read;
 mod request;
 mod rules;
 mod search;
+mod shortage;
 pub mod status;
 mod waivers;
 

@@ -6,6 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, header};
 use bytes::Bytes;
+use kumo_ledger::reason::INSUFFICIENT_STOCK;
 use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{Node, NodeError, SavedEntries, WriteOptions, is_confirmed};
 use kumo_replica::{Idempotency, RequestError};
@@ -17,12 +18,16 @@ use super::error::{ApiError, ApiResult};
 use super::limits::{
     DEFAULT_TIMEOUT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES, MAX_LINE_COUNT, MAX_NDJSON_BYTES,
 };
+use super::names::resolve_operation_names;
 use super::read::{Cost, Lengths, WithLengths, respond_from_view};
 use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
+use super::shortage::describe_shortage;
 use super::{ApiState, NDJSON_MEDIA_TYPE, REPLAY_HEADER};
 
 /// A larger body is parsed off the network thread.
 const MAX_LIGHT_BODY_BYTES: usize = 64 << 10;
+/// The rejection of a larger body is explained off the network thread.
+const MAX_LIGHT_EXPLAINED_BYTES: usize = 1 << 10;
 /// More receipts are formatted off the network thread.
 const MAX_LIGHT_RECEIPT_COUNT: u64 = 500;
 
@@ -186,6 +191,14 @@ impl ParsedBody {
         Ok(parsed)
     }
 
+    fn resolve_names(mut self, node: &Node) -> ApiResult<Self> {
+        for (index, operation) in self.operations.iter_mut().enumerate() {
+            resolve_operation_names(node, operation)
+                .map_err(|error| error.with_line(self.lines.get(index).copied()))?;
+        }
+        Ok(self)
+    }
+
     /// Hashes the parsed operations, so that a retry may format its JSON differently.
     fn compute_hash(&self) -> Hash {
         Hash::compute(
@@ -252,7 +265,7 @@ pub async fn post_operations(
     let key = hash_idempotency_key(&headers)?;
     let parse_cost = Cost::heavy_if(body.len() > MAX_LIGHT_BODY_BYTES);
     // The original counts against the memory budget for as long as the operations are queued.
-    let shared_body = body.clone();
+    let (shared_body, node) = (body.clone(), state.node.clone());
     let (ParsedBody { operations, lines }, idempotency) = parse_cost
         .run(move || {
             let parsed = ParsedBody::parse(&shared_body, is_ndjson)?;
@@ -260,7 +273,8 @@ pub async fn post_operations(
                 key,
                 body: parsed.compute_hash(),
             });
-            Ok((parsed, idempotency))
+            // The names depend on the view, which a retry may find changed, so the hash precedes them.
+            Ok((parsed.resolve_names(&node)?, idempotency))
         })
         .await?;
     if operations.is_empty() {
@@ -271,11 +285,13 @@ pub async fn post_operations(
         precheck: route.precheck.unwrap_or(true),
         idempotency,
     };
-    let saved = state
-        .node
-        .write_operations(operations, options)
-        .await
-        .map_err(|error| convert_write_error(error, &lines))?;
+    let saved = match state.node.write_operations(operations, options).await {
+        Ok(saved) => saved,
+        Err(error) => {
+            let detail = explain_rejection(&state.node, &error, body.clone(), is_ndjson).await;
+            return Err(convert_write_error(error, &lines).with_detail(detail));
+        }
+    };
     drop(body);
     let reader = wait_for_saved_entry(
         &state.node,
@@ -284,6 +300,38 @@ pub async fn post_operations(
     )
     .await?;
     respond_with_receipts(reader, saved, is_ndjson).await
+}
+
+/// Says what stock there is, if `error` is that an operation of `body` lacks some.
+async fn explain_rejection(
+    node: &Node,
+    error: &NodeError,
+    body: Bytes,
+    is_ndjson: bool,
+) -> Option<String> {
+    let index = match *error {
+        NodeError::Request(RequestError::Rejected { index, reason })
+            if reason == INSUFFICIENT_STOCK =>
+        {
+            index
+        }
+        _ => return None,
+    };
+    let (node, cost) = (
+        node.clone(),
+        Cost::heavy_if(body.len() > MAX_LIGHT_EXPLAINED_BYTES),
+    );
+    let explain = move || {
+        let mut operation = ParsedBody::parse(&body, is_ndjson)?
+            .operations
+            .swap_remove(index);
+        resolve_operation_names(&node, &mut operation)?;
+        Ok(describe_shortage(
+            &node.read_view(ViewKind::Latest)?,
+            &operation,
+        ))
+    };
+    cost.run(explain).await.ok().flatten()
 }
 
 /// `lines` has the line number of each operation of an NDJSON body.

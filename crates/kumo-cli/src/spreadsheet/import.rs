@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use encoding_rs::Encoding;
+use kumo_ledger::names::clean_name;
 
 use super::needs_escape;
+use super::quotes::check_quotes;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is searched for in this many non-empty rows.
@@ -77,10 +79,22 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &CsvOptions) -> Result<
     let mut closest = None;
     for delimiter in DELIMITERS {
         let mut records = read_records(&text, delimiter);
-        for (_, record) in records.by_ref().take(MAX_HEADER_SEARCH_ROWS) {
+        let mut title_rows = Vec::new();
+        for (number, record, source) in records.by_ref().take(MAX_HEADER_SEARCH_ROWS) {
+            title_rows.push((number, source));
             let match_count = count_required(&record);
             if match_count == schema.required.len() {
-                return read_body(&get_column_names(&record), records, schema);
+                let (header, records) = (get_column_names(&record), Vec::from_iter(records));
+                let sources = records.iter().map(|(number, _, source)| (*number, *source));
+                for (number, source) in title_rows.into_iter().chain(sources) {
+                    let is_row = |line: &str| has_row_form(line, delimiter.into(), &header, schema);
+                    check_quotes(source, delimiter.into(), is_row)
+                        .with_context(|| format!("row {number}"))?;
+                }
+                let records = records
+                    .into_iter()
+                    .map(|(number, record, _)| (number, record));
+                return read_body(&header, records, schema);
             }
             if match_count > closest.as_ref().map_or(0, |(count, _)| *count) {
                 closest = Some((match_count, get_column_names(&record)));
@@ -100,8 +114,23 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &CsvOptions) -> Result<
     )
 }
 
-/// Returns the non-empty records of `text`, each with its line number.
-fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord)> {
+/// Whether `line` has every required cell, one of which is a number or a hexadecimal key.
+fn has_row_form(line: &str, delimiter: char, header: &[String], schema: &Schema) -> bool {
+    let cells = header.iter().zip(line.split(delimiter).map(str::trim));
+    let cells =
+        cells.filter(|(name, cell)| schema.required.contains(&name.as_str()) && !cell.is_empty());
+    let is_number = |cell: &str| {
+        cell.contains(char::is_numeric)
+            && !cell.contains(|character: char| {
+                character.is_alphabetic() && !character.is_ascii_hexdigit()
+            })
+    };
+    cells.clone().count() == schema.required.len()
+        && cells.into_iter().any(|(_, cell)| is_number(cell))
+}
+
+/// Returns the non-empty records of `text`, each with its line number and the text from its start on.
+fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringRecord, &str)> {
     let mut builder = csv::ReaderBuilder::new();
     builder
         .has_headers(false)
@@ -124,14 +153,19 @@ fn read_records(text: &str, delimiter: u8) -> impl Iterator<Item = (u64, StringR
                 .iter()
                 .take_while(|byte| **byte == b'\n')
                 .count();
-            (line + blank_line_count as u64, record)
+            let source = &text[offset as usize + blank_line_count..];
+            (line + blank_line_count as u64, record, source)
         })
 }
 
 fn get_column_names(record: &StringRecord) -> Vec<String> {
     record
         .iter()
-        .map(|cell| clean_cell(cell).to_lowercase().replace([' ', '-'], "_"))
+        .map(|cell| {
+            clean_name(clean_cell(cell))
+                .to_lowercase()
+                .replace([' ', '-'], "_")
+        })
         .collect()
 }
 
@@ -249,6 +283,31 @@ mod tests {
                 [["thé", "A", "5"], ["=salt", "", "7"]]
             );
         }
+    }
+
+    #[test]
+    fn a_stray_quote_in_any_column_is_an_error_in_its_row() {
+        for body in [
+            "rice,1,\"torn bags\nsalt,2,\ntea,3,\n",
+            "rice,1,\"torn bags",
+            "rice,1,\"torn \"\"bags\"\"\nsalt,2,\n",
+            "rice,1,\"torn bags\nsalt,2,\"dry, sealed\"\ntea,3,\n",
+            "rice,1,\"torn bags\n\"salt\",2,\n",
+            "rice,1,\"torn bags\npipe,2,size 5\"\ntea,3,\n",
+            "rice,1,\"\nsalt,2,\"\ntea,3,\n",
+        ] {
+            let error =
+                read_cells(format!("item,quantity,comment\n{body}").as_bytes()).unwrap_err();
+            assert!(
+                format!("{error:#}").starts_with("row 2: a quote"),
+                "{body:?}: {error:#}"
+            );
+        }
+        let file = "item,quantity,comment\nrice,1,\"torn,\nwet, \"\"old\"\", dirty\"\n5\" pipe,2,\"big\" ones\n";
+        assert_eq!(
+            read_cells(file.as_bytes()).unwrap(),
+            [["rice", "", "1"], ["5\" pipe", "", "2"]]
+        );
     }
 
     #[test]

@@ -3,6 +3,7 @@
 mod export;
 mod import;
 mod number;
+mod quotes;
 
 pub use export::CsvExport;
 pub use import::{CsvOptions, Row, Schema, read_rows};

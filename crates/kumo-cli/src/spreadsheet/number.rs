@@ -1,15 +1,25 @@
 //! Whole numbers as spreadsheets format them.
 
 use anyhow::{Context, Result, bail, ensure};
+use icu_properties::CodePointMapData;
+use icu_properties::props::GeneralCategory;
+use kumo_ledger::names::clean_name;
 
 /// Digit group separators that are never a decimal separator.
-const GROUP_SEPARATORS: [char; 3] = [' ', '\'', '’'];
+const GROUP_SEPARATORS: [char; 4] = [' ', '\'', '’', '\u{66c}'];
+const ARABIC_DECIMAL_SEPARATOR: char = '\u{66b}';
 
 /// Parses a non-negative whole number such as `1200`, `1 200`, `1200.00` or `1.200,0`.
 ///
 /// `1,200` and `1.200` mean different numbers in different locales, so they need `decimal_separator`.
 pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64> {
-    let normalized: String = text.chars().map(normalize_width).collect();
+    let decimal_separator =
+        (text.contains(ARABIC_DECIMAL_SEPARATOR).then_some('.')).or(decimal_separator);
+    ensure!(
+        !text.contains(char::is_control),
+        "quantity {text:?} has a control character"
+    );
+    let normalized: String = clean_name(text).chars().map(convert_to_ascii).collect();
     let digits = normalized.strip_prefix('+').unwrap_or(&normalized);
     if let Some((mantissa, exponent)) = digits.to_lowercase().split_once("e+") {
         return read_scientific(mantissa, exponent).with_context(|| {
@@ -41,12 +51,18 @@ pub fn parse_quantity(text: &str, decimal_separator: Option<char>) -> Result<u64
     }
 }
 
-/// Maps a full-width character to its ASCII form, and any space to a plain one. NFKC would also turn a
+/// Maps a full-width character, or a decimal digit of any script, to its ASCII form. NFKC would also turn a
 /// superscript, such as a footnote mark, into a digit.
-fn normalize_width(character: char) -> char {
+fn convert_to_ascii(character: char) -> char {
+    let categories = CodePointMapData::<GeneralCategory>::new();
+    let is_digit = |character: &char| categories.get(*character) == GeneralCategory::DecimalNumber;
     match character {
         '！'..='～' => char::from((u32::from(character) - u32::from('！')) as u8 + b'!'),
-        _ if character.is_whitespace() && !character.is_control() => ' ',
+        ARABIC_DECIMAL_SEPARATOR => '.',
+        // Unicode encodes each set of decimal digits as ten consecutive code points, from 0.
+        _ if is_digit(&character) => {
+            char::from(b'0' + (('\0'..character).rev().take_while(is_digit).count() % 10) as u8)
+        }
         _ => character,
     }
 }
@@ -104,6 +120,11 @@ mod tests {
             "1200",
             "+1200",
             "１２００",
+            "१२००",
+            "১২০০",
+            "۱۲۰۰",
+            "၁၂၀၀",
+            "\u{200f}١\u{66c}٢٠٠\u{66b}٠٠٠",
             "１，２００．０",
             "1\u{a0}200",
             "1\u{202f}200",

@@ -32,9 +32,18 @@ fn get_fixture_path(name: &str) -> PathBuf {
 }
 
 fn start_fixture(name: &str) -> TestNode {
+    start_copy(&get_fixture_path(name), &[])
+}
+
+/// Starts a copy of the node `name` of a small database that has version 1 of the rules.
+pub fn start_with_first_rules(name: &str, arguments: &[&str]) -> TestNode {
+    start_copy(&get_fixture_path("../rules-1").join(name), arguments)
+}
+
+fn start_copy(source: &Path, arguments: &[&str]) -> TestNode {
     let mut node = TestNode::create();
     let directory = node.data_directory();
-    copy_directory(&get_fixture_path(name), &directory);
+    copy_directory(source, &directory);
     for secret in ["identity.json", "api-token"] {
         fs::set_permissions(directory.join(secret), fs::Permissions::from_mode(0o600)).unwrap();
     }
@@ -42,7 +51,7 @@ fn start_fixture(name: &str) -> TestNode {
         .unwrap()
         .trim()
         .to_owned();
-    node.start(&[]);
+    node.start(arguments);
     node.wait_until_ready();
     assert_eq!(node.get("/v1/status").expect_ok()["problems"], json!([]));
     node

@@ -211,6 +211,23 @@ impl TestNode {
         self.listen_address = addresses["listen"].as_str().unwrap().to_owned();
     }
 
+    /// Restarts the node on a new address, with no peer to dial.
+    pub fn disconnect(&mut self) {
+        assert!(self.terminate());
+        let settings_path = self.data_directory().join("kumo.toml");
+        std::fs::write(settings_path, "configured_peers_only = true").unwrap();
+        self.listen_address = allocate_listen_address();
+        self.start(&[]);
+        self.wait_until_ready();
+    }
+
+    /// Ends a [`disconnect`](Self::disconnect), and waits for the merge with `hub`.
+    pub fn reconnect(&mut self, hub: &Self) {
+        assert!(self.terminate());
+        self.start(&["--peer", &hub.listen_address]);
+        self.wait_for_same_view(hub);
+    }
+
     pub fn kill(&mut self) {
         if let Some(mut process) = self.process.take() {
             process.kill().unwrap();
@@ -293,6 +310,17 @@ impl TestNode {
     #[track_caller]
     pub fn get_items(&self, path: &str) -> Value {
         self.get(path).expect_ok()["items"].take()
+    }
+
+    /// The stock as an object from `SITE/ITEM/LOT` to the quantity.
+    #[track_caller]
+    pub fn get_quantities(&self, query: &str) -> Value {
+        let rows = self.get_items(&format!("/v1/stock{query}"));
+        let describe_row = |row: &Value| {
+            let names = ["site", "item", "lot"].map(|field| row[field].as_str().unwrap());
+            (names.join("/"), row["quantity"].clone())
+        };
+        rows.as_array().unwrap().iter().map(describe_row).collect()
     }
 
     /// The number of operation entries in the order.

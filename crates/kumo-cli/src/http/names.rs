@@ -1,0 +1,52 @@
+//! Applies the ledger's rule for names to operations, filters and members.
+
+use kumo_ledger::names::{NameError, clean_name, clean_operation, has_unclean_name};
+use kumo_ledger::query::Page;
+use kumo_node::Node;
+use kumo_replica::RequestError;
+use kumo_view::ViewKind;
+use unicode_normalization::UnicodeNormalization;
+
+use super::error::{ApiError, ApiResult};
+
+/// Cleans the names of `operation` that the latest view does not store as they are.
+pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResult<()> {
+    if has_unclean_name(operation) {
+        let reader = (node.view().read(ViewKind::Latest)).ok_or(RequestError::CatchingUp)?;
+        let is_member = |name: &str| reader.chain().membership().find_member(name).is_some();
+        *operation =
+            clean_operation(operation, &reader, &is_member).map_err(|error| match error {
+                NameError::View(error) => error.into(),
+                NameError::Blank(_) => ApiError::bad_request(error),
+            })?;
+    }
+    Ok(())
+}
+
+/// Returns the name of the member that has this spelling, or else the clean name for a new one.
+pub fn resolve_member_name(node: &Node, name: &str) -> String {
+    let name: String = name.nfc().collect();
+    let is_member = || {
+        let reader = node.view().read(ViewKind::Latest);
+        reader.is_some_and(|reader| reader.chain().membership().find_member(&name).is_some())
+    };
+    match clean_name(&name) {
+        cleaned if cleaned != name && !is_member() => cleaned.into_owned(),
+        _ => name,
+    }
+}
+
+/// Returns the page of `list` for the `filters` as they are spelled, or for their clean names if that is
+/// empty. An empty filter, as a form sends it, is no filter.
+pub fn filter_by_names<const N: usize, T, E>(
+    filters: [&Option<String>; N],
+    list: impl Fn([Option<&str>; N]) -> Result<Page<T>, E>,
+) -> Result<Page<T>, E> {
+    let spelled = filters.map(|filter| filter.as_deref().filter(|text| !text.is_empty()));
+    let cleaned = spelled.map(|filter| filter.map(clean_name));
+    let cleaned = cleaned.each_ref().map(Option::as_deref);
+    match list(spelled)? {
+        page if page.items.is_empty() && cleaned != spelled => list(cleaned),
+        page => Ok(page),
+    }
+}

@@ -1,0 +1,84 @@
+//! Names that look the same are one name in every interface, and stored spellings stay reachable.
+
+use serde_json::{Value, json};
+
+use crate::formats::start_with_first_rules;
+use crate::support::{TestNode, build_issue, build_receive, format_lines};
+
+fn with_lot(mut operation: Value, lot: &str) -> Value {
+    operation["lot"] = lot.into();
+    operation
+}
+
+#[test]
+fn writes_imports_and_filters_share_one_spelling() {
+    let node = TestNode::start_founder();
+    let file = "site,item,lot,quantity\nnorth\u{200b},rice,A17\u{200d},8\n";
+    node.run_text(&["import", "stock", "-"], file.as_bytes());
+    node.write(with_lot(build_receive("north", "rice", 1), "A17"));
+    node.write(json!({"type": "batch", "operations": [with_lot(build_receive(" north", "rice", 2), "A17 ")]}));
+    node.run_json(&[
+        "write",
+        &with_lot(build_receive("north", "rice\u{a0}", 4), "A17\u{200d}").to_string(),
+    ]);
+    for query in ["", "?site=north%20&item=rice%E2%80%8D"] {
+        assert_eq!(node.get_quantities(query), json!({"north/rice/A17": 15}));
+    }
+    assert_eq!(
+        node.get_items("/v1/stock-card?site=north%20&item=rice")[3]["balance"],
+        15
+    );
+
+    let item = "کمک\u{200c}های اولیه";
+    node.write(build_receive("west", item, 1));
+    assert_eq!(node.get_items("/v1/stock?site=west")[0]["item"], item);
+    for key in ["k", "k "] {
+        node.write(json!({"type": "kv.put", "key": key, "value": key}));
+    }
+    assert_eq!(node.get("/v1/kv/k").expect_ok()["value"], "k");
+}
+
+#[test]
+fn a_blank_name_is_refused() {
+    let node = TestNode::start_founder();
+    let response = node.post("/v1/operations", &build_receive(" ", "rice", 1));
+    response.assert_error(400, "bad_request", "field `site`");
+    let movement =
+        json!({"type": "stock.move", "from": "a", "to": "\u{200b}", "item": "rice", "quantity": 1});
+    let response = node.post_lines("", format_lines(&[build_receive("a", "rice", 1), movement]));
+    response.assert_error(400, "bad_request", "line 2: field `to`");
+    let file = "site,item,quantity\n\u{200d},rice,8\n";
+    node.assert_command_fails(&["import", "stock", "-"], file.as_bytes(), "row 2: site");
+    node.assert_command_fails(&["invite", "--name", " "], b"", "name");
+    assert_eq!(node.count_operations(), 0);
+}
+
+#[test]
+fn names_that_the_first_release_stored_can_be_read_and_emptied() {
+    let hub = start_with_first_rules("hub", &[]);
+    assert_eq!(hub.get_quantities("?site=%20"), json!({" /soap /": 8}));
+    hub.write(build_issue(" ", "soap ", 8));
+    for (lot, quantity) in [("A17 ", 2), ("A17\u{200d}", 4)] {
+        hub.write(with_lot(build_issue("east", "saline", quantity), lot));
+        hub.write(with_lot(build_receive("east", "saline", quantity), lot));
+    }
+    hub.write(json!({"type": "task.complete", "task": "sort "}));
+    hub.write(json!({"type": "handoff.accept", "handoff": "WB-3 "}));
+    assert_eq!(hub.get_quantities("?site=%20"), json!({}));
+    assert_eq!(
+        hub.get_quantities("?site=east"),
+        json!({"east/saline/A17": 7, "east/insulin/": 5})
+    );
+}
+
+#[test]
+fn a_shortage_names_the_lots_that_have_stock() {
+    let node = TestNode::start_founder();
+    node.write(with_lot(build_receive("north", "rice", 40), "A17"));
+    let response = node.post("/v1/operations", &build_issue("north", "rice", 5));
+    response.assert_error(
+        409,
+        "insufficient_stock",
+        "0 without a lot, 40 in lot \"A17\"",
+    );
+}

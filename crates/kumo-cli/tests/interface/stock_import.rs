@@ -1,0 +1,78 @@
+//! Each row of opening stock counts once.
+
+use serde_json::json;
+
+use crate::formats::start_with_first_rules;
+use crate::support::{TestNode, build_issue};
+
+const IMPORT: &[&str] = &["import", "stock", "-"];
+const FILE: &[u8] = b"site,item,quantity\nnorth,salt,5\nnorth,rice,10\nnorth,rice,10\n";
+const LONGER_FILE: &[u8] =
+    "Item;Site;Quantity\nrice;north;10\nrice;north;10\nsalt;north;5\ntea;north;१२०\n".as_bytes();
+
+#[test]
+fn a_sorted_or_longer_file_on_another_node_adds_only_its_new_rows() {
+    let hub = TestNode::start_founder();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    hub.run_text(IMPORT, FILE);
+    hub.write(build_issue("north", "salt", 5));
+    tablet.wait_for_same_view(&hub);
+    assert!(tablet.run_text(IMPORT, FILE).contains("nothing was saved"));
+    assert!(tablet.run_text(IMPORT, LONGER_FILE).contains("skipped 3"));
+    let changed_file = b"site,item,quantity\nnorth,oil,1\nnorth,rice,21\n";
+    tablet.assert_command_fails(
+        IMPORT,
+        changed_file,
+        "row 3: this lot of \"rice\" at \"north\" was already imported with the quantity 20",
+    );
+    assert_eq!(
+        tablet.get_quantities(""),
+        json!({"north/rice/": 20, "north/tea/": 120})
+    );
+    tablet.run_text(&[IMPORT, &["--repeat"]].concat(), FILE);
+    assert_eq!(tablet.get_quantities("")["north/rice/"], 40);
+}
+
+#[test]
+fn rows_that_two_nodes_import_while_apart_count_once() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    hub.run_text(IMPORT, FILE);
+    assert!(
+        tablet
+            .run_text(IMPORT, LONGER_FILE)
+            .contains("Imported 4 rows")
+    );
+    tablet.reconnect(&hub);
+    let expected = json!({"north/rice/": 20, "north/salt/": 5, "north/tea/": 120});
+    assert_eq!(hub.get_quantities(""), expected);
+}
+
+#[test]
+fn a_file_that_the_first_release_imported_is_refused() {
+    let hub = start_with_first_rules("hub", &[]);
+    let file = b"site,item,quantity\ndepot,kits,10\n";
+    hub.assert_command_fails(
+        IMPORT,
+        file,
+        "row 2: this lot of \"kits\" at \"depot\" already has the quantity 9",
+    );
+}
+
+#[test]
+fn a_file_with_more_rows_than_one_request_has_lines_counts_once() {
+    let node = TestNode::start_founder();
+    let rows = String::from_iter((0..10_001).map(|index| format!("north,item-{index},1,\n")));
+    let damaged_file = format!("site,item,quantity,note\nnorth,rice,10,\"torn bags\n{rows}");
+    node.assert_command_fails(IMPORT, damaged_file.as_bytes(), "row 2: a quote");
+    let file = format!("site,item,quantity,note\n{rows}");
+    assert!(
+        node.run_text(IMPORT, file.as_bytes())
+            .contains("Imported 10001 rows")
+    );
+    assert!(
+        node.run_text(IMPORT, file.as_bytes())
+            .contains("nothing was saved")
+    );
+}
