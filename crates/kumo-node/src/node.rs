@@ -210,6 +210,11 @@ impl Node {
         self.send_request(Request::TrustDisk).await.map(drop)
     }
 
+    /// Removes the reports of lost data from the status, durably. It restores nothing.
+    pub async fn acknowledge_loss(&self) -> Result<(), NodeError> {
+        self.send_request(Request::AcknowledgeLoss).await.map(drop)
+    }
+
     /// Returns an immutable, consistent view, without waiting for any other thread's work.
     pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
         let shared = self.shared();

@@ -6,11 +6,13 @@ use kumo_log::{
     LogId,
     batch::{Batch, read_directory},
 };
+use kumo_store::StoreError;
 use kumo_sync::replication::{LocalLogs, Message};
 
 use crate::checkpoint_limits::check_message_limits;
 use crate::{
-    Replica, Reply, RequestError, checkpoint_supply::MESSAGE_BYTES, local_logs::StoredLogs,
+    Replica, Reply, RequestError, checkpoint_intake::IntakeError, checkpoint_supply::MESSAGE_BYTES,
+    entry_intake::BatchError, local_logs::StoredLogs,
 };
 
 /// The entry bytes in one batch of a bundle. Larger batches compress better.
@@ -97,12 +99,18 @@ impl Replica {
                 check_message_limits(&items).map_err(to_invalid_record)?;
                 self.readiness.record_import();
                 self.receive_checkpoints(None, items)
-                    .map_err(to_invalid_record)
+                    .map_err(|error| match error {
+                        IntakeError::Store(error) => convert_store_error(error),
+                        error => to_invalid_record(error),
+                    })
             }
             Message::Batch(bytes) => {
                 let directory = read_directory(&bytes).map_err(to_invalid_record)?;
                 self.store_batch(bytes, &directory, None, None)
-                    .map_err(to_invalid_record)?;
+                    .map_err(|error| match error {
+                        BatchError::Store(error) => convert_store_error(error),
+                        error => to_invalid_record(error),
+                    })?;
                 match directory.iter().find(|run| !self.is_stored(run)) {
                     None => Ok(()),
                     Some(run) => Err(to_invalid_record(format!(
@@ -122,6 +130,14 @@ impl Replica {
 /// The record with which a bundle carries `batch`.
 pub fn encode_batch_record(batch: &Batch) -> bytes::Bytes {
     Message::Batch(batch.bytes().clone()).encode()
+}
+
+/// Tells a failure of the disk from a record that storage refuses.
+fn convert_store_error(error: StoreError) -> RequestError {
+    match error {
+        StoreError::Io { .. } | StoreError::Stopped { .. } => error.into(),
+        error => to_invalid_record(error),
+    }
 }
 
 fn to_invalid_record(cause: impl ToString) -> RequestError {

@@ -214,7 +214,9 @@ impl Replica {
                 record.audit_signatures = self.collect_audit_signatures(&record.checkpoint);
             }
         }
-        for branch in self.storage.commit_checkpoints(&records)? {
+        let result = self.storage.commit_checkpoints(&records);
+        self.download_backoff.record_download(self.now(), &result);
+        for branch in result? {
             self.exchange.reset_log(branch.log);
             self.record_fork(branch.runs);
         }

@@ -108,6 +108,19 @@ impl Replica {
         }
     }
 
+    /// Tells replication whether the disk takes downloads.
+    pub(crate) fn advance_download_backoff(&mut self) {
+        let deadline = self
+            .download_backoff
+            .advance(self.time.monotonic, |byte_count| {
+                self.storage.stop_cause().is_none()
+                    && self.storage.probe_free_space(byte_count).is_ok()
+            });
+        self.wake_at(deadline);
+        self.peers
+            .set_download_paused(self.download_backoff.is_paused());
+    }
+
     fn maintain_storage(&mut self) {
         if let Some(job) = self.storage.begin_spill() {
             // At a low priority it could fall behind, and be repeated on this thread.

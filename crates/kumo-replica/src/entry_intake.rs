@@ -115,7 +115,9 @@ impl Replica {
             .iter()
             .filter(|run| graph.get_stored_length(&run.slice.log) == 0 && run.slice.start == 0);
         let new_log_writers: Vec<_> = new_logs.map(|run| run.header.writer).collect();
-        let insertion = self.storage.append_batch(batch, Vec::new())?;
+        let result = self.storage.append_batch(batch, Vec::new());
+        self.download_backoff.record_download(self.now(), &result);
+        let insertion = result?;
         for writer in new_log_writers {
             self.entry_intake
                 .quotas

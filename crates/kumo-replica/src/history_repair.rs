@@ -63,6 +63,7 @@ impl Replica {
         }
         let request = self
             .find_missing_history()
+            .filter(|_| !self.peers.is_download_paused())
             .and_then(|indexes| Some((self.choose_history_source(&indexes)?, indexes)));
         let delay = if request.is_some() {
             REPLY_TIMEOUT
@@ -219,7 +220,9 @@ impl Replica {
             audit_signatures: Vec::new(),
         };
         let records: Vec<_> = items.into_iter().map(to_record).collect();
-        Ok(self.storage.backfill_history(&records)?)
+        let result = self.storage.backfill_history(&records);
+        self.download_backoff.record_download(self.now(), &result);
+        Ok(result?)
     }
 }
 

@@ -179,6 +179,8 @@ pub enum Request {
     GetStatus,
     /// Makes a `recovering` confirmer `current` on the operator's word.
     TrustDisk,
+    /// Stops reporting the data that the disk has lost so far. Answered once durable.
+    AcknowledgeLoss,
     /// Reads the next records of a bundle. Answered with [`Reply::Records`].
     ExportRecords {
         /// The `next` of the previous reply, or `None` to begin.

@@ -15,6 +15,7 @@ mod checkpoint_intake;
 mod checkpoint_limits;
 mod checkpoint_supply;
 mod confirmation;
+mod download_backoff;
 mod durability;
 mod entry_intake;
 mod fork_search;

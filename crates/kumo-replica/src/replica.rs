@@ -13,11 +13,11 @@ use rand_chacha::ChaCha20Rng;
 use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
     anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
-    durability::Durability, entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks,
-    healing::Healing, history_repair::HistoryRepair, marker::MarkerState,
-    member_updates::MemberUpdates, membership::MembershipRequests, missing_logs::MissingLogs,
-    pack_jobs::PackJobs, readiness::Readiness, records::RecordKind, snapshots::Snapshots,
-    status::Counters, writes::OwnLogs,
+    download_backoff::DownloadBackoff, durability::Durability, entry_intake::EntryIntake,
+    fork_search::ForkSearch, forks::Forks, healing::Healing, history_repair::HistoryRepair,
+    marker::MarkerState, member_updates::MemberUpdates, membership::MembershipRequests,
+    missing_logs::MissingLogs, pack_jobs::PackJobs, readiness::Readiness, records::RecordKind,
+    snapshots::Snapshots, status::Counters, writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -43,6 +43,7 @@ pub struct Replica {
     pub(crate) checkpoint_intake: CheckpointIntake,
     pub(crate) confirmation: Confirmation,
     pub(crate) counters: Counters,
+    pub(crate) download_backoff: DownloadBackoff,
     pub(crate) durability: Durability,
     pub(crate) entry_intake: EntryIntake,
     pub(crate) fork_search: ForkSearch,
@@ -112,6 +113,7 @@ impl Replica {
             checkpoint_intake: CheckpointIntake::default(),
             confirmation: Confirmation::default(),
             counters: Counters::default(),
+            download_backoff: DownloadBackoff::default(),
             durability: Durability::default(),
             entry_intake: EntryIntake::default(),
             fork_search: ForkSearch::default(),
@@ -179,6 +181,7 @@ impl Replica {
         self.update_view_target();
         self.advance_readiness();
         self.advance_links();
+        self.advance_download_backoff();
         self.advance_checkpoint_intake();
         self.advance_entry_exchange();
         self.advance_snapshots();
@@ -207,8 +210,8 @@ impl Replica {
     }
 
     /// Makes everything durable. No [`Output::Sync`] may be running.
-    pub fn close(mut self) {
-        if let Err(error) = self.storage.sync_now() {
+    pub fn close(self) {
+        if let Err(error) = self.storage.close() {
             tracing::error!("cannot sync at shutdown: {error}");
         }
     }
@@ -309,6 +312,10 @@ impl Replica {
                 self.accept_own_data();
                 self.with_confirmer(|confirmer, _| confirmer.trust_disk());
                 self.reply(id, Ok(Reply::Done));
+            }
+            Request::AcknowledgeLoss => {
+                self.storage.acknowledge_losses()?;
+                self.reply_when_durable(id, Reply::Done);
             }
             Request::ExportRecords {
                 cursor,

@@ -211,7 +211,19 @@ impl Replica {
     }
 
     fn list_problems(&self) -> Vec<String> {
-        let mut problems = self.storage.recovery_report().describe_problems();
+        let describe_loss = |loss| {
+            format!(
+                "{loss}; enter this node's missing writes again, then run `kumo storage acknowledge-loss`"
+            )
+        };
+        let mut problems: Vec<_> = self
+            .storage
+            .list_losses()
+            .iter()
+            .map(describe_loss)
+            .collect();
+        problems.extend(self.storage.recovery_report().describe_lost_checkpoints());
+        problems.extend(self.download_backoff.describe_problem());
         problems.extend(
             self.storage
                 .stop_cause()

@@ -314,7 +314,11 @@ impl Replica {
     ) -> Result<(), RequestError> {
         let mut writer = self.own_logs.writers[own_log as usize].clone();
         self.storage
-            .append_local_batch(Batch::encode(writer.append(entries)), changes)?;
+            .append_local_batch(Batch::encode(writer.append(entries)), changes)
+            .inspect_err(|error| {
+                self.download_backoff
+                    .record_write_failure(self.time.monotonic, error)
+            })?;
         let Head { log, length } = self.own_logs.writers[own_log as usize].head();
         let durable_length = self.own_logs.durable_lengths.entry(log).or_default();
         *durable_length = length.min(*durable_length);

@@ -14,6 +14,7 @@ mod report;
 pub mod snapshot;
 mod storage;
 mod sync_job;
+mod synced_end;
 mod tail;
 pub mod view_store;
 mod wal;

@@ -7,7 +7,7 @@ use std::ops::Range;
 pub struct DamagedRange {
     /// The path inside the file system.
     pub path: String,
-    /// The byte offsets. A missing file ends at `u64::MAX`.
+    /// The byte offsets. A missing file, or a missing end of the WAL, ends at `u64::MAX`.
     pub range: Range<u64>,
 }
 
@@ -29,22 +29,24 @@ impl RecoveryReport {
         !self.wal_damage.is_empty() || self.lost_checkpoint_count > 0
     }
 
-    /// Describes each loss for an operator.
-    pub fn describe_problems(&self) -> Vec<String> {
-        let describe_range = |DamagedRange { path, range }: &DamagedRange| {
+    /// Describes each item of `wal_damage` for an operator.
+    pub fn describe_wal_damage(&self) -> impl Iterator<Item = String> {
+        self.wal_damage.iter().map(|DamagedRange { path, range }| {
             format!(
-                "{path} is damaged at offset {}: entries stored there are refetched if a peer has \
-                 them, and are otherwise lost",
+                "{path} is damaged at offset {}: saved entries that were stored there are refetched if a \
+                 peer has them, and are otherwise lost",
                 range.start
             )
-        };
-        let mut problems: Vec<_> = self.wal_damage.iter().map(describe_range).collect();
-        if self.lost_checkpoint_count > 0 {
-            problems.push(format!(
-                "the history was damaged: its last {} checkpoints are refetched from peers",
-                self.lost_checkpoint_count
-            ));
-        }
-        problems
+        })
+    }
+
+    /// Describes `lost_checkpoint_count` for an operator, unless it is 0.
+    pub fn describe_lost_checkpoints(&self) -> Option<String> {
+        let count = self.lost_checkpoint_count;
+        (count > 0).then(|| {
+            format!(
+                "the history was damaged: its last {count} checkpoints are refetched from peers"
+            )
+        })
     }
 }

@@ -1,5 +1,7 @@
 //! The facade that the replica uses for all of its durable state.
 
+mod health;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -15,6 +17,7 @@ use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
 use crate::removed_files::RemovedFiles;
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
+use crate::synced_end::SyncedEndFile;
 use crate::tail::{SpillJob, SpillResult, Tail};
 use crate::wal::{RecordChange, Wal, WalScan};
 
@@ -63,6 +66,9 @@ pub struct Storage {
     tail: Option<Tail>,
     tail_memory_bytes: usize,
     report: RecoveryReport,
+    synced_end: SyncedEndFile,
+    losses: Vec<String>,
+    has_unsaved_losses: bool,
     sequence: u64,
     /// The last sequence number that a sync job covers.
     syncing_sequence: u64,
@@ -94,16 +100,23 @@ impl Storage {
         )?;
         let mut durable = SyncPoint::default();
         history.begin_sync(&mut Vec::new(), &mut durable);
+        let synced_end = SyncedEndFile::read(&*file_system);
+        let (synced_position, synced_count) = synced_end.get_end();
+        let durable_count = durable_count.max(synced_count);
         let mut report = RecoveryReport {
             lost_checkpoint_count: durable_count.saturating_sub(durable.checkpoint_count),
             ..RecoveryReport::default()
         };
         let mut wal = scan.recover(
             durable.checkpoint_count,
+            synced_position,
             config.wal_segment_bytes,
             &mut report,
         )?;
-        for problem in report.describe_problems() {
+        for problem in report
+            .describe_wal_damage()
+            .chain(report.describe_lost_checkpoints())
+        {
             tracing::error!("{problem}");
         }
         let tail = history.chain().map(|chain| Tail::restore(chain, &mut wal));
@@ -114,11 +127,15 @@ impl Storage {
             wal,
             history,
             report,
+            synced_end,
+            losses: Vec::new(),
+            has_unsaved_losses: false,
             sequence: 0,
             syncing_sequence: 0,
             durable,
             stop_cause: None,
         };
+        storage.record_losses();
         if had_genesis_record || durable.checkpoint_count == 0 {
             storage.restore_genesis_record()?;
         }
@@ -352,6 +369,7 @@ impl Storage {
         if let Err(error) = self.run_write(|storage| storage.wal.finish_sync(&sync.point)) {
             tracing::warn!("cannot update the WAL after a sync: {error}");
         }
+        self.write_synced_end(false);
         Ok(sync.point.sequence)
     }
 
@@ -364,6 +382,13 @@ impl Storage {
     pub fn sync_now(&mut self) -> Result<(), StoreError> {
         let result = self.begin_sync().run();
         self.finish_sync(result).map(drop)
+    }
+
+    /// Like [`sync_now`](Self::sync_now), and makes any later loss of the WAL's end detectable.
+    pub fn close(mut self) -> Result<(), StoreError> {
+        self.sync_now()?;
+        self.write_synced_end(true);
+        Ok(())
     }
 
     /// Returns a job if the unconfirmed batches exceed their memory limit and none is outstanding.
@@ -380,6 +405,7 @@ impl Storage {
     /// Does one bounded step of background work, and returns whether more is ready. It is cheap
     /// when there is none; call it after each sync.
     pub fn maintain(&mut self) -> Result<bool, StoreError> {
+        self.save_losses()?;
         let has_spilled = self.run_write(|storage| {
             let Some(tail) = &mut storage.tail else {
                 return Ok(false);

@@ -10,6 +10,7 @@ mod member;
 mod rules;
 pub mod serve;
 mod status;
+mod storage;
 mod write;
 
 use anyhow::Result;
@@ -68,6 +69,8 @@ pub enum Command {
     Log(Group<log::LogCommand>),
     /// Recover a confirmer.
     Confirmer(Group<ConfirmerCommand>),
+    /// Acknowledge that the disk lost data.
+    Storage(Group<storage::StorageCommand>),
     /// Print the OpenAPI document of the HTTP API.
     Openapi,
     /// Run a local cluster, and inject faults into it.
@@ -200,6 +203,7 @@ impl Command {
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
             Self::Log(group) => group.call(is_json, log::run_log_command),
             Self::Confirmer(group) => group.call(is_json, run_confirmer_command),
+            Self::Storage(group) => group.call(is_json, storage::run_storage_command),
             Self::Openapi => Ok(print_json(&crate::http::build_openapi_document())?),
         }
     }

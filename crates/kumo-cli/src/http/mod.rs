@@ -24,6 +24,7 @@ mod rules;
 mod search;
 mod shortage;
 pub mod status;
+mod storage;
 mod waivers;
 
 use std::ops::Deref;
@@ -96,6 +97,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(status::get_status))
         .routes(routes!(status::put_clock))
         .routes(routes!(status::trust_disk))
+        .routes(routes!(storage::acknowledge_loss))
         .routes(routes!(bundle::export_bundle, bundle::import_bundle))
         .routes(routes!(metrics::get_metrics))
 }

@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod commands;
+mod damage;
 mod events;
 mod formats;
 mod invitations;

@@ -135,7 +135,9 @@ impl Replica {
         if let Err(error) = Chunk::decompress(bytes, &hash) {
             return self.close_link(link, &error);
         }
-        if let Err(error) = self.snapshots.store.write_compressed(&hash, bytes) {
+        let result = self.snapshots.store.write_compressed(&hash, bytes);
+        self.download_backoff.record_download(self.now(), &result);
+        if let Err(error) = result {
             self.snapshots.downloads.stop(&mut self.peers);
             return self.postpone_snapshots(&error);
         }
@@ -168,7 +170,10 @@ impl Replica {
         {
             snapshots.downloads.stop(&mut self.peers);
         }
-        if snapshots.downloads.target().is_none() && !snapshots.is_job_running {
+        if snapshots.downloads.target().is_none()
+            && !snapshots.is_job_running
+            && !self.peers.is_download_paused()
+        {
             self.start_download(min_count);
         }
         let Some(chain) = self

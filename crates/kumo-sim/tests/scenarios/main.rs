@@ -4,6 +4,7 @@
 
 mod confirmation;
 mod fast_forward;
+mod full_disk;
 mod history_repair;
 mod identity;
 mod ledger;

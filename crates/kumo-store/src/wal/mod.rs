@@ -157,6 +157,11 @@ impl Wal {
         self.checkpoint_count = checkpoint_count;
     }
 
+    /// The end of what has been synced.
+    pub fn get_durable_position(&self) -> WalPosition {
+        self.watermark.durable_position
+    }
+
     /// Adds the unsynced files to `targets`, and their extent to `point`.
     pub fn begin_sync(&mut self, targets: &mut Vec<SyncTarget>, point: &mut SyncPoint) {
         if let Some(first) = self.first_unsynced_segment.take() {

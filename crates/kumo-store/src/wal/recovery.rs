@@ -60,9 +60,11 @@ impl WalScan {
     }
 
     /// Opens the WAL for a history of `checkpoint_count` checkpoints. All that it holds is durable.
+    /// It is known to have been synced up to `synced_position`.
     pub fn recover(
         mut self,
         checkpoint_count: u64,
+        synced_position: WalPosition,
         min_segment_bytes: u64,
         report: &mut RecoveryReport,
     ) -> Result<Wal, StoreError> {
@@ -112,7 +114,12 @@ impl WalScan {
             last_damaged_segment,
             compaction: None,
         };
-        wal.watermark.durable_position = wal.get_end();
+        let end = wal.get_end();
+        wal.watermark.durable_position = end;
+        if end < synced_position {
+            let (path, range) = (format::format_path(end.segment), end.offset..u64::MAX);
+            report.wal_damage.push(DamagedRange { path, range });
+        }
         for (position, write, byte_count) in self.writes {
             wal.index_write(write, position, byte_count);
         }

@@ -64,6 +64,32 @@ fn a_missing_or_shortened_wal_segment_is_reported() {
 }
 
 #[test]
+fn any_truncation_of_the_last_segment_that_loses_an_entry_is_listed_until_it_is_acknowledged() {
+    let (original, mut storage) = create_storage();
+    save_entries(&mut storage, 0..11);
+    let (path, length) = list_paths(&original, "wal/").pop().unwrap();
+    let mut loss_count = 0;
+    for length in (0..length).map(Some).chain([None]) {
+        let disk = original.copy_disk();
+        disk.truncate_file(&path, length);
+        let mut storage = open_storage(&disk);
+        let stored_length = get_stored_length(&storage);
+        if stored_length == 11 {
+            continue;
+        }
+        loss_count += 1;
+        save_entries(&mut storage, stored_length..12);
+        finish_maintenance(&mut storage);
+        let mut storage = open_storage(&disk);
+        assert_eq!(storage.list_losses().len(), 1, "length {length:?}");
+        storage.acknowledge_losses().unwrap();
+        storage.close().unwrap();
+        assert!(open_storage(&disk).list_losses().is_empty());
+    }
+    assert_ne!(loss_count, 0);
+}
+
+#[test]
 fn any_flipped_history_bit_is_harmless_or_repaired_by_refetching() {
     const COUNT: u64 = 10;
     let (original, mut storage) = create_storage();

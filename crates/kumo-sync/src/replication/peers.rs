@@ -131,6 +131,7 @@ pub struct Transmit {
 /// Every open link, and the messages that wait to be sent.
 #[derive(Debug, Default)]
 pub struct Peers {
+    is_download_paused: bool,
     peers: BTreeMap<LinkId, Peer>,
     local: Status,
     route: Option<LinkId>,
@@ -140,6 +141,16 @@ pub struct Peers {
 }
 
 impl Peers {
+    /// Says whether this node requests no checkpoints and no entries, because it cannot store them.
+    pub fn set_download_paused(&mut self, is_paused: bool) {
+        self.is_download_paused = is_paused;
+    }
+
+    /// See [`set_download_paused`](Self::set_download_paused).
+    pub fn is_download_paused(&self) -> bool {
+        self.is_download_paused
+    }
+
     /// Adds a link, or changes its kind.
     pub fn insert(
         &mut self,

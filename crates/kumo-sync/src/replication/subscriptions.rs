@@ -153,6 +153,11 @@ impl Subscriptions {
         if local.needs_genesis {
             return Duration::MAX;
         }
+        if peers.is_download_paused() {
+            replace_source(&mut self.standing_source, None, peers);
+            self.end_auxiliary(peers);
+            return Duration::MAX;
+        }
         let can_supply = |peer: &Peer| {
             peer.status
                 .is_some_and(|status| status.first_checkpoint_index <= local.checkpoint_count)

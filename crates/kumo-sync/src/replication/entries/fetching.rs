@@ -168,9 +168,10 @@ impl EntryExchange {
             .sessions
             .get(&link)
             .map_or(Duration::MAX, |s| s.request_at);
-        if peers
-            .get(link)
-            .is_none_or(|peer| peer.access == Access::Unknown)
+        if peers.is_download_paused()
+            || peers
+                .get(link)
+                .is_none_or(|peer| peer.access == Access::Unknown)
         {
             return Duration::MAX;
         }

@@ -1,0 +1,66 @@
+//! A node whose disk is full.
+
+use kumo_log::{Hash, LogWriter};
+use kumo_replica::RequestError;
+use kumo_sim::{Cluster, NodeId};
+
+use crate::support::*;
+
+const HUB: NodeId = 0;
+const DEVICE: NodeId = 1;
+
+fn reports_full_disk(cluster: &Cluster) -> bool {
+    let problems = get_status(cluster, DEVICE).problems;
+    problems
+        .iter()
+        .any(|problem| problem.contains("the disk is full"))
+}
+
+#[test]
+fn a_full_disk_is_reported_and_pauses_downloads_until_there_is_space() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    cluster.set_free_bytes(DEVICE, Some(100));
+    let build_put = |index: u32| {
+        let value = Hash::compute("incompressible value", &[&index.to_le_bytes()]);
+        format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+    };
+    save_operations(&mut cluster, HUB, &Vec::from_iter((0..1000).map(build_put)))?;
+    run_seconds(&mut cluster, 5)?;
+    let previous_bytes = cluster.statistics().message_bytes;
+    for _ in 0..10 {
+        save_operations(&mut cluster, HUB, &[PUT; 100])?;
+        run_seconds(&mut cluster, 10)?;
+        assert!(reports_full_disk(&cluster));
+    }
+    let byte_count = cluster.statistics().message_bytes - previous_bytes;
+    assert!(byte_count < 1000 * size_of::<Hash>() as u64, "{byte_count}");
+
+    cluster.set_free_bytes(DEVICE, None);
+    run_seconds(&mut cluster, 5)?;
+    assert!(!reports_full_disk(&cluster));
+    assert_eq!(
+        read_view(&cluster, DEVICE).digest(),
+        read_view(&cluster, HUB).digest()
+    );
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_full_disk_does_not_make_a_bundle_invalid() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    let mut writer = LogWriter::new(
+        cluster.get_keypair(HUB).clone(),
+        *cluster.chain().database(),
+        Default::default(),
+    );
+    let batch = sign_operation(&mut writer, &[], b"operation");
+    cluster.set_free_bytes(DEVICE, Some(0));
+    let result = cluster.import_batch(DEVICE, &batch)?;
+    assert!(
+        matches!(result, Err(RequestError::Storage(_))),
+        "{result:?}"
+    );
+    cluster.set_free_bytes(DEVICE, None);
+    assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
+    Ok(())
+}

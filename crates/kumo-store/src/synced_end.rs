@@ -1,0 +1,76 @@
+//! A copy of how far the WAL and the history were synced, outside both.
+//!
+//! A log that loses its end also loses the watermark there, and looks as if a crash had torn it.
+
+use kumo_log::codec;
+
+use crate::error::{IoContext, StoreError};
+use crate::frame::{FrameBuffer, FrameFile};
+use crate::fs::FileSystem;
+use crate::wal::WalPosition;
+
+const DIRECTORY: &str = "integrity";
+const PATH: &str = "integrity/synced-end";
+const SYNCED_END_FRAME: u8 = 6;
+/// The payload is padded to this length, so that an update needs no disk space.
+const PAYLOAD_LENGTH: usize = 30;
+
+/// The WAL's durable position and the history's durable checkpoint count.
+pub(crate) type SyncedEnd = (WalPosition, u64);
+
+/// The file that holds the [`SyncedEnd`]. It is overwritten after each sync, and is not synced then, so
+/// a power loss may leave it older or invalid, but never ahead.
+pub(crate) struct SyncedEndFile {
+    file: Option<FrameFile>,
+    /// The last value that was read or written.
+    end: SyncedEnd,
+}
+
+impl SyncedEndFile {
+    /// Reads the file. A missing or invalid one has zero values.
+    pub fn read(file_system: &dyn FileSystem) -> Self {
+        let file = FrameFile::open(file_system, PATH).ok();
+        let end = file.as_ref().and_then(|file| {
+            let (_, payload) = file.read_frame(0).ok()?;
+            Some(codec::decode_prefix("synced end", &payload).ok()?.0)
+        });
+        let end = end.unwrap_or_default();
+        Self { file, end }
+    }
+
+    pub fn get_end(&self) -> SyncedEnd {
+        self.end
+    }
+
+    /// Records `end`. It syncs the file if `must_sync` is set, or if the previous value was ahead.
+    pub fn write_end(
+        &mut self,
+        file_system: &dyn FileSystem,
+        end: SyncedEnd,
+        must_sync: bool,
+    ) -> Result<(), StoreError> {
+        let file = match &self.file {
+            Some(file) => file,
+            None => {
+                file_system
+                    .create_directory(DIRECTORY)
+                    .context("create", DIRECTORY)?;
+                let file = FrameFile::create(file_system, PATH)?;
+                file_system
+                    .sync_directory(DIRECTORY)
+                    .context("sync", DIRECTORY)?;
+                self.file.insert(file)
+            }
+        };
+        let mut payload = codec::encode(&end);
+        payload.resize(PAYLOAD_LENGTH, 0);
+        let mut frames = FrameBuffer::new(0);
+        frames.push_frame(SYNCED_END_FRAME, &[&payload])?;
+        file.append(&frames)?;
+        if must_sync || end.0 < self.end.0 || end.1 < self.end.1 {
+            file.sync()?;
+        }
+        self.end = end;
+        Ok(())
+    }
+}
