@@ -132,6 +132,7 @@ impl Replica {
             None => replica.handle_chain_change(),
         }
         replica.sync_founder_genesis()?;
+        replica.find_staged_writes()?;
         replica.advance(time);
         Ok(replica)
     }
@@ -179,6 +180,7 @@ impl Replica {
         self.advance_missing_logs();
         self.advance_membership_requests();
         self.update_view_target();
+        self.update_guarantees();
         self.advance_readiness();
         self.advance_links();
         self.advance_download_backoff();
@@ -287,7 +289,8 @@ impl Replica {
     fn update_view_target(&mut self) {
         if let Some(graph) = self.storage.graph().filter(|_| self.is_target_stale) {
             self.require_sync_for_view();
-            self.view.set_target(graph.snapshot());
+            self.view
+                .set_target(self.own_logs.build_view_target(graph.snapshot()));
             self.is_target_stale = false;
         }
     }

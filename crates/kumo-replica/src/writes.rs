@@ -7,8 +7,9 @@ use kumo_log::{
     Entries, EntriesBuilder, EntryFields, EntryId, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
-use kumo_store::RecordChange;
-use kumo_view::{Outcome, WriteGuard};
+use kumo_order::{StagedWrites, TailSnapshot};
+use kumo_store::{RecordChange, StoreError};
+use kumo_view::{Outcome, ViewKind, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,10 @@ pub(crate) struct OwnLogs {
     /// Every log that this process has written, and how much of it is durable. That is `u64::MAX` once all its
     /// writes are, since any further entry is from a clone of this process, and is relayed like any other.
     pub durable_lengths: BTreeMap<LogId, u64>,
+    /// Present if the process started with writes whose dependencies were lost.
+    staged_writes: Option<StagedWrites>,
+    /// Whether some of those are still missing.
+    has_staged_writes: bool,
     sweep_at: Option<Duration>,
 }
 
@@ -51,8 +56,28 @@ impl OwnLogs {
         Self {
             writers: [operations, control],
             durable_lengths: BTreeMap::new(),
+            staged_writes: None,
+            has_staged_writes: false,
             sweep_at: None,
         }
+    }
+
+    /// Returns the view's target: the held entries of `snapshot`, and this node's staged writes.
+    pub fn build_view_target(&mut self, snapshot: TailSnapshot) -> TailSnapshot {
+        let extended = self
+            .staged_writes
+            .as_mut()
+            .and_then(|writes| writes.extend_snapshot(&snapshot));
+        self.has_staged_writes = extended.is_some();
+        extended.unwrap_or(snapshot)
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        self.has_staged_writes.then(|| {
+            "this node's unconfirmed writes, new ones included, wait for data that its disk lost; \
+             connect it to a peer"
+                .to_owned()
+        })
     }
 }
 
@@ -66,6 +91,52 @@ struct IdempotencyRecord {
 }
 
 impl Replica {
+    /// Whether the view has writes of this node that wait for lost data.
+    pub fn has_staged_writes(&self) -> bool {
+        self.own_logs.staged_writes.is_some()
+    }
+
+    /// Finds the writes of earlier processes that wait for lost data. Call it once, at the start.
+    pub(crate) fn find_staged_writes(&mut self) -> Result<(), StoreError> {
+        let log = RecordKind::LastLog.read::<LogId>(&self.storage, &[]);
+        let Some((log, graph)) = log.zip(self.storage.graph()) else {
+            return Ok(());
+        };
+        let length = self
+            .storage
+            .find_recoverable_end(&log)
+            .unwrap_or(graph.get_stored_length(&log));
+        let writes = StagedWrites::find(&graph.snapshot(), self.key, Head { log, length })?;
+        // What waits for the discarded branch of a fork is not lost, and must not delay new writes.
+        self.own_logs.staged_writes = writes.filter(|writes| {
+            !writes
+                .iter_required_logs()
+                .any(|log| self.forks.is_forked(log))
+        });
+        Ok(())
+    }
+
+    /// A guarantee must count every earlier write of this node, so there is none while one may be missing.
+    pub(crate) fn update_guarantees(&mut self) {
+        let OwnLogs {
+            staged_writes,
+            has_staged_writes,
+            ..
+        } = &mut self.own_logs;
+        staged_writes.take_if(|writes| {
+            let Head { log, length } = writes.get_previous_end();
+            let length = self
+                .storage
+                .graph()
+                .map_or(0, |graph| graph.get_held_length(&log).min(length));
+            let view = self.view.read(ViewKind::Latest);
+            !*has_staged_writes && view.is_some_and(|view| view.get_log_length(&log) >= length)
+        });
+        self.view.set_guarantees_suspended(
+            staged_writes.is_some() || !self.storage.list_losses().is_empty(),
+        );
+    }
+
     /// Evaluates, signs and stores `operations`. The reply is valid once storage is synced.
     pub(crate) fn write_operations(
         &mut self,
@@ -122,6 +193,9 @@ impl Replica {
             changes.push(RecordChange::put(&key, codec::encode(&record)));
         }
         self.append_own_entries(OwnLog::Operations, &entries, changes)?;
+        if let Some(writes) = &mut self.own_logs.staged_writes {
+            writes.add_log(head.log);
+        }
         self.require_sync_for_view();
         guard.commit(Slice {
             log: head.log,
@@ -258,6 +332,19 @@ impl Replica {
         {
             heads.push(Head { log, length });
             heads.sort();
+        }
+        // The view cannot have the writes that follow a lost part of their own log.
+        if let Some(end) = self
+            .own_logs
+            .staged_writes
+            .as_ref()
+            .map(StagedWrites::get_previous_end)
+            && own.length == 0
+        {
+            heads.retain(|head| head.log != end.log || head.length > end.length);
+            if let Err(index) = heads.binary_search_by_key(&end.log, |head| head.log) {
+                heads.insert(index, end);
+            }
         }
         if heads.len() > MAX_HEADS {
             return Err(RequestError::Overloaded);

@@ -67,7 +67,7 @@ pub struct Storage {
     tail_memory_bytes: usize,
     report: RecoveryReport,
     synced_end: SyncedEndFile,
-    losses: Vec<String>,
+    losses: health::Losses,
     has_unsaved_losses: bool,
     sequence: u64,
     /// The last sequence number that a sync job covers.
@@ -128,7 +128,7 @@ impl Storage {
             history,
             report,
             synced_end,
-            losses: Vec::new(),
+            losses: health::Losses::default(),
             has_unsaved_losses: false,
             sequence: 0,
             syncing_sequence: 0,

@@ -189,6 +189,10 @@ impl Tail {
         std::mem::take(&mut self.reattached_ranges)
     }
 
+    pub fn find_detached_end(&self, log: &LogId) -> Option<u64> {
+        self.detached_runs.get(log)?.values().copied().max()
+    }
+
     pub fn count_detached_entries(&self) -> u64 {
         let runs = self.detached_runs.values().flatten();
         runs.map(|((start, _), end)| end - start).sum()

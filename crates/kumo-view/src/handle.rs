@@ -2,7 +2,10 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -82,6 +85,7 @@ pub(crate) struct Shared {
     pub application: Arc<dyn Application>,
     pub history: Box<dyn CheckpointSource>,
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
+    pub are_guarantees_suspended: AtomicBool,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -101,6 +105,7 @@ impl Shared {
             application,
             history,
             observer: OnceLock::new(),
+            are_guarantees_suspended: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -236,6 +241,14 @@ impl ViewHandle {
     /// Reads and events omit them until [`finish_sync`](Self::finish_sync) reports it.
     pub fn require_sync(&self, sync_number: u64) {
         self.shared.inbox.lock().sync_number = sync_number;
+    }
+
+    /// Says whether the view may lack writes of this node, or what they depend on. No unconfirmed receipt is
+    /// guaranteed then.
+    pub fn set_guarantees_suspended(&self, is_suspended: bool) {
+        self.shared
+            .are_guarantees_suspended
+            .store(is_suspended, Ordering::SeqCst);
     }
 
     /// Shows the views that waited for the syncs up to `sync_number`.

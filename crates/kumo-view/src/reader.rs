@@ -1,6 +1,9 @@
 //! Consistent reads of one published view.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use kumo_chain::ChainState;
 use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
@@ -307,6 +310,9 @@ impl ViewReader {
 
     /// Asks the application whether the unconfirmed entry `id` is guaranteed.
     fn check_guarantee(&self, id: EntryId, position: u64) -> Result<bool, ViewError> {
+        if self.shared.are_guarantees_suspended.load(Ordering::SeqCst) {
+            return Ok(false);
+        }
         let tail = &self.published.tail;
         let (Some(header), Some(slice)) = (
             tail.find_header(&id.log),

@@ -73,3 +73,48 @@ fn a_halved_wal_segment_is_reported_until_it_is_acknowledged() {
 fn a_deleted_wal_is_reported_until_it_is_acknowledged() {
     check_loss_is_reported(|path| fs::remove_dir_all(path.parent().unwrap()).unwrap());
 }
+
+/// Offline, a device uses up its reservation and then loses its last checkpoint.
+#[test]
+fn a_write_follows_the_own_writes_that_wait_for_a_damaged_checkpoint() {
+    let build_put = |value| json!({"type": "kv.put", "key": "gate", "value": value});
+    let mut issue = build_issue("north", "kits", 10);
+    issue["reservation"] = "r".into();
+    let mut reserve = issue.clone();
+    (reserve["type"], reserve["holder"]) = ("stock.reserve".into(), "device".into());
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("device", &["writer"]);
+    hub.write_confirmed(&[build_receive("north", "kits", 10), reserve]);
+    device.wait_for_same_view(&hub);
+    let history_path = find_newest_file(&device, "history", "active");
+    let checkpoint_offset = fs::read(&history_path).unwrap().len();
+    hub.write_confirmed(&[build_put("confirmed")]);
+    device.wait_for_same_view(&hub);
+    hub.kill();
+    let first_receipt = device.write(issue.clone());
+    assert_eq!(first_receipt["guaranteed"], true);
+    device.write(build_put("old"));
+    assert!(device.terminate());
+    edit_file(&history_path, |bytes| bytes[checkpoint_offset + 30] ^= 1);
+
+    for (offset_seconds, previous, value) in [(-60, "old", "new"), (-120, "new", "newest")] {
+        device.kill();
+        device.start(&["--peer", &hub.listen_address]);
+        device.wait_until_ready();
+        assert!(has_problem(&device, "wait for data that its disk lost"));
+        assert_eq!(device.get("/v1/kv/gate").expect_ok()["value"], previous);
+        device
+            .post("/v1/operations", &issue)
+            .assert_error(409, "not_found", "");
+        let request = device.build_request(reqwest::Method::PUT, "/v1/clock");
+        send_request(request.json(&json!({"offset_seconds": offset_seconds}))).expect_ok();
+        device.write(build_put(value));
+    }
+
+    hub.start(&[]);
+    device.write_confirmed(&[build_receive("south", "kits", 1)]);
+    device.wait_for_same_view(&hub);
+    assert_eq!(hub.get("/v1/kv/gate").expect_ok()["value"], "newest");
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+    assert!(!has_problem(&device, "wait for"));
+}

@@ -98,8 +98,10 @@ impl Checker {
         node: NodeId,
         confirmed: &ViewReader,
         latest: &ViewReader,
+        staged_writer: Option<kumo_log::PublicKey>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
+        model.staged_writer = staged_writer;
         check_rows(confirmed, &model)?;
         let mut items = Vec::new();
         while let position = latest.confirmed_length() + items.len() as u64

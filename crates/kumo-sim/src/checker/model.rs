@@ -30,12 +30,18 @@ impl ModelEntry {
 pub(crate) struct Model {
     pub chain: ChainState,
     pub replay: Replay<'static>,
+    /// The writer whose own view this is, if its disk lost dependencies of its entries.
+    pub staged_writer: Option<PublicKey>,
 }
 
 impl Model {
     pub fn new(chain: ChainState) -> Self {
         let replay = Replay::new(&Ledger);
-        Self { chain, replay }
+        Self {
+            chain,
+            replay,
+            staged_writer: None,
+        }
     }
 
     pub fn get_lengths(&self) -> Lengths {
@@ -134,6 +140,11 @@ impl Model {
         let is_closed = |log: &LogId| self.chain.logs().get(log).is_some_and(|s| s.is_closed);
         for entry in ordered {
             let (id, parsed) = (entry.id, entry.parse());
+            if Some(entry.writer) == self.staged_writer {
+                // The reference has ordered it after those of its heads that the view has.
+                lengths.insert(id.log, id.index + 1);
+                continue;
+            }
             let count = parsed.checkpoint_count;
             ensure!(
                 count <= self.chain.checkpoint_count(),

@@ -286,13 +286,15 @@ impl Cluster {
         entry_count: usize,
     ) -> Result<WriteId, Violation> {
         let write = WriteId(self.checker.ledger.writes.len());
+        // It then depends on entries whose only copy may be destroyed.
+        let follows_staged_writes = self.get_process(node).replica.has_staged_writes();
         self.checker.ledger.writes.push(Write {
             node,
             request,
             entry_count,
             state: WriteState::Pending,
             seen_lengths: Default::default(),
-            may_be_lost: self.nodes[node].is_forked,
+            may_be_lost: follows_staged_writes || self.nodes[node].is_forked,
             is_first_attempt: true,
             can_retry: !self.nodes[node].is_forked,
         });

@@ -228,7 +228,10 @@ impl Cluster {
             );
             *served = length;
         }
-        let result = self.checker.check_view(node, &confirmed, &latest);
+        let staged_writer = self.get_process(node).staged_writer;
+        let result = self
+            .checker
+            .check_view(node, &confirmed, &latest, staged_writer);
         self.excuse_read_failure(node, result)
     }
 

@@ -56,6 +56,8 @@ pub(crate) struct Process {
     pub is_view_published: Arc<AtomicBool>,
     pub started_at: Duration,
     pub is_readable: bool,
+    /// The node's key, if the process started with own writes that wait for lost data.
+    pub staged_writer: Option<PublicKey>,
     /// What the replica last reported to the transport.
     pub members: Option<MemberSet>,
     /// An additional delay of each step of the view.
@@ -152,6 +154,7 @@ impl Node {
         }
         Ok(Process {
             id,
+            staged_writer: replica.has_staged_writes().then_some(self.key),
             replica,
             view,
             worker,

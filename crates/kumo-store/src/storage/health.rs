@@ -1,29 +1,56 @@
 //! What an operator must know about the disk: lost data, and a lack of space.
 
-use kumo_log::codec;
+use kumo_log::{LogId, codec};
+use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use crate::error::{IoContext, StoreError};
 
-/// The record that describes each loss of synced WAL data, until an operator acknowledges it.
+/// The record that holds the [`Losses`].
 const LOSSES_KEY: &[u8] = b"\0losses";
 /// Further losses are not listed.
 const MAX_LOSS_COUNT: usize = 16;
 const PROBE_PATH: &str = "wal/space-probe.tmp";
 
+/// The synced data that this or an earlier process found missing.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Losses {
+    /// Describes the WAL damage that nobody has acknowledged.
+    descriptions: Vec<String>,
+    has_lost_wal_data: bool,
+    /// The greatest checkpoint count that the history had before a loss.
+    checkpoint_count: u64,
+}
+
 impl Storage {
     /// Describes each loss of synced WAL data that this or an earlier process found, and that nobody
     /// has acknowledged.
     pub fn list_losses(&self) -> &[String] {
-        &self.losses
+        &self.losses.descriptions
+    }
+
+    /// Whether a loss is unacknowledged, or lost checkpoints have yet to be fetched again.
+    pub fn may_lack_saved_entries(&self) -> bool {
+        let checkpoint_count = self.durable.checkpoint_count;
+        !self.losses.descriptions.is_empty() || checkpoint_count < self.losses.checkpoint_count
     }
 
     /// Empties [`list_losses`](Self::list_losses).
     pub fn acknowledge_losses(&mut self) -> Result<(), StoreError> {
-        self.save_losses()?;
-        self.delete_record(LOSSES_KEY)?;
-        self.losses.clear();
+        let losses = Losses {
+            descriptions: Vec::new(),
+            ..self.losses
+        };
+        self.put_record(LOSSES_KEY, codec::encode(&losses))?;
+        (self.losses, self.has_unsaved_losses) = (losses, false);
         Ok(())
+    }
+
+    /// The end of the detached entries of `log`, if peers have the entries before them. They do unless the
+    /// WAL has ever lost data, since the history holds only confirmed entries.
+    pub fn find_recoverable_end(&self, log: &LogId) -> Option<u64> {
+        let end = self.tail.as_ref()?.find_detached_end(log);
+        end.filter(|_| !self.losses.has_lost_wal_data)
     }
 
     /// Writes and removes a file of `byte_count` bytes, to find out whether the disk takes that many.
@@ -38,17 +65,21 @@ impl Storage {
         result.and(removal).context("write", PROBE_PATH)
     }
 
-    /// Adds the WAL damage in the recovery report to the stored losses.
+    /// Adds the recovery report to the stored losses.
     pub(super) fn record_losses(&mut self) {
         let stored = self
             .get_record(LOSSES_KEY)
             .and_then(|bytes| codec::decode("losses", bytes).ok());
         self.losses = stored.unwrap_or_default();
+        let losses = &mut self.losses;
         for loss in self.report.describe_wal_damage() {
-            if !self.losses.contains(&loss) && self.losses.len() < MAX_LOSS_COUNT {
-                self.losses.push(loss);
+            losses.has_lost_wal_data = true;
+            if !losses.descriptions.contains(&loss) && losses.descriptions.len() < MAX_LOSS_COUNT {
+                losses.descriptions.push(loss);
             }
         }
+        let previous_count = self.durable.checkpoint_count + self.report.lost_checkpoint_count;
+        losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
         // The sync of this record also ends the report of the same damage at each start.
         self.has_unsaved_losses = self.report.has_lost_state();
         if let Err(error) = self.save_losses() {

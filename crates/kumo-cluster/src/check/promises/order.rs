@@ -54,6 +54,7 @@ pub(super) fn check_final_order(index: &Index<'_>, report: &mut Report) -> bool 
             entries: entries.iter().collect(),
             cuts: &checkpoint.cuts,
             confirmers: Vec::new(),
+            staged_writer: None,
         });
         start = end;
     }
@@ -69,6 +70,8 @@ pub(super) struct Segment<'a> {
     pub cuts: &'a [Lengths],
     /// The writers whose anchors count.
     pub confirmers: Vec<&'a str>,
+    /// The writer whose own view this is, if corruption may have taken dependencies of its entries.
+    pub staged_writer: Option<&'a str>,
 }
 
 /// Compares each segment with the reference, on all cores: its cost is entries times logs.
@@ -119,9 +122,10 @@ fn follows_rule(index: &Index<'_>, segment: &Segment<'_>) -> bool {
     let cuts: Vec<Lengths> = cuts.iter().map(convert_cut).collect();
     // The reference treats a missing dependency as a closed log, and needs logs without gaps.
     let mut lengths = Lengths::new();
-    for entry in &entries {
+    for (entry, original) in entries.iter().zip(&segment.entries) {
+        let is_staged = segment.staged_writer == Some(&original.writer);
         let get_length = |log| lengths.get(&log).copied().unwrap_or(0);
-        let is_held = |head: &Head| head.length <= get_length(head.log);
+        let is_held = |head: &Head| is_staged || head.length <= get_length(head.log);
         if entry.id.index != get_length(entry.id.log) || !entry.heads.iter().all(is_held) {
             return false;
         }

@@ -11,6 +11,7 @@ use kumo_view::{Application, Context, Reason, Writer};
 use serde_json::{Value, json};
 
 use super::{Index, Promise, Report, order};
+use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{
     Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Request,
 };
@@ -274,7 +275,14 @@ impl Checker<'_, '_> {
             self.report.add_count("tentative_orders_recomputed", 1);
             let anchors = entries.iter().filter(|entry| entry.weight.is_some());
             let writers = anchors.map(|entry| entry.writer.as_str());
+            let earlier = Interval {
+                start: 0.0,
+                ..event.interval
+            };
+            let is_corrupted =
+                index.has_fault(event.node, |kind| kind == FaultKind::Corruption, earlier);
             self.tails.push(order::Segment {
+                staged_writer: is_corrupted.then(|| index.record.nodes[event.node].as_str()),
                 description: index.describe_event(event),
                 start,
                 confirmers: (writers.filter(|name| self.model.has_role(name, "confirmer")))

@@ -1,0 +1,118 @@
+//! Keeps a node's own saved writes in its own view after its disk lost something that they depend on.
+//!
+//! They stay staged in the graph, so nothing anchors or confirms them ahead of their dependencies. New
+//! writes are evaluated after them, and depend on them. See `journal/durability.md`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_log::{Head, LogId, Payload, PublicKey};
+
+use crate::{LoadError, TailSnapshot, log_tail::LogTail};
+
+/// Exceeds the generation of any graph.
+const GENERATION_STEP: u64 = 1 << 32;
+
+/// The logs of one writer whose operations are staged, and what those wait for.
+#[derive(Debug)]
+pub struct StagedWrites {
+    /// The end of the newest log when the process started.
+    previous_end: Head,
+    logs: BTreeSet<LogId>,
+    required_lengths: BTreeMap<LogId, u64>,
+    /// How much of `required_lengths` the last snapshot held.
+    held_lengths: Vec<u64>,
+    generation_offset: u64,
+}
+
+impl StagedWrites {
+    /// Collects the staged operations of `writer`, whose newest log is stored up to `previous_end`.
+    /// Returns `None` if that is held.
+    pub fn find(
+        snapshot: &TailSnapshot,
+        writer: PublicKey,
+        previous_end: Head,
+    ) -> Result<Option<Self>, LoadError> {
+        if snapshot.is_held(previous_end) {
+            return Ok(None);
+        }
+        let mut writes = Self {
+            previous_end,
+            logs: BTreeSet::new(),
+            required_lengths: BTreeMap::from([(previous_end.log, previous_end.length)]),
+            held_lengths: Vec::new(),
+            generation_offset: 0,
+        };
+        for tail in snapshot
+            .iter_tails()
+            .filter(|tail| tail.header.writer == writer)
+        {
+            writes.add_staged_operations(snapshot, tail)?;
+        }
+        Ok(Some(writes))
+    }
+
+    /// The head by which a new log follows every stored write.
+    pub fn get_previous_end(&self) -> Head {
+        self.previous_end
+    }
+
+    /// The logs that have a staged write, or an entry that one waits for.
+    pub fn iter_required_logs(&self) -> impl Iterator<Item = &LogId> {
+        self.required_lengths.keys()
+    }
+
+    /// Adds a log of this process, whose entries follow the staged ones.
+    pub fn add_log(&mut self, log: LogId) {
+        self.logs.insert(log);
+    }
+
+    /// Returns `snapshot` with the staged writes as loose entries, or `None` once it holds them all.
+    pub fn extend_snapshot(&mut self, snapshot: &TailSnapshot) -> Option<TailSnapshot> {
+        let tails = self.logs.iter().filter_map(|log| snapshot.find_tail(log));
+        let staged: Vec<_> = tails
+            .filter(|tail| tail.lengths.held < tail.lengths.stored)
+            .collect();
+        if staged.is_empty() && snapshot.is_held(self.previous_end) {
+            return None;
+        }
+        let mut next = snapshot.clone();
+        for tail in staged {
+            next.get_tail_mut(tail.slot)
+                .raise_held_length(tail.lengths.stored);
+        }
+        // An order is updated on the assumption that no entry depends on one that arrives later.
+        let required = self.required_lengths.iter();
+        let held_lengths: Vec<_> = required
+            .map(|(log, length)| next.get_held_length(log).min(*length))
+            .collect();
+        if held_lengths != self.held_lengths {
+            self.held_lengths = held_lengths;
+            self.generation_offset += GENERATION_STEP;
+        }
+        next.generation += self.generation_offset;
+        next.first_intact_generation += self.generation_offset;
+        Some(next)
+    }
+
+    fn add_staged_operations(
+        &mut self,
+        snapshot: &TailSnapshot,
+        tail: &LogTail,
+    ) -> Result<(), LoadError> {
+        let mut index = tail.lengths.held;
+        while index < tail.lengths.stored {
+            let slice = tail.load_run(index)?.slice;
+            let entries = slice.entries.iter();
+            for entry in entries.filter(|entry| matches!(entry.payload, Payload::Operation { .. }))
+            {
+                self.logs.insert(tail.id);
+                for head in entry.heads.filter(|head| !snapshot.is_held(*head)) {
+                    let length = self.required_lengths.entry(head.log).or_default();
+                    *length = head.length.max(*length);
+                }
+            }
+            index = slice.end();
+        }
+        Ok(())
+    }
+}
