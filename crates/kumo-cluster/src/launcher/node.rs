@@ -29,7 +29,7 @@ pub struct Node {
     pub data_directory: PathBuf,
     /// A client of the HTTP API.
     pub client: NodeClient,
-    pub(super) keypair: Keypair,
+    pub(crate) keypair: Keypair,
     pub(super) addresses: Addresses,
     pub(super) clock_offset_seconds: AtomicI64,
     /// The CPU affinity of its next processes, unless that is the launcher's.

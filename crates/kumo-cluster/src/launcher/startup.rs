@@ -218,6 +218,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The first record of the cluster's database.
+    pub fn get_genesis(&self) -> &kumo_chain::Genesis {
+        &self.genesis
+    }
+
     /// The hash of the genesis record.
     pub fn compute_database_id(&self) -> DatabaseId {
         self.genesis.compute_id()

@@ -184,12 +184,12 @@ impl HistoryChecker {
     }
 
     /// Checks that the order had `length` entries, every saved operation among them, and that the
-    /// replay has the rows of `view_hash`. Returns the logs and the number of rows.
+    /// replay has the rows of `view_hash`. Returns the logs and the replay.
     pub(super) fn finish(
         self,
         length: u64,
         view_hash: &str,
-    ) -> anyhow::Result<(HashMap<LogId, LogSummary>, usize)> {
+    ) -> anyhow::Result<(HashMap<LogId, LogSummary>, Replay<'static>)> {
         ensure!(
             self.length == length,
             "history has {} entries; expected {length}",
@@ -205,7 +205,7 @@ impl HistoryChecker {
             view_hash == replay_hash,
             "view_hash is {view_hash}, but a plain replay gives {replay_hash}"
         );
-        Ok((self.logs, self.replay.rows().len()))
+        Ok((self.logs, self.replay))
     }
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use kumo_log::LogId;
+use kumo_view::reference::Replay;
 use reqwest::Method;
 use tokio::sync::mpsc;
 use tokio::time::sleep;
@@ -28,12 +29,13 @@ const MAX_PAGES_IN_FLIGHT: usize = 8;
 const DIGEST_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What a successful verification saw.
-#[derive(Debug)]
 pub struct Verification {
     /// The digest of every peer.
     pub digest: Digest,
     /// The number of rows of the view, conflicts included.
     pub row_count: usize,
+    /// The plain replay of the order.
+    pub replay: Replay<'static>,
     /// Counts per log.
     pub logs: HashMap<LogId, LogSummary>,
 }
@@ -70,10 +72,11 @@ pub async fn verify_history(
         checker.finish(length, &view_hash)
     });
     stream_history(cluster, sources, length, sender).await?;
-    let (logs, row_count) = check.await??;
+    let (logs, replay) = check.await??;
     Ok(Verification {
         digest,
-        row_count,
+        row_count: replay.rows().len(),
+        replay,
         logs,
     })
 }

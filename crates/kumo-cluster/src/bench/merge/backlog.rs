@@ -1,13 +1,13 @@
 //! The truck's offline work, written entry by entry inside its sync groups.
 //!
-//! Four days pass in about a minute: before each write, the device's wall clock is set to the time of its
-//! sync group, which advances by a random interval per operation.
+//! Each write gets the time of its sync group, which advances by a random interval per operation.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use kumo_log::{EntryId, LogId};
+use kumo_log::batch::{Batch, split_runs};
+use kumo_log::{DatabaseId, EntryId, LogId};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -15,13 +15,16 @@ use rand_distr::Exp1;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::Benchmark;
+use super::crew::Crew;
 use crate::client::NodeClient;
 use crate::output::print_step;
 use crate::tasks::map_concurrently;
-use crate::verify::{SavedOperations, read_batch};
+use crate::verify::{SavedOperations, read_batch, verify_history};
 use crate::workload::OperationLines;
 
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The entries that are written in turn between two imports.
+const ENTRIES_PER_IMPORT: usize = 1_000;
 
 /// How long ago the truck left.
 const OFFLINE_SECONDS: f64 = 4.0 * 86_400.0;
@@ -57,10 +60,26 @@ struct SyncGroup {
     clock: Mutex<GroupClock>,
     saved: SavedOperations,
     batch_size: usize,
-    request_interval: Duration,
+}
+
+/// The confirmed view with which the truck leaves.
+pub(super) struct Departure {
+    view: kumo_view::reference::Replay<'static>,
+    checkpoint_count: u64,
 }
 
 impl Benchmark {
+    /// Replays the history of a cluster in which nobody writes.
+    pub(super) async fn replay_departure(&self) -> anyhow::Result<Departure> {
+        let (cluster, device) = (&self.cluster, self.cluster.get_client(self.truck[0]));
+        let digest = device.get_digest().await?;
+        let verification = verify_history(cluster, cluster.list_hubs(), digest, &self.saved);
+        Ok(Departure {
+            view: verification.await?.replay,
+            checkpoint_count: device.get_status().await?.checkpoint_count,
+        })
+    }
+
     /// Cuts the truck's sync groups off from the fleet and from each other, and returns them.
     pub(super) fn partition_truck(&self) -> anyhow::Result<Vec<Vec<usize>>> {
         let find_nodes = |names: Vec<String>| {
@@ -85,6 +104,7 @@ impl Benchmark {
     pub(super) async fn write_backlog(
         &self,
         groups: Vec<Vec<usize>>,
+        departure: Departure,
     ) -> anyhow::Result<(u64, HashMap<LogId, u64>)> {
         let mut sync_groups = Vec::new();
         for (group_index, nodes) in groups.into_iter().enumerate() {
@@ -110,15 +130,30 @@ impl Benchmark {
                 clock: Mutex::new(clock),
                 saved: self.saved.clone(),
                 batch_size: self.args.backlog_batch.into(),
-                request_interval: Duration::from_secs(1) / self.args.backlog_rate.min(1_000_000),
             };
-            sync_groups.push((Arc::new(group), devices));
+            sync_groups.push((Arc::new(group), devices, nodes));
         }
-        let ids = map_concurrently(sync_groups, usize::MAX, |(group, devices)| {
-            group.write_all(devices)
-        })
-        .await?
-        .concat();
+        let (rate, unit_ms) = (self.args.backlog_rate, self.args.timestamp_unit_ms);
+        let database = self.cluster.compute_database_id();
+        let write = |(group, devices, nodes): (Arc<SyncGroup>, _, Vec<usize>)| {
+            let view = departure.view.clone();
+            let crew = Crew::new(&self.cluster, &nodes, view, departure.checkpoint_count);
+            async move {
+                let ids = match rate {
+                    Some(rate) => group.write_concurrently(devices, rate).await?,
+                    None => {
+                        group
+                            .write_in_turn(devices, crew?, database, unit_ms)
+                            .await?
+                    }
+                };
+                group.wait_until_synced().await?;
+                Ok(ids)
+            }
+        };
+        let ids = map_concurrently(sync_groups, usize::MAX, write)
+            .await?
+            .concat();
         let mut lengths = HashMap::new();
         for id in &ids {
             let length = lengths.entry(id.log).or_default();
@@ -130,20 +165,67 @@ impl Benchmark {
 }
 
 impl SyncGroup {
-    async fn write_all(self: Arc<Self>, mut devices: Vec<Device>) -> anyhow::Result<Vec<EntryId>> {
+    /// A random device writes next, having seen every earlier write. Every device imports the entries.
+    async fn write_in_turn(
+        &self,
+        devices: Vec<Device>,
+        mut crew: Crew,
+        database: DatabaseId,
+        unit_ms: i64,
+    ) -> anyhow::Result<Vec<EntryId>> {
+        let now_seconds = SystemTime::UNIX_EPOCH.elapsed()?.as_secs_f64();
+        let (mut devices, mut ids) = (Vec::from_iter(devices.into_iter().enumerate()), Vec::new());
+        while !devices.is_empty() {
+            let mut runs = Vec::new();
+            while runs.len() < ENTRIES_PER_IMPORT && !devices.is_empty() {
+                let mut clock = self.clock.lock();
+                let turn = clock.generator.random_range(0..devices.len());
+                let (index, device) = &mut devices[turn];
+                let Some(line) = device.lines.next().transpose()? else {
+                    devices.swap_remove(turn);
+                    continue;
+                };
+                let time_ms = ((now_seconds + clock.advance(1)) * 1e3) as i64;
+                let run = crew.write_operation(*index, time_ms - time_ms % unit_ms, &line)?;
+                let id = run.slice.get_id(0).to_string();
+                ids.push(self.saved.record(device.client.get_name(), &id, &line)?);
+                runs.push(run);
+            }
+            runs.sort_by_key(|run| run.slice.log);
+            for runs in split_runs(&runs) {
+                let bundle = kumo_node::encode_bundle(database, &Batch::encode(runs)).await;
+                let import = |client: NodeClient| {
+                    let request = client.build_request(reqwest::Method::POST, "/v1/bundle");
+                    let request = request.body(bundle.clone());
+                    async move { Ok(client.fetch_body(request).await?) }
+                };
+                map_concurrently(self.clients.clone(), usize::MAX, import).await?;
+            }
+        }
+        Ok(ids)
+    }
+
+    async fn write_concurrently(
+        self: &Arc<Self>,
+        mut devices: Vec<Device>,
+        rate: u32,
+    ) -> anyhow::Result<Vec<EntryId>> {
         // One write per device proves that the group has connected, before the rest needs heads.
         for device in &mut devices {
             self.write_next(device).await?;
         }
         self.wait_until_synced().await?;
-        let write = |device| self.clone().write_remaining(device);
+        let write = |device| self.clone().write_remaining(device, rate);
         let ids = map_concurrently(devices, usize::MAX, write).await?;
-        self.wait_until_synced().await?;
         Ok(ids.concat())
     }
 
-    async fn write_remaining(self: Arc<Self>, mut device: Device) -> anyhow::Result<Vec<EntryId>> {
-        let mut timer = interval(self.request_interval);
+    async fn write_remaining(
+        self: Arc<Self>,
+        mut device: Device,
+        rate: u32,
+    ) -> anyhow::Result<Vec<EntryId>> {
+        let mut timer = interval(Duration::from_secs(1) / rate.min(1_000_000));
         timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.write_next(&mut device).await? {
             timer.tick().await;

@@ -1,6 +1,7 @@
 //! `kumo bench merge`: the truck returns, and every peer confirms its backlog.
 
 mod backlog;
+mod crew;
 mod fault;
 mod measure;
 mod observer;
@@ -49,11 +50,14 @@ pub struct MergeArgs {
     /// Seconds for which they write before the heal; gives the idle confirmation latency.
     #[arg(long, default_value_t = 1)]
     warmup_seconds: u32,
-    /// The most offline requests per second and device. A higher rate shortens the setup, but gives
-    /// entries fewer heads than four days of writing would.
-    #[arg(long, default_value_t = 140, value_parser = clap::value_parser!(u32).range(1..))]
-    backlog_rate: u32,
-    /// Offline operations per request. More than 1 shortens the setup, but is not the standard.
+    /// Has the truck's devices write concurrently over HTTP, at most this many requests per second each.
+    /// By default they write in turn, and the benchmark signs their entries.
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    backlog_rate: Option<u32>,
+    /// The unit of the timestamps of entries that are written in turn. Release 0.1.0 uses 1.
+    #[arg(long, default_value_t = 1, conflicts_with = "backlog_rate", value_parser = clap::value_parser!(i64).range(1..))]
+    timestamp_unit_ms: i64,
+    /// Offline operations per request, with --backlog-rate.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
     backlog_batch: u16,
     #[command(flatten)]

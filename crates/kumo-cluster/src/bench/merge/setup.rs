@@ -54,10 +54,11 @@ impl Benchmark {
         print_step(
             "the truck leaves and writes its backlog; the fleet writes what the truck misses",
         );
+        let departure = self.replay_departure().await?;
         let groups = self.partition_truck()?;
         let missed_work = self.write_fleet_work(|workload, name| workload.open_device(name));
         let ((backlog_count, backlog_lengths), missed_operation_count) =
-            tokio::try_join!(self.write_backlog(groups), missed_work)?;
+            tokio::try_join!(self.write_backlog(groups, departure), missed_work)?;
         print_step(format_args!(
             "waiting for the fleet's {} devices to catch up",
             self.fleet.len()
