@@ -101,6 +101,8 @@ impl Benchmark {
             heal_time.elapsed().as_secs_f64()
         ));
 
+        // Its polls would keep the hubs busy.
+        drop(observer);
         let probes = probes.finish().await?;
         print_step("counting costs until every node is idle");
         wait_until_quiet(cluster).await?;
