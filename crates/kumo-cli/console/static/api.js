@@ -8,7 +8,14 @@
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number}} Handoff
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number}} Reservation
  * @typedef {{id: string, writer: string, operation: Operation, reason: string}} Conflict
- * @typedef {{position: number, writer: string, timestamp_ms: number, operation: Operation}} HistoryItem
+ * @typedef {object} HistoryItem
+ * @property {number} position
+ * @property {string} id
+ * @property {string} kind
+ * @property {string} writer
+ * @property {number} timestamp_ms
+ * @property {Operation} operation
+ * @property {string | null} reason
  * @typedef {Record<string, string | number>} Query
  * @typedef {object} Status
  * @property {string | null} name
@@ -17,6 +24,7 @@
  * @property {boolean} quorum
  * @property {number} length
  * @property {number} confirmed_length
+ * @property {number} entries_applied
  * @property {number} own_unconfirmed_count
  * @property {number | null} seconds_since_hub_contact
  * @property {string | null} confirmation_wait
@@ -25,6 +33,8 @@
 
 const TOKEN_KEY = "kumo.token";
 const MAX_PAGE_LIMIT = 10_000;
+const READ_TIMEOUT_MS = 30_000;
+const WRITE_TIMEOUT_MS = 10_000;
 
 /** An error response of the API. */
 export class ApiError extends Error {
@@ -41,6 +51,10 @@ export function saveToken(token) {
   localStorage.setItem(TOKEN_KEY, token.trim());
 }
 
+export function hasToken() {
+  return localStorage.getItem(TOKEN_KEY) !== null;
+}
+
 /** Returns a name that no other device will choose. `randomUUID` is missing on plain HTTP. */
 export function generateName() {
   const bytes = crypto.getRandomValues(new Uint8Array(8));
@@ -49,47 +63,38 @@ export function generateName() {
 
 /**
  * @param {string} path
- * @param {{method?: string, body?: string, headers?: Record<string, string>}} options
+ * @param {{signal: AbortSignal, method?: string, body?: string, headers?: Record<string, string>}} options
  * @returns {Promise<any>}
  */
-async function sendRequest(path, options = {}) {
-  const headers = { authorization: `Bearer ${localStorage.getItem(TOKEN_KEY)}`, ...options.headers };
-  const response = await fetch(path, { ...options, headers });
+async function sendRequest(path, options) {
+  // `fetch` throws on a header value outside Latin-1. With the replacement, such a token gets a 401.
+  const token = localStorage.getItem(TOKEN_KEY)?.replace(/[^ -~]/g, "?");
+  const response = await fetch(path, { ...options, headers: { authorization: `Bearer ${token}`, ...options.headers } });
   const body = await response.json();
   if (!response.ok) throw new ApiError(response.status, body.error);
   return body;
 }
 
 /** Empty parameters are left out. @param {string} path @param {Query} query */
-export function getJson(path, query = {}) {
+export function getJson(path, query = {}, signal = AbortSignal.timeout(READ_TIMEOUT_MS)) {
   const pairs = Object.entries(query).filter(([, value]) => value !== "");
-  return sendRequest(`${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`);
+  return sendRequest(`${path}?${new URLSearchParams(pairs.map(([name, value]) => [name, String(value)]))}`, { signal });
 }
 
-/** @param {Operation} operation @param {string} idempotencyKey @returns {Promise<Receipt>} */
-export function postOperation(operation, idempotencyKey) {
+/** Reads every page of a list. @param {string} path @param {Query} query @param {AbortSignal} [signal] */
+export async function getAllItems(path, query = {}, signal) {
+  const items = [];
+  for (let after = ""; after !== null;) {
+    const page = await getJson(path, { ...query, after, limit: MAX_PAGE_LIMIT }, signal);
+    items.push(...page.items);
+    after = page.next;
+  }
+  return items;
+}
+
+/** @param {string} path @param {object} body @param {string} idempotencyKey */
+export function postJson(path, body, idempotencyKey) {
   const headers = { "content-type": "application/json", "idempotency-key": idempotencyKey };
-  return sendRequest("/v1/operations", { method: "POST", headers, body: JSON.stringify(operation) });
-}
-
-/**
- * Reads up to `limit` rows of the latest view, each with its counterpart in the confirmed view.
- *
- * @template Row
- * @param {string} path
- * @param {Query} query
- * @param {number} limit
- * @param {(row: Row) => unknown} getKey
- * @returns {Promise<{rows: {latest: Row, confirmed: Row | undefined}[], hasMore: boolean}>}
- */
-export async function readBothViews(path, query, limit, getKey) {
-  /** @type {{items: Row[], next: string | null, length: number, confirmed_length: number}} */
-  const latest = await getJson(path, { ...query, limit: Math.min(limit, MAX_PAGE_LIMIT) });
-  // The confirmed list is longer by the rows that unconfirmed entries have removed.
-  const confirmedQuery = { ...query, view: "confirmed", limit: Math.min(limit * 4, MAX_PAGE_LIMIT) };
-  /** @type {{items: Row[]}} */
-  const confirmed = latest.length === latest.confirmed_length ? latest : await getJson(path, confirmedQuery);
-  const confirmedRows = new Map(confirmed.items.map((row) => [JSON.stringify(getKey(row)), row]));
-  const rows = latest.items.map((row) => ({ latest: row, confirmed: confirmedRows.get(JSON.stringify(getKey(row))) }));
-  return { rows, hasMore: latest.next !== null };
+  const signal = AbortSignal.timeout(WRITE_TIMEOUT_MS);
+  return sendRequest(path, { method: "POST", headers, body: JSON.stringify(body), signal });
 }

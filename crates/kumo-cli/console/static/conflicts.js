@@ -1,11 +1,12 @@
 // The page that explains conflicts and corrects them.
 
 /** @import {Conflict, HistoryItem, Operation, Stock} from "./api.js" */
-/** @import {Page, Selection} from "./pages.js" */
-import { getJson, readBothViews } from "./api.js";
-import { createActions, createBadge, createElement, createRowBadge, createTable } from "./dom.js";
-import { describeItem, describeOperation, describeReason } from "./text.js";
-import { createWriteButton } from "./writes.js";
+/** @import {PageRenderer} from "./pages.js" */
+import { getJson } from "./api.js";
+import { createActions, createBadge, createElement, createRowBadge, createTable, setKey } from "./dom.js";
+import { describeItem, describeNotes, describeOperation, describeReason } from "./text.js";
+import { readBothViews } from "./views.js";
+import { createOperationButton } from "./writes.js";
 
 const WITHDRAWAL_TYPES = ["stock.issue", "stock.move", "handoff.offer"];
 /** Each conflict needs further requests, so its page is this many times shorter than the others. */
@@ -48,19 +49,24 @@ async function buildCorrection({ id, operation }) {
 async function renderCompetitors({ id }) {
   /** @type {{items: HistoryItem[], confirmed_length: number}} */
   const { items, confirmed_length: confirmedLength } = await getJson(`/v1/conflicts/${id}/competitors`, { limit: 3 });
-  const rows = items.map(({ writer, operation, timestamp_ms: timestampMs, position }) => [
-    writer,
-    describeOperation(operation),
-    new Date(timestampMs).toLocaleString(),
-    createBadge(position < confirmedLength ? "confirmed" : "tentative"),
-  ]);
+  const rows = items.map(({ writer, operation, timestamp_ms: timestampMs, position }) => ({
+    key: position,
+    cells: [
+      writer,
+      describeOperation(operation),
+      new Date(timestampMs).toLocaleString(),
+      createBadge(position < confirmedLength ? "confirmed" : "tentative"),
+    ],
+  }));
   const emptyText = "This device's recent history has no competing entry.";
   return createTable(["Ordered first", "Entry", "Device's time", "State"], rows, emptyText);
 }
 
-/** @param {{latest: Conflict, confirmed: Conflict | undefined}} row */
+/** @param {import("./views.js").JoinedRow<Conflict>} row */
 async function renderConflict(row) {
-  const conflict = row.latest;
+  const conflict = row.value;
+  if (!row.latest)
+    return createElement("p", {}, `Closed: ${describeOperation(conflict.operation)} `, createRowBadge(row));
   const [competitors, correction] = await Promise.all([renderCompetitors(conflict), buildCorrection(conflict)]);
   const resolve = { type: "conflict.resolve", id: conflict.id };
   const shortfalls = correction
@@ -76,6 +82,7 @@ async function renderConflict(row) {
     {},
     createElement("h2", {}, `${conflict.writer}: ${describeOperation(conflict.operation)} `, createRowBadge(row)),
     createElement("p", {}, `The ledger rejected this because ${describeReason(conflict.reason)}.`),
+    createElement("p", {}, describeNotes(conflict.operation)),
     competitors,
     createElement(
       "p",
@@ -85,16 +92,18 @@ async function renderConflict(row) {
         : "",
     ),
     createActions(
-      hasCorrection ? createWriteButton("Record the movement", batch, [], "Record the movement", "primary") : "",
-      createWriteButton("Close without a change", resolve),
+      hasCorrection ? createOperationButton("Record the movement", batch, { className: "primary" }) : "",
+      createOperationButton("Close without a change", resolve, {
+        title: `Close: ${describeOperation(conflict.operation)}`,
+      }),
     ),
   );
 }
 
-/** @param {Selection} selection @returns {Page} */
-export async function renderConflicts({ site, limit }) {
-  const getKey = (/** @type {Conflict} */ row) => row.id;
-  const { rows, hasMore } = await readBothViews("/v1/conflicts", { site }, Math.ceil(limit / LIMIT_DIVISOR), getKey);
-  const elements = await Promise.all(rows.map(renderConflict));
-  return { elements: rows.length > 0 ? elements : [createElement("p", {}, "There is no conflict.")], hasMore };
+/** @type {PageRenderer} */
+export async function renderConflicts({ site, after, limit }) {
+  const getKey = (/** @type {Conflict} */ { id }) => [id.split(":")[0], Number(id.split(":")[1])];
+  const { rows, next } = await readBothViews("/v1/conflicts", { site, after, limit: limit / LIMIT_DIVISOR }, getKey);
+  const elements = await Promise.all(rows.map(async (row) => setKey(await renderConflict(row), row.key)));
+  return { elements: rows.length > 0 ? elements : [createElement("p", {}, "There is no conflict.")], next };
 }

@@ -22,14 +22,33 @@ export function getElement(id) {
   return element;
 }
 
-/** @param {HTMLElement} form @returns {Record<string, string>} */
-export function readForm(form) {
-  return Object.fromEntries([...form.querySelectorAll("input")].map((input) => [input.name, input.value.trim()]));
+/** Sets the identity by which a redraw keeps `element`. @template {HTMLElement} T @param {T} element @param {unknown} key */
+export function setKey(element, key) {
+  element.dataset.key = JSON.stringify(key);
+  return element;
 }
 
-/** @param {string} label @param {() => unknown} onclick */
+/** @param {HTMLElement} form @returns {Record<string, string>} */
+export function readForm(form) {
+  return Object.fromEntries([...form.querySelectorAll("input")].map((input) => [input.name, input.value]));
+}
+
+/** @param {string} label @param {(event: Event) => unknown} onclick */
 export function createButton(label, onclick, className = "") {
-  return createElement("button", { type: "button", onclick, className }, label);
+  return setKey(createElement("button", { type: "button", onclick, className }, label), label);
+}
+
+/** Adds a closed dialog to the page. Closing it removes it. @param {Child[]} children */
+export function createDialog(...children) {
+  const dialog = createElement("dialog", {}, ...children);
+  dialog.addEventListener("close", () => dialog.remove());
+  document.body.append(dialog);
+  return dialog;
+}
+
+/** `content` with a line of secondary text below it. @param {Child} content @param {string} detail */
+export function addDetail(content, detail) {
+  return createElement("div", {}, content, detail ? createElement("small", {}, detail) : "");
 }
 
 /** @param {Child[]} buttons */
@@ -53,11 +72,23 @@ export function createFigure(value, confirmedValue, kind = value === confirmedVa
   return createElement("span", { className: "figure" }, `${value.toLocaleString()} `, createBadge(kind), note);
 }
 
-/** @param {string[]} headings @param {Child[][]} rows @param {string} emptyText */
+/**
+ * A cell under an empty heading holds the row's buttons.
+ *
+ * @param {string[]} headings
+ * @param {{key: unknown, cells: Child[]}[]} rows
+ * @param {string} emptyText
+ */
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createElement("p", {}, emptyText);
-  const createRow = (/** @type {"th" | "td"} */ tag, /** @type {Child[]} */ cells) =>
-    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
-  const body = createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells)));
-  return createElement("table", {}, createElement("thead", {}, createRow("th", headings)), body);
+  const createCell = (/** @type {Child} */ content, /** @type {number} */ index) => {
+    const cell = createElement("td", {}, content);
+    // The narrow layout shows the heading in each cell.
+    cell.dataset.heading = headings[index];
+    return cell;
+  };
+  const headingRow = createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)));
+  const bodyRows = rows.map(({ key, cells }) => setKey(createElement("tr", {}, ...cells.map(createCell)), key));
+  const sections = [createElement("thead", {}, headingRow), createElement("tbody", {}, ...bodyRows)];
+  return setKey(createElement("table", {}, ...sections), headings);
 }

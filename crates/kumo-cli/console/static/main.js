@@ -1,120 +1,159 @@
 // Polls the node's status, and redraws the selected page when the view changes.
 
 /** @import {Status} from "./api.js" */
-import { ApiError, getJson, saveToken } from "./api.js";
+import { getJson, saveToken } from "./api.js";
 import { renderConflicts } from "./conflicts.js";
-import { createActions, createButton, createElement, getElement, readForm } from "./dom.js";
-import { renderHandoffs, renderReservations, renderStock, renderTasks } from "./pages.js";
-import { describeAge } from "./text.js";
-import { renderRecentWrites, WRITE_EVENT } from "./writes.js";
+import { createActions, createButton, createElement, getElement, readForm, setKey } from "./dom.js";
+import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
+import { renderHistory } from "./history.js";
+import { isKnownName, refreshNames, suggestNames, trimName } from "./names.js";
+import { renderHandoffs, renderLosses, renderReservations, renderStock, renderTasks } from "./pages.js";
+import { renderRecentWrites } from "./receipts.js";
+import { patchChildren, redrawPage, suspendButtons } from "./redraw.js";
+import { setWriteListener } from "./writes.js";
 
 const POLL_INTERVAL_MS = 1000;
+/** The last status is withdrawn when the next response takes longer than this. */
+const STALE_STATUS_TIMEOUT_MS = 2000;
 const PAGE_ROW_COUNT = 50;
 const PAGES = [
-  { name: "stock", label: "Stock", render: renderStock, hasItemFilter: true },
-  { name: "reservations", label: "Reservations", render: renderReservations, hasItemFilter: true },
-  { name: "handoffs", label: "Handoffs", render: renderHandoffs, hasItemFilter: true },
-  { name: "tasks", label: "Tasks", render: renderTasks, hasItemFilter: false },
-  { name: "conflicts", label: "Conflicts", render: renderConflicts, hasItemFilter: false },
+  { name: "stock", label: "Stock", render: renderStock, searchLabel: "Item" },
+  { name: "reservations", label: "Reservations", render: renderReservations, searchLabel: "Item or holder" },
+  { name: "handoffs", label: "Handoffs", render: renderHandoffs, searchLabel: "Item or waybill" },
+  { name: "tasks", label: "Tasks", render: renderTasks, searchLabel: "Title or owner" },
+  { name: "conflicts", label: "Conflicts", render: renderConflicts, searchLabel: "Item, title or device" },
+  { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
+  { name: "history", label: "History", render: renderHistory, searchLabel: null },
 ];
 
-let rowLimit = PAGE_ROW_COUNT;
-/** Identifies what the page shows, so that an unchanged one is not fetched again. */
-let renderedVersion = "";
-/** Refreshes run one at a time, so that an old response never replaces a newer one. */
-let lastRefresh = Promise.resolve();
+/** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */
+let cursors = [];
+/** The last response to the status request, or null if it failed. @type {Status | null} */
+let status = null;
+/** Identify what the page shows, so that an unchanged one is not fetched again. */
+let rendered = { selection: "", viewVersion: "" };
 
-/** Keeps the elements if nothing changed, so that a redraw does not swallow a tap. @param {string} id @param {Node[]} elements */
-function updateChildren(id, elements) {
-  const parent = getElement(id);
-  const isUnchanged =
-    elements.length === parent.childNodes.length &&
-    elements.every((element, index) => element.isEqualNode(parent.childNodes.item(index)));
-  if (!isUnchanged) parent.replaceChildren(...elements);
+/**
+ * Returns a function that runs `task` one call at a time, so that an old response never replaces a
+ * newer one. Calls that wait are merged into one.
+ *
+ * @param {() => Promise<void>} task
+ */
+function serializeCalls(task) {
+  let lastRun = Promise.resolve();
+  let isQueued = false;
+  return () => {
+    if (isQueued) return lastRun;
+    isQueued = true;
+    lastRun = lastRun.then(() => {
+      isQueued = false;
+      return task();
+    });
+    return lastRun;
+  };
 }
 
-/** @param {string} text */
-function showNotice(text) {
-  Object.assign(getElement("notice"), { textContent: text, hidden: text === "" });
+/** @param {string} name */
+function getFilterInput(name) {
+  return /** @type {HTMLInputElement} */ (getElement("filter").querySelector(`[name=${name}]`));
 }
 
-/** @param {Status} status */
-function showStatus(status) {
-  const seconds = status.seconds_since_hub_contact;
-  const contact = seconds === null ? "No hub reached since start" : `Last reached a hub ${describeAge(seconds)}`;
-  const count = status.own_unconfirmed_count;
-  getElement("node-name").textContent = status.name;
-  getElement("connection").textContent =
-    `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`;
-  const catchUpText = status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.";
-  const waitText =
-    status.confirmation_wait &&
-    `Writes are saved here, and their confirmation is waiting: ${status.confirmation_wait}.`;
-  showNotice([catchUpText, waitText, ...status.problems].filter(Boolean).join(" "));
-}
-
-/** @param {Status} status */
-async function showPage(status) {
+function getSelection() {
   const page = PAGES.find(({ name }) => location.hash === `#${name}`) ?? PAGES[0];
   const { site, item } = readForm(getElement("filter"));
-  const version = JSON.stringify([page.name, site, item, rowLimit, status.length, status.confirmed_length]);
-  if (version === renderedVersion) return;
-  const [{ elements, hasMore }, writes, conflicts, sites] = await Promise.all([
-    page.render({ site, item, limit: rowLimit, status }),
-    renderRecentWrites(),
-    getJson("/v1/conflicts", { limit: 99 }),
-    getJson("/v1/sites"),
-  ]);
+  const query = { site: trimName("site", site), search: item, after: cursors.at(-1) ?? "", limit: PAGE_ROW_COUNT };
+  return { page, query, selection: JSON.stringify([page.name, query]) };
+}
+
+/** @param {string[]} selectedCursors */
+function selectRows(selectedCursors) {
+  cursors = selectedCursors;
+  return refreshPage();
+}
+
+/** @param {string} label @param {string[]} selectedCursors */
+function createPagingButton(label, selectedCursors) {
+  return createButton(label, () =>
+    suspendButtons(
+      getElement("page"),
+      selectRows(selectedCursors).then(() => scrollTo(0, 0)),
+    ),
+  );
+}
+
+/** The buttons for adjacent pages, and for sites that are similar to an unknown one. @param {string} site @param {string | null} next */
+function createListNavigation(site, next) {
+  const createSiteButton = (/** @type {string} */ name) =>
+    createButton(`Show site “${name}”`, () => {
+      getFilterInput("site").value = name;
+      suspendButtons(getElement("page"), selectRows([]));
+    });
+  const actions = createActions(
+    cursors.length > 0 ? createPagingButton("Previous page", cursors.slice(0, -1)) : "",
+    next === null ? "" : createPagingButton("Next page", [...cursors, next]),
+    ...(isKnownName("site", site) ? [] : suggestNames("site", site).map(createSiteButton)),
+  );
+  return setKey(actions, "navigation");
+}
+
+/** @param {string} selectedName */
+async function renderTabs(selectedName) {
+  const conflicts = await getJson("/v1/conflicts", { limit: 99 });
   const conflictCount = conflicts.items.length > 0 ? ` (${conflicts.items.length}${conflicts.next ? "+" : ""})` : "";
-  const createTab = (/** @type {typeof page} */ { name, label }) =>
+  return PAGES.map(({ name, label }) =>
     createElement(
       "a",
-      { href: `#${name}`, ariaCurrent: name === page.name ? "page" : null },
-      label,
-      name === "conflicts" ? conflictCount : "",
-    );
-  const moreButton = createButton("Show more", () => selectRows(rowLimit * 4));
-  updateChildren("tabs", PAGES.map(createTab));
-  updateChildren(
-    "sites",
-    sites.items.map((/** @type {{site: string}} */ { site }) => createElement("option", { value: site })),
+      { href: `#${name}`, ariaCurrent: name === selectedName ? "page" : null },
+      name === "conflicts" ? label + conflictCount : label,
+    ),
   );
-  updateChildren("page", hasMore ? [...elements, createActions(moreButton)] : elements);
-  updateChildren("writes", writes);
-  getElement("item-filter").style.visibility = page.hasItemFilter ? "visible" : "hidden";
-  renderedVersion = version;
 }
 
-async function refreshOnce() {
+const refreshPage = serializeCalls(async () => {
+  if (status?.state !== "ready") return;
+  const { page, query, selection } = getSelection();
+  // A reorder can change rows without changing either length.
+  const viewVersion = JSON.stringify([status.length, status.confirmed_length, status.entries_applied, status.roles]);
+  if (selection === rendered.selection && viewVersion === rendered.viewVersion) return;
+  try {
+    const [{ elements, next }, writes, tabs] = await Promise.all([
+      page.render(query, status),
+      renderRecentWrites(),
+      renderTabs(page.name),
+      viewVersion === rendered.viewVersion || refreshNames("site"),
+    ]);
+    const updatePage = () => {
+      if (selection !== getSelection().selection) return;
+      showPageFailure(null);
+      getElement("filter").hidden = page.searchLabel === null;
+      getElement("search-label").textContent = page.searchLabel;
+      patchChildren(getElement("tabs"), tabs);
+      patchChildren(getElement("page"), [...elements, createListNavigation(page.searchLabel ? query.site : "", next)]);
+      patchChildren(getElement("writes"), writes);
+      rendered = { selection, viewVersion };
+    };
+    await redrawPage(updatePage, selection !== rendered.selection);
+  } catch (error) {
+    rendered.viewVersion = "";
+    await redrawPage(() => showPageFailure(error));
+  }
+});
+
+const refreshStatus = serializeCalls(async () => {
+  const staleTimer = setTimeout(() => redrawPage(() => showStatusFailure(null)), STALE_STATUS_TIMEOUT_MS);
   try {
     /** @type {Status} */
-    const status = await getJson("/v1/status");
-    getElement("login").hidden = true;
-    getElement("workspace").hidden = status.state !== "ready";
-    showStatus(status);
-    if (status.state === "ready") await showPage(status);
+    const response = await getJson("/v1/status").finally(() => clearTimeout(staleTimer));
+    status = response;
+    await redrawPage(() => showStatus(response));
   } catch (error) {
-    if (error instanceof ApiError && error.status === 401) {
-      getElement("login").hidden = false;
-      getElement("workspace").hidden = true;
-      showNotice("Enter this node's API token.");
-    } else {
-      showNotice(
-        error instanceof ApiError ? error.message : "The kumo node does not answer. The figures may be out of date.",
-      );
-    }
+    status = null;
+    await redrawPage(() => showStatusFailure(error));
   }
-}
+});
 
-function refreshPage() {
-  lastRefresh = lastRefresh.then(refreshOnce);
-  return lastRefresh;
-}
-
-/** @param {number} limit */
-function selectRows(limit) {
-  rowLimit = limit;
-  refreshPage();
+function refreshAll() {
+  return refreshStatus().then(refreshPage);
 }
 
 /** Takes the token from a `kumo console` link, and removes it from the address bar. */
@@ -125,22 +164,27 @@ function consumeLinkToken() {
   history.replaceState(null, "", location.pathname);
 }
 
+/** Does not wait for the page, so that a slow list never delays the status. */
 async function pollStatus() {
-  await refreshPage();
+  await refreshStatus();
+  refreshPage();
   setTimeout(pollStatus, POLL_INTERVAL_MS);
 }
 
 getElement("login").onsubmit = (event) => {
   event.preventDefault();
   saveToken(readForm(getElement("login")).token);
-  refreshPage();
+  refreshAll();
 };
 getElement("filter").onsubmit = (event) => event.preventDefault();
-getElement("filter").oninput = () => selectRows(PAGE_ROW_COUNT);
-window.addEventListener("hashchange", () => {
+getElement("filter").oninput = () => selectRows([]);
+window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   consumeLinkToken();
-  selectRows(PAGE_ROW_COUNT);
+  // Tasks have no item, so a search does not carry over between them and the other pages.
+  if ([oldURL, newURL].some((url) => url.endsWith("#tasks"))) getFilterInput("item").value = "";
+  cursors = [];
+  refreshAll();
 });
-window.addEventListener(WRITE_EVENT, refreshPage);
+setWriteListener(refreshAll);
 consumeLinkToken();
 pollStatus();

@@ -1,147 +1,239 @@
-// The pages for stock, reservations, handoffs and tasks.
+// The pages for stock, reservations, handoffs, losses and tasks.
 
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
-/** @import {Field} from "./writes.js" */
-import { generateName, readBothViews } from "./api.js";
-import { createActions, createButton, createFigure, createRowBadge, createTable } from "./dom.js";
-import { describeItem } from "./text.js";
-import { createWriteButton, NOTE_FIELD, QUANTITY_FIELD, startWrite } from "./writes.js";
+/** @import {Field} from "./fields.js" */
+import { addDetail, createActions, createFigure, createRowBadge, createTable } from "./dom.js";
+import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
+import { createStockCardButton } from "./history.js";
+import { describeItem, isolateName } from "./text.js";
+import { readBothViews } from "./views.js";
+import { createOperationButton } from "./writes.js";
 
 /**
- * @typedef {{site: string, item: string, limit: number, status: Status}} Selection
- * @typedef {Promise<{elements: Node[], hasMore: boolean}>} Page
+ * @typedef {{site: string, search: string, after: string, limit: number}} ListQuery
+ * @typedef {(query: ListQuery, status: Status) => Promise<{elements: Node[], next: string | null}>} PageRenderer
  */
 
-/** @type {Field} */
-const DESTINATION_FIELD = { name: "to", label: "To site" };
+/** @type {Field[]} */
+const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: "To site", nameKind: "site" }];
 
-/** @param {Stock} stock */
-function createStockActions({ site, item, lot }) {
-  const subject = `${describeItem({ item, lot })} at ${site}`;
-  const transferFields = [QUANTITY_FIELD, DESTINATION_FIELD, NOTE_FIELD];
-  const reserveFields = [QUANTITY_FIELD, { name: "holder", label: "For another device", isOptional: true }];
-  const countFields = [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD];
-  const reserve = () => ({ type: "stock.reserve", reservation: generateName(), site, item, lot });
-  const offer = () => ({ type: "handoff.offer", handoff: generateName(), from: site, item, lot });
-  return createActions(
-    createWriteButton(
+/** @param {{site: string, item: string, lot: string}} row */
+function getStockKey({ site, item, lot }) {
+  return [site, item, lot];
+}
+
+/** @param {Stock} stock @param {number} shownQuantity */
+function createStockActions({ site, item, lot }, shownQuantity) {
+  const subject = `${describeItem({ item, lot })} at ${isolateName(site)}`;
+  const withdrawalButtons = [
+    createOperationButton(
       "Issue",
       { type: "stock.issue", site, item, lot },
-      [QUANTITY_FIELD, NOTE_FIELD],
-      `Issue ${subject}`,
+      { title: `Issue ${subject}`, fields: [QUANTITY_FIELD, NOTE_FIELD] },
     ),
-    createWriteButton("Move", { type: "stock.move", from: site, item, lot }, transferFields, `Move ${subject}`),
-    createButton("Reserve", () => startWrite(`Reserve ${subject}`, reserve(), reserveFields)),
-    createButton("Send", () => startWrite(`Send ${subject}, to be accepted on arrival`, offer(), transferFields)),
-    createWriteButton("Count", { type: "stock.count", site, item, lot }, countFields, `Count ${subject}`),
+    createOperationButton(
+      "Move",
+      { type: "stock.move", from: site, item, lot },
+      { title: `Move ${subject}`, fields: [...TRANSFER_FIELDS, NOTE_FIELD] },
+    ),
+    createOperationButton(
+      "Reserve",
+      { type: "stock.reserve", site, item, lot },
+      {
+        title: `Reserve ${subject}`,
+        fields: [QUANTITY_FIELD, { name: "holder", label: "For another device", isOptional: true, nameKind: "member" }],
+        generatedField: "reservation",
+      },
+    ),
+    createOperationButton(
+      "Send",
+      { type: "handoff.offer", from: site, item, lot },
+      {
+        title: `Send ${subject}, to be accepted on arrival`,
+        fields: [...TRANSFER_FIELDS, { name: "handoff", label: "Waybill", isOptional: true }, NOTE_FIELD],
+        generatedField: "handoff",
+      },
+    ),
+  ];
+  const countButton = createOperationButton(
+    "Count",
+    { type: "stock.count", site, item, lot },
+    {
+      title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
+      fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
+    },
   );
+  return createActions(...(shownQuantity > 0 ? withdrawalButtons : []), countButton, createStockCardButton(site, item));
 }
 
-/** @param {Selection} selection @returns {Page} */
-export async function renderStock({ site, item, limit }) {
-  const getKey = (/** @type {Stock} */ row) => [row.site, row.item, row.lot];
-  const { rows, hasMore } = await readBothViews("/v1/stock", { site, item }, limit, getKey);
-  const cells = rows.map(({ latest, confirmed }) => [
-    latest.site,
-    describeItem(latest),
-    createFigure(latest.quantity, confirmed?.quantity ?? 0),
-    latest.reserved || confirmed?.reserved ? createFigure(latest.reserved, confirmed?.reserved ?? 0) : "",
-    createStockActions(latest),
-  ]);
-  const fields = [
-    { name: "site", label: "Site", value: site },
-    { name: "item", label: "Item", value: item },
-    { name: "lot", label: "Lot", isOptional: true },
-    QUANTITY_FIELD,
-    NOTE_FIELD,
-  ];
-  const receiveButton = createWriteButton(
+/** @type {PageRenderer} */
+export async function renderStock(query) {
+  const { rows, next } = await readBothViews("/v1/stock", query, (/** @type {Stock} */ row) => getStockKey(row));
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
+    key,
+    cells: [
+      value.site,
+      describeItem(value),
+      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
+      createStockActions(value, latest?.quantity ?? 0),
+    ],
+  }));
+  const receiveButton = createOperationButton(
     "Receive stock",
     { type: "stock.receive" },
-    fields,
-    "Receive stock",
-    "primary",
+    {
+      title: "Receive stock",
+      fields: [SITE_FIELD, ITEM_FIELD, LOT_FIELD, QUANTITY_FIELD, NOTE_FIELD],
+      className: "primary",
+    },
   );
-  const table = createTable(["Site", "Item", "On hand", "Reserved", ""], cells, "No stock matches.");
-  return { elements: [createActions(receiveButton), table], hasMore };
+  const table = createTable(["Site", "Item", "On hand", "Reserved", ""], tableRows, "No stock matches.");
+  return { elements: [createActions(receiveButton), table], next };
 }
 
-/** @param {Selection} selection @returns {Page} */
-export async function renderReservations({ site, item, limit, status }) {
-  const getKey = (/** @type {Reservation} */ row) => [row.reservation, row.holder, row.site, row.item, row.lot];
-  const { rows, hasMore } = await readBothViews("/v1/reservations", { site, item }, limit, getKey);
-  const cells = rows.map(({ latest, confirmed }) => {
-    const { reservation, site, item, lot, quantity } = latest;
-    const isOwn = latest.holder === status.name;
-    const issue = { type: "stock.issue", reservation, site, item, lot };
-    const title = `Issue reserved ${describeItem(latest)} at ${site}`;
-    const actions = createActions(
-      isOwn ? createWriteButton("Issue", issue, [QUANTITY_FIELD, NOTE_FIELD], title) : "",
-      isOwn || status.roles.includes("admin")
-        ? createWriteButton("Release", { type: "stock.release", reservation })
-        : "",
+/** @param {Reservation} row @param {Status} status */
+function createReservationActions(row, status) {
+  const { reservation, site, item, lot } = row;
+  const isOwn = row.holder === status.name;
+  if (!isOwn && !status.roles.includes("admin")) return "";
+  const issueButton = createOperationButton(
+    "Issue",
+    { type: "stock.issue", reservation, site, item, lot },
+    {
+      title: `Issue reserved ${describeItem(row)} at ${isolateName(site)}`,
+      fields: [QUANTITY_FIELD, NOTE_FIELD],
+    },
+  );
+  const releaseButton = createOperationButton("Release", { type: "stock.release", reservation }, { row });
+  return createActions(isOwn ? issueButton : "", releaseButton);
+}
+
+/** @type {PageRenderer} */
+export async function renderReservations(query, status) {
+  const getKey = (/** @type {Reservation} */ row) => [row.reservation];
+  const { rows, next } = await readBothViews("/v1/reservations", query, getKey, (row) => [
+    row.holder,
+    ...getStockKey(row),
+  ]);
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => {
+    const isGuaranteed = latest?.holder === status.name && confirmed;
+    const figure = createFigure(
+      latest?.quantity ?? 0,
+      confirmed?.quantity ?? 0,
+      isGuaranteed ? "guaranteed" : undefined,
     );
-    const figure = createFigure(quantity, confirmed?.quantity ?? 0, isOwn && confirmed ? "guaranteed" : undefined);
-    return [site, describeItem(latest), latest.holder, figure, actions];
+    const actions = latest ? createReservationActions(latest, status) : "";
+    return { key, cells: [value.site, describeItem(value), value.holder, figure, actions] };
   });
+  const table = createTable(["Site", "Item", "Holder", "Remaining", ""], tableRows, "No open reservation matches.");
+  return { elements: [table], next };
+}
+
+/** @param {Handoff} row */
+function createHandoffActions(row) {
+  const { handoff, quantity } = row;
+  return createActions(
+    createOperationButton(
+      "Accept",
+      { type: "handoff.accept", handoff },
+      {
+        row,
+        fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
+      },
+    ),
+    createOperationButton("Cancel handoff", { type: "handoff.cancel", handoff }, { row, fields: [NOTE_FIELD] }),
+  );
+}
+
+/** @type {PageRenderer} */
+export async function renderHandoffs(query) {
+  const getKey = (/** @type {Handoff} */ row) => [row.handoff];
+  const { rows, next } = await readBothViews("/v1/handoffs", query, getKey, (row) => [
+    row.from,
+    row.to,
+    row.item,
+    row.lot,
+  ]);
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
+    key,
+    cells: [
+      value.from,
+      value.to,
+      addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)} `),
+      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      latest ? createHandoffActions(latest) : "",
+    ],
+  }));
   return {
-    elements: [createTable(["Site", "Item", "Holder", "Remaining", ""], cells, "No reservation is open.")],
-    hasMore,
+    elements: [createTable(["From", "To", "Item", "In transit", ""], tableRows, "Nothing is in transit.")],
+    next,
   };
 }
 
-/** @param {Selection} selection @returns {Page} */
-export async function renderHandoffs({ site, item, limit }) {
-  const getKey = (/** @type {Handoff} */ row) => row;
-  const { rows, hasMore } = await readBothViews("/v1/handoffs", { site, item }, limit, getKey);
-  const cells = rows.map(({ latest, confirmed }) => {
-    const { handoff, quantity } = latest;
-    const fields = [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD];
-    const actions = createActions(
-      createWriteButton(
-        "Accept",
-        { type: "handoff.accept", handoff },
-        fields,
-        `Accept ${describeItem(latest)} at ${latest.to}`,
-      ),
-      createWriteButton("Cancel handoff", { type: "handoff.cancel", handoff }, [NOTE_FIELD]),
-    );
-    return [latest.from, latest.to, describeItem(latest), createFigure(quantity, confirmed?.quantity ?? 0), actions];
-  });
+/** @type {PageRenderer} */
+export async function renderLosses(query) {
+  const getKey = (/** @type {Omit<Stock, "reserved">} */ row) => getStockKey(row);
+  const { rows, next } = await readBothViews("/v1/losses", query, getKey);
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
+    key,
+    cells: [
+      value.site,
+      describeItem(value),
+      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      createActions(createStockCardButton(value.site, value.item)),
+    ],
+  }));
   return {
-    elements: [createTable(["From", "To", "Item", "In transit", ""], cells, "Nothing is in transit.")],
-    hasMore,
+    elements: [createTable(["Destination", "Item", "Lost in transit", ""], tableRows, "No loss matches.")],
+    next,
   };
 }
 
 /** @param {Task} row @param {Status} status */
-function createTaskActions({ task, owner, title }, status) {
-  if (owner === null) return createWriteButton("Claim", { type: "task.claim", task });
+function createTaskActions(row, status) {
+  const { task, owner, title } = row;
+  if (owner === null) return createActions(createOperationButton("Claim", { type: "task.claim", task }, { row }));
   if (owner !== status.name && !status.roles.includes("admin")) return "";
   return createActions(
-    createWriteButton("Complete", { type: "task.complete", task }, [NOTE_FIELD], `Complete “${title}”`),
-    createWriteButton(
+    createOperationButton("Complete", { type: "task.complete", task }, { row, fields: [NOTE_FIELD] }),
+    createOperationButton(
       "Pass on",
       { type: "task.handoff", task },
-      [{ name: "to", label: "To device" }],
-      `Pass on “${title}”`,
+      {
+        row,
+        title: `Pass on “${isolateName(title)}”`,
+        fields: [{ name: "to", label: "To device", nameKind: "member" }],
+      },
     ),
-    createWriteButton("Release", { type: "task.release", task }),
+    createOperationButton("Release", { type: "task.release", task }, { row }),
   );
 }
 
-/** @param {Selection} selection @returns {Page} */
-export async function renderTasks({ site, limit, status }) {
-  const { rows, hasMore } = await readBothViews("/v1/tasks", { site }, limit, (/** @type {Task} */ row) => row.task);
-  const cells = rows.map((row) => {
-    const { site, title, owner } = row.latest;
-    return [site, title, owner ?? "Unclaimed", createRowBadge(row), createTaskActions(row.latest, status)];
-  });
-  const fields = [
-    { name: "site", label: "Site", value: site },
-    { name: "title", label: "Title" },
-  ];
-  const createTask = () => startWrite("New task", { type: "task.create", task: generateName() }, fields);
-  const table = createTable(["Site", "Task", "Owner", "State", ""], cells, "No task is open.");
-  return { elements: [createActions(createButton("New task", createTask, "primary")), table], hasMore };
+/** @type {PageRenderer} */
+export async function renderTasks(query, status) {
+  const getKey = (/** @type {Task} */ row) => [row.task];
+  const { rows, next } = await readBothViews("/v1/tasks", query, getKey, (row) => [row.site, row.title]);
+  const tableRows = rows.map((row) => ({
+    key: row.key,
+    cells: [
+      row.value.title,
+      row.value.site,
+      row.latest ? (row.latest.owner ?? "Unclaimed") : "Completed",
+      createRowBadge(row),
+      row.latest ? createTaskActions(row.latest, status) : "",
+    ],
+  }));
+  const createTaskButton = createOperationButton(
+    "New task",
+    { type: "task.create" },
+    {
+      title: "New task",
+      fields: [SITE_FIELD, { name: "title", label: "Title" }],
+      generatedField: "task",
+      className: "primary",
+    },
+  );
+  const table = createTable(["Task", "Site", "Owner", "State", ""], tableRows, "No open task matches.");
+  return { elements: [createActions(createTaskButton), table], next };
 }

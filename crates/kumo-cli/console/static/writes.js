@@ -1,115 +1,179 @@
-// The dialog that writes an operation, and the list of this tab's recent writes.
+// The dialog that writes an operation.
 
 /** @import {Operation, Receipt} from "./api.js" */
-import { ApiError, generateName, getJson, postOperation } from "./api.js";
-import { createActions, createBadge, createButton, createElement, createTable, readForm } from "./dom.js";
-import { describeOperation, describeReason } from "./text.js";
+/** @import {Field} from "./fields.js" */
+import { ApiError, generateName, postJson } from "./api.js";
+import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
+import { createField, readFields } from "./fields.js";
+import { isNameInUse, refreshNames, suggestNames } from "./names.js";
+import { recordWrite } from "./receipts.js";
+import { isDisplaced, suspendButtons } from "./redraw.js";
+import { describeOperation, describeReason, isolateName } from "./text.js";
 
-/** @typedef {{name: string, label: string, value?: string | number, isOptional?: boolean, minimum?: number}} Field */
+/**
+ * @typedef {object} Write
+ * @property {string} title Names the action and its row.
+ * @property {Field[]} fields
+ * @property {(values: Record<string, any>, idempotencyKey: string) => Promise<void>} save
+ */
 
-const MAX_RECENT_WRITES = 5;
-const STORAGE_KEY = "kumo.writes";
-/** Dispatched on `window` after each saved write. */
-export const WRITE_EVENT = "kumo-write";
+let refreshPage = async () => {};
 
-/** @type {{description: string, receipt: Receipt}[]} */
-const recentWrites = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]");
-
-/** @type {Field} */
-export const QUANTITY_FIELD = { name: "quantity", label: "Quantity", minimum: 1 };
-/** @type {Field} */
-export const NOTE_FIELD = { name: "note", label: "Note", isOptional: true };
-
-/** @param {Field} field */
-function createField({ name, label, value = "", isOptional = false, minimum }) {
-  const input = createElement("input", { name, value: String(value), required: !isOptional, autocomplete: "off" });
-  if (minimum !== undefined) Object.assign(input, { type: "number", min: minimum, inputMode: "numeric" });
-  if (label.toLowerCase().endsWith("site")) input.setAttribute("list", "sites");
-  return createElement("label", {}, isOptional ? `${label} (optional)` : label, input);
+/** @param {() => Promise<void>} listener Redraws the page after a write. */
+export function setWriteListener(listener) {
+  refreshPage = listener;
 }
 
-/** @param {unknown} error */
-function describeFailure(error) {
-  if (!(error instanceof ApiError) || error.code === "stopping") {
-    return "The node did not answer. Press Save again; it will not be saved twice.";
+class WriteDialog {
+  #idempotencyKey = generateName();
+  /** The unknown names that the user has confirmed. @type {Set<string>} */
+  #acceptedNames = new Set();
+  /** Whether a request has ended without a definite result. */
+  #isResultUnknown = false;
+  #alert = createElement("div", { role: "alert" });
+  #saveButton = createElement("button", { className: "primary" }, "Save");
+  #cancelButton = createButton("Cancel", () => this.#dialog.close());
+  #form = createElement("form");
+  #dialog = createDialog(this.#form);
+  #write;
+
+  /** @param {Write} write */
+  constructor(write) {
+    this.#write = write;
+    const actions = createActions(this.#saveButton, this.#cancelButton);
+    this.#form.append(createElement("h2", {}, write.title), ...write.fields.map(createField), this.#alert, actions);
+    this.#form.oninput = () => {
+      this.#dialog.ariaDisabled = null;
+      if (!this.#isResultUnknown) this.#alert.replaceChildren();
+    };
+    this.#form.onsubmit = (event) => {
+      event.preventDefault();
+      this.submitForm();
+    };
+    // Without the list there is no completion. A failure is reported when the name is checked.
+    if (write.fields.some(({ nameKind }) => nameKind === "member")) refreshNames("member").catch(() => {});
   }
-  if (error.code === "idempotency_mismatch") return "The first attempt was saved. Cancel, and check the figures.";
-  return `Not saved: ${describeReason(error.code, error.message)}.`;
+
+  /** @param {(Node | string)[]} message */
+  showDialog(...message) {
+    this.#alert.replaceChildren(...message);
+    // The user may have closed it with Escape during the request.
+    if (!this.#dialog.isConnected) document.body.append(this.#dialog);
+    openDialog(this.#dialog);
+  }
+
+  submitForm() {
+    const setBusy = (/** @type {boolean} */ isBusy) => {
+      this.#saveButton.disabled = isBusy;
+      this.#cancelButton.disabled = isBusy;
+    };
+    setBusy(true);
+    suspendButtons(
+      getElement("page"),
+      this.#saveValues().finally(() => setBusy(false)),
+    );
+  }
+
+  async #saveValues() {
+    const values = readFields(this.#form, this.#write.fields);
+    try {
+      if (!(await this.#checkNames(values))) return;
+      await this.#write.save(values, this.#idempotencyKey);
+    } catch (error) {
+      return this.showDialog(this.#describeFailure(error));
+    }
+    this.#dialog.remove();
+    await refreshPage();
+  }
+
+  /** Asks about the first unknown site or member, and returns whether there is none. @param {Record<string, any>} values */
+  async #checkNames(values) {
+    for (const { name, nameKind } of this.#write.fields) {
+      const value = values[name];
+      if (!nameKind || !value || this.#acceptedNames.has(value) || (await isNameInUse(nameKind, value))) continue;
+      const createChoice = (/** @type {string} */ label, /** @type {string} */ choice) =>
+        createButton(label, () => {
+          /** @type {HTMLInputElement} */ (this.#form.elements.namedItem(name)).value = choice;
+          this.#acceptedNames.add(choice);
+          this.#alert.replaceChildren();
+          this.#form.requestSubmit();
+        });
+      const choices = suggestNames(nameKind, value).map((choice) =>
+        createChoice(`Use “${isolateName(choice)}”`, choice),
+      );
+      this.showDialog(
+        createElement("p", {}, `This device knows no ${nameKind} named “${isolateName(value)}”. Is the name correct?`),
+        createActions(...choices, createChoice(`Yes, it is a new ${nameKind}`, value)),
+      );
+      return false;
+    }
+    return true;
+  }
+
+  /** @param {unknown} error */
+  #describeFailure(error) {
+    if (error instanceof ApiError && error.status < 500) {
+      if (error.code === "idempotency_mismatch") return "The first attempt was saved. Cancel, and check the figures.";
+      // A 409 follows the lookup of the idempotency key, so no earlier attempt was saved either.
+      if (!this.#isResultUnknown || error.status === 409) {
+        return `Not saved: ${describeReason(error.code, error.message)}.`;
+      }
+    }
+    this.#isResultUnknown = true;
+    const cause = error instanceof ApiError ? `The node reports: ${error.message}` : "The node did not answer";
+    return `${cause}. The write may or may not be saved. Press Save again; it will not be saved twice.`;
+  }
+}
+
+/** Opens `dialog` so that a double tap neither reaches its buttons nor, on closing, the page's. @param {HTMLDialogElement} dialog */
+export function openDialog(dialog) {
+  suspendButtons(dialog);
+  dialog.onclose = () => suspendButtons(getElement("page"));
+  if (!dialog.open) dialog.showModal();
 }
 
 /**
- * Opens a dialog that completes `template` with `fields` and saves it. Without fields, it saves at
- * once, and the dialog appears only if that fails.
+ * A button that opens the dialog of `write`. Without fields it saves at once, unless the button has
+ * just moved.
  *
- * @param {string} title
- * @param {Operation} template
- * @param {Field[]} fields
+ * @param {string} label
+ * @param {Write} write
  */
-export function startWrite(title, template, fields = []) {
-  const idempotencyKey = generateName();
-  const alert = createElement("p", { role: "alert" });
-  const saveButton = createElement("button", { className: "primary" }, "Save");
-  const actions = createActions(
-    saveButton,
-    createButton("Cancel", () => dialog.remove()),
+export function createWriteButton(label, write, className = "") {
+  const startWrite = (/** @type {Event} */ { currentTarget: button }) => {
+    const dialog = new WriteDialog(write);
+    if (write.fields.length > 0) dialog.showDialog();
+    else if (button && isDisplaced(button))
+      dialog.showDialog("The list has just changed. Check that this is the intended row.");
+    else dialog.submitForm();
+  };
+  return createButton(label, startWrite, className);
+}
+
+/**
+ * A button that completes `template` with `fields`, and saves it.
+ *
+ * @param {string} label
+ * @param {Operation} template
+ * @param {object} options
+ * @param {Field[]} [options.fields]
+ * @param {string} [options.title] The default is the operation's description.
+ * @param {object} [options.row] The row that the operation acts on, for its description.
+ * @param {string} [options.generatedField] A field that gets a random name if it is empty.
+ * @param {string} [options.className]
+ */
+export function createOperationButton(label, template, { fields = [], title, row, generatedField, className }) {
+  /** @type {Write["save"]} */
+  const save = async (values, idempotencyKey) => {
+    // The key is random and constant across retries, as the name must be.
+    const operation = { ...template, ...(generatedField && { [generatedField]: idempotencyKey }), ...values };
+    /** @type {Receipt} */
+    const receipt = await postJson("/v1/operations", operation, idempotencyKey);
+    recordWrite(describeOperation({ ...row, ...operation }), receipt);
+  };
+  return createWriteButton(
+    label,
+    { title: title ?? describeOperation({ ...row, ...template }), fields, save },
+    className,
   );
-  const form = createElement("form", {}, createElement("h2", {}, title), ...fields.map(createField), alert, actions);
-  const dialog = createElement("dialog", { onclose: () => dialog.remove() }, form);
-  const saveOperation = async () => {
-    const values = readForm(form);
-    const operation = { ...template };
-    for (const { name, minimum } of fields.filter(({ name }) => values[name] !== "")) {
-      operation[name] = minimum === undefined ? values[name] : Number(values[name]);
-    }
-    saveButton.disabled = true;
-    try {
-      recordWrite(describeOperation(operation), await postOperation(operation, idempotencyKey));
-      dialog.remove();
-    } catch (error) {
-      alert.textContent = describeFailure(error);
-      saveButton.disabled = false;
-      dialog.showModal();
-    }
-  };
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    saveOperation();
-  };
-  document.body.append(dialog);
-  if (fields.length > 0) dialog.showModal();
-  else saveOperation();
-}
-
-/** A button that calls {@link startWrite}. @param {string} label @param {Operation} template @param {Field[]} fields */
-export function createWriteButton(label, template, fields = [], title = label, className = "") {
-  const button = createButton(label, () => startWrite(title, template, fields), className);
-  // A redraw compares elements, so buttons for different operations must differ.
-  button.dataset.operation = JSON.stringify(template);
-  return button;
-}
-
-/** @param {string} description @param {Receipt} receipt */
-function recordWrite(description, receipt) {
-  recentWrites.unshift({ description, receipt });
-  recentWrites.splice(MAX_RECENT_WRITES);
-  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(recentWrites));
-  window.dispatchEvent(new Event(WRITE_EVENT));
-}
-
-/** Refreshes the receipts that are still tentative, and returns the list. */
-export async function renderRecentWrites() {
-  for (const write of recentWrites.filter(({ receipt }) => receipt.status !== "confirmed")) {
-    // After a restore from backup, the node may not have the entry yet.
-    write.receipt = await getJson(`/v1/operations/${write.receipt.id}`).catch(() => write.receipt);
-  }
-  const rows = recentWrites.map(({ description, receipt }) => [
-    description,
-    createBadge(receipt.guaranteed && receipt.status !== "confirmed" ? "guaranteed" : receipt.status),
-    receipt.reason
-      ? createElement("span", {}, createBadge("rejected"), ` ${describeReason(receipt.reason)}`)
-      : "applied",
-  ]);
-  return rows.length > 0
-    ? [createElement("h2", {}, "Your recent writes"), createTable(["Write", "State", "Outcome"], rows, "")]
-    : [];
 }

@@ -21,22 +21,29 @@ macro_rules! embed_file {
     };
 }
 
-const FILES: [(&str, &str, &str); 9] = [
+const FILES: &[(&str, &str, &str)] = &[
     embed_file!("/", "index.html", "text/html"),
     embed_file!("style.css", "text/css"),
     embed_file!("api.js", "text/javascript"),
     embed_file!("conflicts.js", "text/javascript"),
     embed_file!("dom.js", "text/javascript"),
+    embed_file!("fields.js", "text/javascript"),
+    embed_file!("header.js", "text/javascript"),
+    embed_file!("history.js", "text/javascript"),
     embed_file!("main.js", "text/javascript"),
+    embed_file!("names.js", "text/javascript"),
     embed_file!("pages.js", "text/javascript"),
+    embed_file!("receipts.js", "text/javascript"),
+    embed_file!("redraw.js", "text/javascript"),
     embed_file!("text.js", "text/javascript"),
+    embed_file!("views.js", "text/javascript"),
     embed_file!("writes.js", "text/javascript"),
 ];
 
 pub fn build_router() -> Router<ApiState> {
     FILES
-        .into_iter()
-        .fold(Router::new(), |router, (path, media_type, text)| {
+        .iter()
+        .fold(Router::new(), |router, &(path, media_type, text)| {
             let headers = [
                 (header::CONTENT_TYPE, media_type),
                 (header::CONTENT_SECURITY_POLICY, POLICY),

@@ -1,0 +1,56 @@
+// The input fields of a write dialog.
+
+/** @import {NameKind} from "./names.js" */
+import { createElement, getElement, readForm } from "./dom.js";
+import { trimName } from "./names.js";
+import { parseQuantity } from "./text.js";
+
+/**
+ * @typedef {object} Field
+ * @property {string} name
+ * @property {string} label
+ * @property {string | number} [value]
+ * @property {boolean} [isOptional]
+ * @property {number} [minimum] Makes it an integer field.
+ * @property {NameKind} [nameKind] The value is completed from, and checked against, the known names.
+ * @property {"site" | "item"} [filterName] The filter whose text, when the dialog opens, is the initial value.
+ */
+
+/** @type {Field} */
+export const QUANTITY_FIELD = { name: "quantity", label: "Quantity", minimum: 1 };
+/** @type {Field} */
+export const NOTE_FIELD = { name: "note", label: "Note", isOptional: true };
+/** @type {Field} */
+export const SITE_FIELD = { name: "site", label: "Site", nameKind: "site", filterName: "site" };
+/** @type {Field} */
+export const ITEM_FIELD = { name: "item", label: "Item", filterName: "item" };
+/** @type {Field} */
+export const LOT_FIELD = { name: "lot", label: "Lot", isOptional: true };
+
+/** @param {Field} field */
+export function createField({ name, label, value = "", isOptional = false, minimum, nameKind, filterName }) {
+  const initialValue = filterName ? readForm(getElement("filter"))[filterName] : String(value);
+  const input = createElement("input", { name, value: initialValue, required: !isOptional, autocomplete: "off" });
+  if (minimum !== undefined) {
+    input.inputMode = "numeric";
+    input.oninput = () => {
+      const quantity = parseQuantity(input.value.trim());
+      const isValid = Number.isSafeInteger(quantity) && quantity >= minimum;
+      input.setCustomValidity(isValid ? "" : `Enter a whole number from ${minimum}, in up to 15 digits.`);
+    };
+  }
+  if (nameKind) input.setAttribute("list", `${nameKind}-names`);
+  return createElement("label", {}, isOptional ? `${label} (optional)` : label, input);
+}
+
+/** Returns the values of the fields that are not empty. @param {HTMLElement} form @param {Field[]} fields */
+export function readFields(form, fields) {
+  const texts = readForm(form);
+  /** @type {Record<string, any>} */
+  const values = {};
+  for (const { name, minimum, nameKind } of fields) {
+    const text = trimName(nameKind, texts[name]);
+    if (text !== "") values[name] = minimum === undefined ? text : parseQuantity(text);
+  }
+  return values;
+}

@@ -1,0 +1,70 @@
+// The header and the notice, which show the node's status.
+
+/** @import {Status} from "./api.js" */
+import { ApiError, hasToken } from "./api.js";
+import { getElement } from "./dom.js";
+import { describeAge } from "./text.js";
+
+/** @type {string[]} */
+let statusNotices = [];
+let pageNotice = "";
+/** @type {Date | undefined} */
+let lastResponseTime;
+
+function updateNotice() {
+  const text = [...statusNotices, pageNotice].filter(Boolean).join(" ");
+  setText("notice", text);
+  getElement("notice").hidden = text === "";
+}
+
+/** Skips an unchanged text, which a screen reader would announce again. @param {string} id @param {string} text */
+function setText(id, text) {
+  if (getElement(id).textContent !== text) getElement(id).textContent = text;
+}
+
+/** @param {Status} status */
+export function showStatus(status) {
+  lastResponseTime = new Date();
+  const seconds = status.seconds_since_hub_contact;
+  const contact = seconds === null ? "No hub reached since start" : `Last reached a hub ${describeAge(seconds)}`;
+  const count = status.own_unconfirmed_count;
+  getElement("login").hidden = true;
+  getElement("workspace").hidden = status.state !== "ready";
+  setText("node-name", status.name ?? "");
+  setText(
+    "connection",
+    `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`,
+  );
+  const wait = status.confirmation_wait;
+  statusNotices = [
+    status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.",
+    wait ? `Writes are saved here, and their confirmation is waiting: ${wait}.` : "",
+    ...status.problems,
+  ];
+  updateNotice();
+}
+
+/** Replaces the last status, which may no longer be true. @param {unknown} error The failure of the status request. */
+export function showStatusFailure(error) {
+  const needsToken = error instanceof ApiError && error.status === 401;
+  if (needsToken) {
+    getElement("login").hidden = false;
+    getElement("workspace").hidden = true;
+    setText("login-error", hasToken() ? "This token is wrong: the node refused it." : "");
+    statusNotices = ["Enter this node's API token."];
+  } else {
+    const cause = error instanceof ApiError ? error.message : "The kumo node does not answer";
+    statusNotices = [`${cause}. The figures may be out of date.`];
+  }
+  pageNotice = "";
+  const since = lastResponseTime ? ` since ${lastResponseTime.toLocaleString()}` : "";
+  setText("connection", needsToken ? "" : `No status from this node${since}`);
+  updateNotice();
+}
+
+/** @param {unknown} error The failure to read the selected page, or null after a success. */
+export function showPageFailure(error) {
+  const cause = error instanceof Error ? error.message : "";
+  pageNotice = error ? `This page could not be updated, and may be out of date: ${cause}` : "";
+  updateNotice();
+}

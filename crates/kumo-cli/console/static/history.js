@@ -1,0 +1,139 @@
+// The history page, and the stock card of one item at one site.
+
+/** @import {HistoryItem} from "./api.js" */
+/** @import {PageRenderer} from "./pages.js" */
+import { ApiError, getAllItems, getJson } from "./api.js";
+import {
+  addDetail,
+  createActions,
+  createBadge,
+  createButton,
+  createDialog,
+  createElement,
+  createTable,
+} from "./dom.js";
+import { createOutcome } from "./receipts.js";
+import { patchChildren } from "./redraw.js";
+import { describeNotes, describeOperation, describeTime, isolateName } from "./text.js";
+import { openDialog } from "./writes.js";
+
+/**
+ * @typedef {object} CardLine
+ * @property {string} time
+ * @property {string} writer
+ * @property {string} status
+ * @property {string} type
+ * @property {string} lot
+ * @property {string | null} other_site
+ * @property {number} change
+ * @property {number} balance
+ */
+
+const CARD_PAGE_LINE_COUNT = 50;
+/** @type {Record<string, string>} */
+const MOVEMENT_LABELS = {
+  "stock.receive": "Received",
+  "stock.issue": "Issued",
+  "stock.move": "Moved",
+  "stock.adjust": "Adjusted",
+  "stock.count": "Counted",
+  "handoff.offer": "Sent",
+  "handoff.accept": "Accepted",
+  "handoff.cancel": "Returned",
+};
+
+/** @param {CardLine} line @param {number} index */
+function createCardRow(line, index) {
+  const otherSite = line.other_site ? ` ${line.change < 0 ? "to" : "from"} ${isolateName(line.other_site)}` : "";
+  const lot = line.lot ? ` (lot ${isolateName(line.lot)})` : "";
+  const cells = [
+    addDetail(`${MOVEMENT_LABELS[line.type] ?? line.type}${otherSite}${lot}`, describeNotes(line)),
+    line.change.toLocaleString([], { signDisplay: "exceptZero" }),
+    createElement("span", { className: "figure" }, `${line.balance.toLocaleString()} `, createBadge(line.status)),
+    line.writer,
+    describeTime(line.time),
+  ];
+  return { key: index, cells };
+}
+
+/** Shows the first `lineCount` of `lines`. @param {HTMLElement} container @param {CardLine[]} lines @param {number} lineCount */
+function showCardLines(container, lines, lineCount) {
+  const headings = ["Entry", "Change", "Balance of all lots", "Device", "Device's time"];
+  const table = createTable(headings, lines.slice(0, lineCount).map(createCardRow), "This stock has never changed.");
+  const moreButton = createButton("Show older", () =>
+    showCardLines(container, lines, lineCount + CARD_PAGE_LINE_COUNT),
+  );
+  patchChildren(container, lineCount < lines.length ? [table, moreButton] : [table]);
+}
+
+/** @param {string} site @param {string} item */
+async function openStockCard(site, item) {
+  const request = new AbortController();
+  const container = createElement("div", {}, "Loading…");
+  const dialog = createDialog(
+    createElement("h2", {}, `Stock card of ${isolateName(item)} at ${isolateName(site)}`),
+    createActions(createButton("Close", () => dialog.close())),
+    container,
+  );
+  dialog.className = "wide";
+  dialog.addEventListener("close", () => request.abort());
+  openDialog(dialog);
+  try {
+    const lines = await getAllItems("/v1/stock-card", { site, item }, request.signal);
+    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT);
+  } catch (error) {
+    const cause = error instanceof ApiError ? error.message : "the node did not answer";
+    container.replaceChildren(createElement("p", { role: "alert" }, `The stock card is not available: ${cause}`));
+  }
+}
+
+/** @param {string} site @param {string} item */
+export function createStockCardButton(site, item) {
+  return createButton("Card", () => openStockCard(site, item));
+}
+
+/** @param {HistoryItem} entry @param {number} confirmedLength */
+export function createHistoryRow(
+  { id, position, writer, operation, timestamp_ms: timestampMs, reason },
+  confirmedLength,
+) {
+  const cells = [
+    addDetail(describeOperation(operation), describeNotes(operation)),
+    writer,
+    describeTime(timestampMs),
+    createBadge(position < confirmedLength ? "confirmed" : "tentative"),
+    createOutcome(reason),
+  ];
+  return { key: id, cells };
+}
+
+/**
+ * Reads the `limit` entries before the position `end`, or fewer if the first of them are pruned.
+ *
+ * @param {number} end
+ * @param {number} limit
+ * @returns {Promise<{items: HistoryItem[], confirmed_length: number} | null>} Null if all are pruned.
+ */
+async function readHistoryBefore(end, limit) {
+  try {
+    return await getJson("/v1/history", { from: end - limit, limit: Math.max(limit, 1) });
+  } catch (error) {
+    if (!(error instanceof ApiError && error.code === "pruned")) throw error;
+    return limit > 1 ? readHistoryBefore(end, Math.floor(limit / 2)) : null;
+  }
+}
+
+/** Lists operations, newest first. The cursor is the position of the previous page's oldest entry. @type {PageRenderer} */
+export async function renderHistory({ after, limit }, status) {
+  const end = after === "" ? status.length : Number(after);
+  const page = await readHistoryBefore(end, Math.min(limit, end));
+  if (!page) return { elements: [createElement("p", {}, "This device has no older history. A hub has.")], next: null };
+  const operations = page.items.filter(({ kind }) => kind === "operation").reverse();
+  const rows = operations.map((entry) => createHistoryRow(entry, page.confirmed_length));
+  const table = createTable(
+    ["Entry", "Device", "Device's time", "State", "Outcome"],
+    rows,
+    "This page has no operation.",
+  );
+  return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
+}

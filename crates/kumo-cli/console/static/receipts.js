@@ -1,0 +1,39 @@
+// The list of this tab's recent writes.
+
+/** @import {Receipt} from "./api.js" */
+import { getJson } from "./api.js";
+import { createBadge, createElement, createTable } from "./dom.js";
+import { describeReason } from "./text.js";
+
+const MAX_RECENT_WRITES = 5;
+const STORAGE_KEY = "kumo.writes";
+
+/** @type {{description: string, receipt: Receipt}[]} */
+const recentWrites = JSON.parse(sessionStorage.getItem(STORAGE_KEY) ?? "[]");
+
+/** @param {string} description @param {Receipt} receipt */
+export function recordWrite(description, receipt) {
+  recentWrites.unshift({ description, receipt });
+  recentWrites.splice(MAX_RECENT_WRITES);
+  sessionStorage.setItem(STORAGE_KEY, JSON.stringify(recentWrites));
+}
+
+/** @param {string | null} reason */
+export function createOutcome(reason) {
+  return reason ? createElement("span", {}, createBadge("rejected"), ` ${describeReason(reason)}`) : "applied";
+}
+
+/** Refreshes the receipts that are still tentative, and returns the list. */
+export async function renderRecentWrites() {
+  for (const write of recentWrites.filter(({ receipt }) => receipt.status !== "confirmed")) {
+    // After a restore from backup, the node may not have the entry yet.
+    write.receipt = await getJson(`/v1/operations/${write.receipt.id}`).catch(() => write.receipt);
+  }
+  const rows = recentWrites.map(({ description, receipt }) => {
+    const state = receipt.guaranteed && receipt.status !== "confirmed" ? "guaranteed" : receipt.status;
+    return { key: receipt.id, cells: [description, createBadge(state), createOutcome(receipt.reason)] };
+  });
+  return rows.length > 0
+    ? [createElement("h2", {}, "Your recent writes"), createTable(["Write", "State", "Outcome"], rows, "")]
+    : [];
+}

@@ -1,0 +1,55 @@
+// Joins one page of a list in the latest view with the same key range of the confirmed view.
+
+/** @import {Query} from "./api.js" */
+import { getJson } from "./api.js";
+
+/** @typedef {(string | number)[]} Key */
+/**
+ * `value` is the latest row, or the confirmed one if unconfirmed entries have removed it.
+ *
+ * @template Row
+ * @typedef {{key: string, value: Row, latest: Row | undefined, confirmed: Row | undefined}} JoinedRow
+ */
+
+/** Compares arrays lexicographically, and strings by code point, as the API sorts. @param {any} first @param {any} second @returns {number} */
+function compareKeys(first, second) {
+  if (typeof first === "number") return first - second;
+  const listParts = (/** @type {any} */ key) =>
+    typeof key === "string" ? [...key].map((character) => character.codePointAt(0)) : key;
+  const [firstParts, secondParts] = [first, second].map(listParts);
+  for (let index = 0; index < Math.min(firstParts.length, secondParts.length); index++) {
+    const order = compareKeys(firstParts[index], secondParts[index]);
+    if (order !== 0) return order;
+  }
+  return firstParts.length - secondParts.length;
+}
+
+/**
+ * Returns the rows of either view, from the cursor `query.after` to the last key that both responses cover.
+ *
+ * @template Row
+ * @param {string} path
+ * @param {Query} query
+ * @param {(row: Row) => Key} getKey The list's sort key.
+ * @param {(row: Row) => Key} getContent Distinguishes the rows that have had one name.
+ * @returns {Promise<{rows: JoinedRow<Row>[], next: string | null}>}
+ */
+export async function readBothViews(path, query, getKey, getContent = () => []) {
+  /** @type {{items: Row[], next: string | null, length: number, confirmed_length: number}} */
+  const latest = await getJson(path, query);
+  /** @type {typeof latest} */
+  const confirmed =
+    latest.length === latest.confirmed_length ? latest : await getJson(path, { ...query, view: "confirmed" });
+  const [boundary] = [latest, confirmed]
+    .filter(({ next }) => next !== null)
+    .map(({ items, next }) => ({ key: getKey(items[items.length - 1]), next }))
+    .sort((first, second) => compareKeys(first.key, second.key));
+  const indexRows = (/** @type {Row[]} */ rows) =>
+    new Map(rows.map((row) => [JSON.stringify([getKey(row), getContent(row)]), row]));
+  const [latestRows, confirmedRows] = [latest.items, confirmed.items].map(indexRows);
+  const rows = [...new Map([...confirmedRows, ...latestRows])]
+    .map(([key, value]) => ({ key, value, latest: latestRows.get(key), confirmed: confirmedRows.get(key) }))
+    .filter(({ value }) => !boundary || compareKeys(getKey(value), boundary.key) <= 0)
+    .sort((first, second) => compareKeys(getKey(first.value), getKey(second.value)));
+  return { rows, next: boundary?.next ?? null };
+}

@@ -1,0 +1,226 @@
+// A hub and a device as real processes, and Chromium on the device's console.
+//
+// KUMO_BINARY and CHROMIUM_BINARY select the programs. With SCREENSHOT_DIRECTORY, tests save screenshots.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const BINARY = process.env.KUMO_BINARY ?? fileURLToPath(new URL("../../../../target/debug/kumo", import.meta.url));
+const TIMEOUT_MS = Number(process.env.TEST_TIMEOUT_MS ?? 60_000);
+const KEYSTROKE_INTERVAL_MS = 120;
+const DOUBLE_TAP_INTERVAL_MS = 150;
+let root = "";
+
+class TestNode {
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  child;
+
+  /**
+   * @param {string} name
+   * @param {string} host A loopback address of its own, so that no other socket takes its ports while it is down.
+   */
+  constructor(name, host) {
+    this.name = name;
+    this.env = { ...process.env, XDG_RUNTIME_DIR: root };
+    this.listenAddress = `${host}:0`;
+    this.apiAddress = `${host}:0`;
+    this.commonArguments = ["--json", "--data-dir", join(root, name)];
+  }
+
+  /** @param {string[]} commandArguments */
+  runCommand(commandArguments, input = "") {
+    return JSON.parse(
+      execFileSync(BINARY, [...commandArguments, ...this.commonArguments], {
+        env: this.env,
+        input,
+        maxBuffer: 1 << 28,
+      }).toString(),
+    );
+  }
+
+  /** @param {object[]} operations */
+  writeConfirmed(operations) {
+    this.runCommand(["write", "--wait"], operations.map((operation) => JSON.stringify(operation)).join("\n"));
+  }
+
+  /** @param {object[]} operations */
+  writeTentative(operations) {
+    this.runCommand(["write"], operations.map((operation) => JSON.stringify(operation)).join("\n"));
+  }
+
+  /** Returns each stock row as "SITE/ITEM: QUANTITY". @returns {string[]} */
+  listStock() {
+    return this.runCommand(["stock"]).items.map((/** @type {any} */ row) => `${row.site}/${row.item}: ${row.quantity}`);
+  }
+
+  /** @param {string[]} extraArguments */
+  async start(...extraArguments) {
+    const addresses = ["--listen", this.listenAddress, "--api", this.apiAddress, "--site", this.name];
+    const serveArguments = ["serve", "--no-discovery", "--log-level", "error", ...addresses, ...extraArguments];
+    const child = spawn(BINARY, [...serveArguments, ...this.commonArguments], {
+      env: this.env,
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    this.child = child;
+    const [line] = await once(createInterface(child.stdout), "line");
+    this.listenAddress = JSON.parse(line).listen;
+    this.apiAddress = new URL(JSON.parse(line).api_url).host;
+    this.runCommand(["status", "--wait"]);
+  }
+
+  async stop() {
+    this.child?.kill("SIGCONT");
+    if (this.child?.kill()) await once(this.child, "exit");
+    this.child = undefined;
+  }
+}
+
+/** @typedef {import("playwright-core").Locator} Locator */
+
+/** @type {TestNode} */
+export let hub;
+/** @type {TestNode} */
+export let device;
+/** @type {import("playwright-core").Page} */
+export let page;
+/** @type {import("playwright-core").Browser} */
+let browser;
+/** Script errors, and requests to any origin but the device. @type {string[]} */
+const violations = [];
+
+export async function startFixture() {
+  root = mkdtempSync(join(tmpdir(), "kumo-console-"));
+  // Test files run concurrently, each in its own process.
+  const subnet = `127.${200 + ((process.pid >> 8) % 50)}.${process.pid % 256}`;
+  hub = new TestNode("hub", `${subnet}.1`);
+  device = new TestNode("truck-1", `${subnet}.2`);
+  const { database_id: databaseId } = hub.runCommand(["init", "--name", hub.name]);
+  const { public_key: publicKey } = device.runCommand(["init", "--database", databaseId]);
+  await hub.start();
+  hub.runCommand(["member", "add", publicKey, "--name", device.name, "--role", "writer"]);
+  await device.start("--peer", hub.listenAddress);
+  const executablePath = process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"]).toString().trim();
+  browser = await chromium.launch({ executablePath });
+  page = await browser.newPage({ viewport: { width: 1024, height: 768 }, hasTouch: true, locale: "en-GB" });
+  page.setDefaultTimeout(TIMEOUT_MS);
+  page.on("pageerror", (error) => violations.push(error.message));
+  page.on("request", (request) => new URL(request.url()).host === device.apiAddress || violations.push(request.url()));
+}
+
+export async function stopFixture() {
+  await Promise.all([browser?.close(), hub.stop(), device.stop()]);
+  rmSync(root, { recursive: true });
+  assert.deepEqual(violations.splice(0), []);
+}
+
+/** @param {() => boolean} condition */
+export async function waitUntil(condition) {
+  const deadline = Date.now() + TIMEOUT_MS;
+  while (!condition()) {
+    assert.ok(Date.now() < deadline, `timeout after ${TIMEOUT_MS} ms: ${condition}`);
+    await sleep(50);
+  }
+}
+
+/** Waits until both nodes have confirmed the same entries. */
+export function waitForConvergence() {
+  return waitUntil(() => {
+    const statuses = [hub, device].map((node) => node.runCommand(["status"]));
+    const lengths = statuses.flatMap((status) => [status.length, status.confirmed_length]);
+    return new Set(lengths).size === 1 && statuses.every((status) => status.own_unconfirmed_count === 0);
+  });
+}
+
+/** Confirms `operations`, and then signs in to the device's console. @param {object[]} operations */
+export async function openConsole(operations) {
+  hub.writeConfirmed(operations);
+  await waitForConvergence();
+  await page.goto(device.runCommand(["console"]).url);
+  await findButton(page, "Receive stock").waitFor();
+}
+
+/** Writes on each node while the other is down, and merges. The hub's are ordered first. @param {object[]} hubOperations @param {object[]} deviceOperations */
+export async function writeConcurrently(hubOperations, deviceOperations) {
+  await hub.stop();
+  device.writeTentative(deviceOperations);
+  await device.stop();
+  await hub.start();
+  hub.writeConfirmed(hubOperations);
+  await device.start("--peer", hub.listenAddress);
+  await waitForConvergence();
+}
+
+/** @param {string} site @param {string} item @param {number} quantity */
+export function buildReceive(site, item, quantity) {
+  return { type: "stock.receive", site, item, quantity };
+}
+
+/** @param {string} site @param {string} item @param {number} quantity */
+export function buildIssue(site, item, quantity) {
+  return { type: "stock.issue", site, item, quantity };
+}
+
+/** @param {(string | RegExp)[]} texts */
+export function findRow(...texts) {
+  return texts.reduce((rows, hasText) => rows.filter({ hasText }), page.locator("main tr"));
+}
+
+/** @param {Pick<Locator, "getByRole">} parent @param {string} label */
+export function findButton(parent, label) {
+  return parent.getByRole("button", { name: label, exact: true });
+}
+
+/** Replaces the text of inputs, one keystroke at a time. @param {string} formSelector @param {Record<string, string>} values */
+export async function typeValues(formSelector, values) {
+  for (const [name, value] of Object.entries(values)) {
+    const input = page.locator(`${formSelector} [name=${name}]`);
+    await input.clear();
+    await input.pressSequentially(value, { delay: KEYSTROKE_INTERVAL_MS });
+  }
+}
+
+/** @param {Pick<Locator, "getByRole">} parent @param {string} label @param {Record<string, string>} values */
+export async function submitDialog(parent, label, values) {
+  await findButton(parent, label).tap();
+  await typeValues("dialog", values);
+  await findButton(page, "Save").tap();
+}
+
+/** Taps the position of `button` twice, and waits for the resulting requests. @param {Locator} button */
+export async function tapTwice(button) {
+  await button.tap({ trial: true });
+  // Exceeds the interval in which a button that has just moved asks before it saves.
+  await sleep(1000);
+  const box = await button.boundingBox();
+  assert.ok(box);
+  const tapCenter = () => page.touchscreen.tap(box.x + box.width / 2, box.y + box.height / 2);
+  await Promise.all([tapCenter(), sleep(DOUBLE_TAP_INTERVAL_MS).then(tapCenter)]);
+  await sleep(1000);
+}
+
+/** @param {string | RegExp} hasText */
+export function waitForWrite(hasText) {
+  return page.locator("#writes tr", { hasText }).waitFor();
+}
+
+/** @param {string} name */
+export async function openTab(name) {
+  await page.getByRole("link", { name }).tap();
+  await page.locator("nav [aria-current]", { hasText: name }).waitFor();
+}
+
+/** @param {string} name */
+export async function saveScreenshot(name, fullPage = false) {
+  const directory = process.env.SCREENSHOT_DIRECTORY;
+  if (!directory) return;
+  await page.locator("[aria-disabled=true]").first().waitFor({ state: "detached" });
+  await page.screenshot({ path: join(directory, `${name}.png`), fullPage });
+}
