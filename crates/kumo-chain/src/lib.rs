@@ -22,4 +22,4 @@ pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
-pub use state::{ChainError, ChainState, Genesis, LogState};
+pub use state::{ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LogState};

@@ -10,10 +10,17 @@ use crate::{
     Change, ChangeError, Checkpoint, ConfirmerSet, Effect, Member, Membership, Role, decode_changes,
 };
 
+/// The planned confirmer count of a database with one first confirmer that states none. Three
+/// confirmers then resume by themselves after all have rebooted, and one or two do not.
+pub const DEFAULT_PLANNED_CONFIRMER_COUNT: u8 = 4;
+/// A nonce with this prefix has the planned confirmer count in its next byte. A new field would change
+/// the record's encoding, which every release must be able to read and hash.
+const PLANNED_COUNT_PREFIX: &[u8] = b"planned";
+
 /// The first record of a database.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
-    /// Random, so that databases with the same members differ.
+    /// Random, so that databases with the same members differ. It may state the planned confirmer count.
     pub nonce: [u8; 16],
     /// The name of the application whose operations the database holds.
     pub application: String,
@@ -27,6 +34,28 @@ impl Genesis {
     /// The database's id.
     pub fn compute_id(&self) -> DatabaseId {
         DatabaseId(Hash::compute("kumo genesis 1", &[&codec::encode(self)]).0)
+    }
+
+    /// States how many confirmers the deployment plans to have. This changes the database's id.
+    pub fn set_planned_confirmer_count(&mut self, count: u8) {
+        let prefix = [PLANNED_COUNT_PREFIX, &[count]].concat();
+        self.nonce[..prefix.len()].copy_from_slice(&prefix);
+    }
+
+    /// The stated count. If a database with several first confirmers states none, a majority of them
+    /// resumes by itself after a reboot, even if the others have been removed.
+    pub fn get_planned_confirmer_count(&self) -> u8 {
+        if let Some(rest) = self.nonce.strip_prefix(PLANNED_COUNT_PREFIX) {
+            return rest[0];
+        }
+        let is_confirmer = |member: &&Member| member.roles.contains(Role::Confirmer);
+        match self.members.iter().filter(is_confirmer).count() {
+            1 => DEFAULT_PLANNED_CONFIRMER_COUNT,
+            count => {
+                let get_majority = |count: usize| count / 2 + 1;
+                count.min(2 * get_majority(get_majority(count))) as u8
+            }
+        }
     }
 }
 

@@ -9,8 +9,8 @@ use kumo_chain::{Ballot, Certificate, ChainState};
 use kumo_log::Hash;
 
 use crate::{
-    BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Position, Startup, VoteRecord,
-    vote_state::VoteState,
+    BodyStatus, ChainSize, DiskState, HashedCheckpoint, Host, Marker, Position, Startup,
+    VoteRecord, vote_state::VoteState,
 };
 
 /// The voting state of one node.
@@ -24,7 +24,7 @@ pub(crate) struct Acceptor {
     published: Option<Marker>,
     write: Option<Write>,
     is_dirty: bool,
-    is_current: bool,
+    disk_state: DiskState,
     /// Whether the node becomes `current` once `state` is published.
     is_recovered: bool,
     must_clear_marker: bool,
@@ -67,16 +67,19 @@ impl Acceptor {
             published: None,
             write: None,
             is_dirty: false,
-            is_current: false,
+            disk_state: DiskState::Unverified,
             is_recovered: false,
             must_clear_marker: false,
         };
         acceptor.follow_chain(chain);
         let values = acceptor.state.values;
-        acceptor.is_current = startup
-            .marker
-            .is_some_and(|marker| !values.is_behind(&marker));
-        acceptor.must_clear_marker = !acceptor.is_current && startup.marker.is_some();
+        acceptor.disk_state = match startup.marker {
+            Some(marker) if values.is_behind(&marker) => DiskState::Lost,
+            Some(_) => DiskState::Current,
+            None if startup.has_lost_data => DiskState::Lost,
+            None => DiskState::Unverified,
+        };
+        acceptor.must_clear_marker = !acceptor.is_current() && startup.marker.is_some();
         acceptor
     }
 
@@ -103,12 +106,31 @@ impl Acceptor {
     }
 
     pub(crate) fn is_current(&self) -> bool {
-        self.is_current
+        self.disk_state == DiskState::Current
+    }
+
+    pub(crate) fn disk_state(&self) -> DiskState {
+        self.disk_state
+    }
+
+    /// Whether the outstanding write makes the node `current`.
+    pub(crate) fn is_ending_recovery(&self) -> bool {
+        self.write.as_ref().is_some_and(|write| write.is_recovered)
+    }
+
+    /// Makes the node [`DiskState::Lost`], and deletes its values from the marker.
+    pub(crate) fn record_loss(&mut self) {
+        self.disk_state = DiskState::Lost;
+        self.is_recovered = false;
+        self.must_clear_marker = true;
+        if let Some(write) = &mut self.write {
+            write.is_recovered = false;
+        }
     }
 
     /// Whether the node is `recovering`, and no outstanding write will end that.
     pub(crate) fn needs_recovery(&self) -> bool {
-        !self.is_current && !self.is_recovered
+        !self.is_current() && !self.is_recovered
     }
 
     /// The values that votes may depend on, if any were published in this epoch.
@@ -254,12 +276,20 @@ impl Acceptor {
         let Some(write) = self.write.take_if(|write| write.is_synced) else {
             return;
         };
-        let is_current = self.is_current || write.is_recovered;
+        let is_current = self.is_current() || write.is_recovered;
         if is_current && !host.write_marker(Some(write.state.values)) {
             self.write = Some(write);
             return;
         }
-        self.is_current = is_current;
+        if is_current {
+            self.disk_state = DiskState::Current;
+        }
+        assert!(
+            !write.state.values.is_behind(&self.last_synced.values),
+            "votes went back from {:?} to {:?}",
+            self.last_synced.values,
+            write.state.values
+        );
         self.published = Some(write.state.values);
         self.last_synced = write.state;
     }

@@ -9,12 +9,14 @@ use kumo_chain::{Ballot, Certificate, ChainState, ConfirmerSet};
 use kumo_log::{Hash, PublicKey};
 
 use crate::{
-    Body, Config, HashedCheckpoint, Host, Marker, Message, Output, VoteRecord,
+    Body, Config, DiskState, HashedCheckpoint, Host, Marker, Message, Output, VoteRecord,
+    WaitReason,
     acceptor::Acceptor,
     election::{Election, PreVote},
     follower::Follower,
     leader::Leader,
     probe::Probes,
+    quorum::QuorumRule,
     timing::Timing,
 };
 
@@ -35,6 +37,11 @@ pub struct Startup {
     pub stored_bodies: Vec<HashedCheckpoint>,
     /// The confirmation values in the boot marker, if it has them.
     pub marker: Option<Marker>,
+    /// Whether the disk is empty or damaged, or an earlier process was [`DiskState::Lost`] and did not
+    /// recover. The driver records that state durably before it first calls [`Confirmer::advance`].
+    pub has_lost_data: bool,
+    /// The number of confirmers that the deployment plans to have.
+    pub planned_confirmer_count: u8,
 }
 
 /// One node's part in confirmation. See the crate's documentation for how to drive it.
@@ -57,7 +64,9 @@ pub struct Confirmer {
     pub(crate) quorum_seen_at: Option<Duration>,
     /// Whether the host may hold entries that no checkpoint of this leader has.
     pub(crate) has_new_entries: bool,
-    pub(crate) is_halted: bool,
+    planned_confirmer_count: u8,
+    /// Why this process has stopped voting, if it has.
+    pub(crate) halt_reason: Option<WaitReason>,
     /// Whether the last pre-vote was refused by [`Host::covers_known_checkpoints`].
     pub(crate) is_catching_up: bool,
     pub(crate) outputs: VecDeque<Output>,
@@ -85,7 +94,7 @@ pub(crate) enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Peer {
     pub(crate) heard_at: Duration,
-    pub(crate) is_current: bool,
+    pub(crate) disk_state: DiskState,
 }
 
 /// The header of a received message.
@@ -94,7 +103,7 @@ pub(crate) struct Sender {
     pub(crate) index: u8,
     pub(crate) checkpoint_count: u64,
     pub(crate) nonce: u64,
-    pub(crate) is_current: bool,
+    pub(crate) disk_state: DiskState,
     pub(crate) sent_at: Duration,
 }
 
@@ -123,6 +132,7 @@ impl Confirmer {
             confirmers: chain.confirmers().clone(),
             own_index: chain.confirmers().find_index(&startup.key),
             checkpoint_count: chain.checkpoint_count(),
+            planned_confirmer_count: startup.planned_confirmer_count,
             acceptor: Acceptor::restore(startup, chain),
             role: Role::Waiting { candidacy_at: now },
             follower: Follower::default(),
@@ -132,7 +142,7 @@ impl Confirmer {
             now,
             quorum_seen_at: None,
             has_new_entries: true,
-            is_halted: false,
+            halt_reason: None,
             is_catching_up: false,
             outputs: VecDeque::new(),
             loopback: VecDeque::new(),
@@ -155,7 +165,7 @@ impl Confirmer {
     ) {
         self.now = now;
         self.follow_chain(host);
-        if self.is_halted {
+        if self.halt_reason.is_some() {
             return;
         }
         self.note_longer_chain(sender, message.checkpoint_count);
@@ -191,7 +201,9 @@ impl Confirmer {
 
     /// Makes a `recovering` node `current` on the operator's word that its disk lost nothing.
     pub fn trust_disk(&mut self) {
-        self.acceptor.recover();
+        if self.halt_reason.is_none() {
+            self.acceptor.recover();
+        }
     }
 
     /// Has a `recovering` node that is no confirmer append a fresh entry, so that it becomes `current`
@@ -202,7 +214,35 @@ impl Confirmer {
 
     /// Stops all voting, because two certificates conflict.
     pub fn halt(&mut self) {
-        self.is_halted = true;
+        self.stop_voting(WaitReason::Halted);
+    }
+
+    /// Stops voting if `certificate` has a signature of this `current` node that it does not remember.
+    /// Its memory then went back in time with its disk, so only a new process can recover.
+    pub(crate) fn detect_revert(&mut self, certificate: &Certificate, host: &impl Host) {
+        let vote = certificate.vote;
+        let accepted = self.acceptor.accepted();
+        let mut signers = certificate.signatures.iter().map(|(signer, _)| *signer);
+        if self.acceptor.is_current()
+            && vote.epoch == self.confirmers.epoch
+            && (vote.ballot, vote.index) >= (accepted.ballot, accepted.length)
+            && signers.any(|signer| Some(signer) == self.own_index)
+            && host.verify_certificate(certificate)
+        {
+            self.acceptor.record_loss();
+            self.stop_voting(WaitReason::Reverted);
+        }
+    }
+
+    pub(crate) fn get_quorum_rule(&self) -> QuorumRule {
+        QuorumRule {
+            confirmer_count: self.confirmers.keys.len(),
+            planned_count: self.planned_confirmer_count,
+        }
+    }
+
+    fn stop_voting(&mut self, reason: WaitReason) {
+        self.halt_reason = Some(reason);
         self.own_index = None;
         self.quorum_seen_at = None;
         self.role = Role::Waiting {
@@ -259,7 +299,7 @@ impl Confirmer {
         let Message {
             checkpoint_count,
             nonce,
-            is_current,
+            disk_state,
             sent_at,
             body,
             ..
@@ -268,14 +308,14 @@ impl Confirmer {
             index,
             checkpoint_count,
             nonce,
-            is_current,
+            disk_state,
             sent_at,
         };
         self.peers.insert(
             index,
             Peer {
                 heard_at: self.now,
-                is_current,
+                disk_state,
             },
         );
         match body {
@@ -372,6 +412,7 @@ impl Confirmer {
         let certificate = host.get_last_certificate();
         let certificate = certificate.filter(|last| last.vote.hash == host.chain().last_hash());
         certificate
+            .inspect(|last| self.detect_revert(last, host))
             .map(|last| self.acceptor.accept_certified(&last))
             .is_some()
     }
@@ -379,6 +420,7 @@ impl Confirmer {
     /// Ends recovery once a certificate covers this process's fresh entry.
     fn recover_by_certificate(&mut self, host: &impl Host) {
         if self.acceptor.needs_recovery()
+            && self.halt_reason != Some(WaitReason::Reverted)
             && host.is_fresh_entry_confirmed()
             && self.accept_last_certificate(host)
         {
@@ -392,7 +434,7 @@ impl Confirmer {
         self.own_index = self
             .confirmers
             .find_index(&self.key)
-            .filter(|_| !self.is_halted);
+            .filter(|_| self.halt_reason.is_none());
         self.follower = Follower::default();
         self.peers.clear();
         self.loopback.clear();
@@ -528,7 +570,7 @@ impl Confirmer {
             epoch: self.confirmers.epoch,
             checkpoint_count: self.checkpoint_count,
             nonce: self.nonce,
-            is_current: self.acceptor.is_current(),
+            disk_state: self.acceptor.disk_state(),
             sent_at: self.now,
             body,
         };

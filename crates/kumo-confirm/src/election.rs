@@ -5,11 +5,11 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{Ballot, ChainState, ConfirmerSet};
+use kumo_chain::{Ballot, ChainState};
 use kumo_log::Hash;
 
 use crate::{
-    Adoption, Body, BodyStatus, Confirmer, HashedCheckpoint, Host, Position,
+    Adoption, Body, BodyStatus, Confirmer, DiskState, HashedCheckpoint, Host, Position,
     acceptor::retain_extension,
     confirmer::{BodyFetch, Role, Sender},
 };
@@ -22,8 +22,8 @@ const PHASE_TIMEOUT_COUNT: u32 = 2;
 pub(crate) struct PreVote {
     started_at: Duration,
     send_at: Duration,
-    /// When each confirmer's grant arrived, and whether it was `current`.
-    grants: BTreeMap<u8, (Duration, bool)>,
+    /// When each confirmer's grant arrived, and the state of its disk.
+    grants: BTreeMap<u8, (Duration, DiskState)>,
     highest_round: u64,
 }
 
@@ -41,7 +41,7 @@ pub(crate) struct Election {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Promise {
     nonce: u64,
-    is_current: bool,
+    disk_state: DiskState,
     accepted: Position,
     checkpoint_count: u64,
     checkpoints: Vec<HashedCheckpoint>,
@@ -68,17 +68,6 @@ impl Election {
             .flat_map(|promise| &promise.checkpoints);
         checkpoints.any(|checkpoint| checkpoint.hash() == *hash)
     }
-}
-
-/// Whether distinct confirmers, given by whether each is `current`, form an election quorum.
-pub(crate) fn is_election_quorum(
-    confirmers: &ConfirmerSet,
-    are_current: impl Iterator<Item = bool>,
-) -> bool {
-    let (count, current_count) = are_current.fold((0, 0), |(count, current_count), is_current| {
-        (count + 1, current_count + usize::from(is_current))
-    });
-    current_count >= confirmers.majority() || count == confirmers.keys.len()
 }
 
 impl Confirmer {
@@ -181,7 +170,7 @@ impl Confirmer {
             if is_granted {
                 pre_vote
                     .grants
-                    .insert(sender.index, (self.now, sender.is_current));
+                    .insert(sender.index, (self.now, sender.disk_state));
             } else {
                 pre_vote.grants.remove(&sender.index);
             }
@@ -189,6 +178,7 @@ impl Confirmer {
     }
 
     pub(crate) fn advance_pre_vote(&mut self, chain: &ChainState) {
+        let rule = self.get_quorum_rule();
         let Role::PreVoting(pre_vote) = &mut self.role else {
             return;
         };
@@ -196,9 +186,9 @@ impl Confirmer {
         pre_vote
             .grants
             .retain(|_, (granted_at, _)| self.now < *granted_at + timeout);
-        let are_current = pre_vote.grants.values().map(|(_, is_current)| *is_current);
+        let states = pre_vote.grants.values().map(|(_, state)| *state);
         // A node whose disk does not complete writes would start elections that it cannot finish.
-        if is_election_quorum(&self.confirmers, are_current) && self.acceptor.is_idle() {
+        if rule.check_quorum(states).is_ok() && self.acceptor.is_idle() {
             let highest_round = pre_vote.highest_round;
             return self.start_ballot(highest_round);
         }
@@ -227,13 +217,13 @@ impl Confirmer {
         {
             let Sender {
                 nonce,
-                is_current,
+                disk_state,
                 checkpoint_count,
                 ..
             } = sender;
             let promise = Promise {
                 nonce,
-                is_current,
+                disk_state,
                 accepted,
                 checkpoint_count,
                 checkpoints,
@@ -252,7 +242,7 @@ impl Confirmer {
             let promise = election.promises.get(&sender.index);
             if promise.is_some_and(|promise| promise.nonce == sender.nonce) {
                 validated.insert(sender.index);
-            } else if sender.is_current
+            } else if sender.disk_state == DiskState::Current
                 && self.now >= election.progressed_at + self.timing.get_min_reply_timeout()
             {
                 self.start_ballot(ballot.round);
@@ -309,10 +299,8 @@ impl Confirmer {
     fn advance_phase(&self, election: &mut Election) {
         let promises = &election.promises;
         let is_quorum = |indexes: &mut dyn Iterator<Item = &u8>| {
-            is_election_quorum(
-                &self.confirmers,
-                indexes.map(|index| promises[index].is_current),
-            )
+            let states = indexes.map(|index| promises[index].disk_state);
+            self.get_quorum_rule().check_quorum(states).is_ok()
         };
         let has_own_promise = self
             .own_index

@@ -246,6 +246,7 @@ impl Confirmer {
     }
 
     pub(crate) fn handle_certificate(&mut self, certificate: Certificate, host: &impl Host) {
+        self.detect_revert(&certificate, host);
         let Vote { index, hash, .. } = certificate.vote;
         if index >= self.checkpoint_count {
             let certificates = &mut self.follower.certificates;

@@ -6,7 +6,7 @@ use kumo_chain::{Ballot, Certificate, Checkpoint};
 use kumo_log::{Hash, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::ProbeId;
+use crate::{DiskState, ProbeId};
 
 /// A checkpoint with its hash. It serializes as the checkpoint alone, and cloning is O(1).
 #[derive(Clone, Debug, Deserialize)]
@@ -104,12 +104,28 @@ pub struct Message {
     pub checkpoint_count: u64,
     /// The nonce of the sender's process.
     pub nonce: u64,
-    /// Whether the sender is `current`, as opposed to `recovering`.
-    pub is_current: bool,
+    /// What the sender knows about its disk.
+    pub disk_state: DiskState,
     /// The sender's clock. A reply returns it as `echo`.
     pub sent_at: Duration,
     /// The content.
     pub body: Body,
+}
+
+impl Message {
+    /// The message for a confirmer of protocol version 1, which has no [`DiskState::Lost`]. It would
+    /// count such a sender towards an election, so it gets no pre-vote reply or promise from one.
+    pub fn to_version_1(&self) -> Option<Self> {
+        let disk_state = match (self.disk_state, &self.body) {
+            (DiskState::Lost, Body::PreVoteReply { .. } | Body::Promise { .. }) => return None,
+            (DiskState::Lost, _) => DiskState::Unverified,
+            (disk_state, _) => disk_state,
+        };
+        Some(Self {
+            disk_state,
+            ..self.clone()
+        })
+    }
 }
 
 /// The content of a [`Message`].

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, Confirmer, Output, confirmer::Sender, election::is_election_quorum};
+use crate::{Body, Confirmer, DiskState, Output, confirmer::Sender};
 
 /// A probe that has not completed after this time is dropped without notice.
 pub const PROBE_LIFETIME: Duration = Duration::from_secs(8);
@@ -27,8 +27,8 @@ pub(crate) struct Probes {
 struct Probe {
     expires_at: Duration,
     send_at: Duration,
-    /// Whether each confirmer that answered was `current`, by its index.
-    replies: BTreeMap<u8, bool>,
+    /// The disk state of each confirmer that answered, by its index.
+    replies: BTreeMap<u8, DiskState>,
 }
 
 impl Probes {
@@ -60,12 +60,12 @@ impl Confirmer {
     }
 
     pub(crate) fn handle_probe_reply(&mut self, sender: Sender, id: ProbeId) {
+        let rule = self.get_quorum_rule();
         let Some(probe) = self.probes.probes.get_mut(&id) else {
             return;
         };
-        probe.replies.insert(sender.index, sender.is_current);
-        if self.now < probe.expires_at
-            && is_election_quorum(&self.confirmers, probe.replies.values().copied())
+        probe.replies.insert(sender.index, sender.disk_state);
+        if self.now < probe.expires_at && rule.check_quorum(probe.replies.values().copied()).is_ok()
         {
             self.probes.probes.remove(&id);
             self.outputs.push_back(Output::ProbeCompleted(id));

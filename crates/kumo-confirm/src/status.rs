@@ -1,72 +1,25 @@
 //! What a node can tell about the state of confirmation.
 
-use std::{fmt, time::Duration};
+use std::time::Duration;
 
 use kumo_log::PublicKey;
+use serde::{Deserialize, Serialize};
 
-use crate::{
-    Confirmer,
-    confirmer::{Peer, Role},
-    election::is_election_quorum,
-};
+use crate::{Confirmer, DiskState, QuorumError, confirmer::Role};
 
 /// Why a confirmer is not part of a working majority.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WaitReason {
     /// Enough confirmers are reachable, and are choosing a leader.
     Electing,
-    /// Too few confirmers are reachable.
-    NoMajority {
-        /// The reachable confirmers, this one included.
-        reachable_count: usize,
-        /// The size of a majority.
-        required_count: usize,
-    },
-    /// A majority is reachable, but too few of them are sure that their disks lost nothing.
-    Recovering {
-        /// The reachable confirmers that are `current`.
-        current_count: usize,
-        /// The size of a majority.
-        required_count: usize,
-        /// The confirmers that are not reachable.
-        unreachable_count: usize,
-    },
-    /// The election needs this `recovering` node, which still looks for or fetches lost checkpoints.
+    /// The reachable confirmers cannot elect a leader.
+    NoQuorum(QuorumError),
+    /// The election needs this `recovering` node, which still looks for or fetches checkpoints.
     CatchingUp,
     /// Two certificates conflict.
     Halted,
-}
-
-impl fmt::Display for WaitReason {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Electing => formatter.write_str("the confirmers are electing a leader"),
-            Self::NoMajority {
-                reachable_count,
-                required_count,
-            } => write!(
-                formatter,
-                "{reachable_count} of the {required_count} required confirmers are reachable"
-            ),
-            Self::Recovering {
-                current_count,
-                required_count,
-                unreachable_count,
-            } => write!(
-                formatter,
-                "{current_count} of the {required_count} required confirmers are current; \
-                 reconnect the {unreachable_count} unreachable ones, or run `kumo confirmer \
-                 trust-disk` on recovering confirmers whose disks are intact"
-            ),
-            Self::CatchingUp => formatter.write_str(
-                "this hub may have lost checkpoints, and waits for a peer to supply them; if no \
-                 peer has any, run `kumo confirmer trust-disk`",
-            ),
-            Self::Halted => formatter.write_str(
-                "two certificates conflict: a majority of confirmers lost durable state",
-            ),
-        }
-    }
+    /// A certificate has a vote of this node that its process does not remember.
+    Reverted,
 }
 
 impl Confirmer {
@@ -78,6 +31,16 @@ impl Confirmer {
     /// Whether this node is sure that it has forgotten no vote. Otherwise it is `recovering`.
     pub fn is_current(&self) -> bool {
         self.acceptor.is_current()
+    }
+
+    /// What this node knows about its disk.
+    pub fn disk_state(&self) -> DiskState {
+        self.acceptor.disk_state()
+    }
+
+    /// Whether the outstanding [`Output::Persist`](crate::Output::Persist) makes this node `current`.
+    pub fn is_ending_recovery(&self) -> bool {
+        self.acceptor.is_ending_recovery()
     }
 
     /// Whether this node is the leader.
@@ -118,49 +81,36 @@ impl Confirmer {
 
     /// Why this confirmer confirms nothing, or `None` if it has a quorum or is no confirmer.
     pub fn get_wait_reason(&self, now: Duration) -> Option<WaitReason> {
-        if self.is_halted {
-            return Some(WaitReason::Halted);
+        if self.halt_reason.is_some() {
+            return self.halt_reason;
         }
         if !self.is_confirmer() || self.has_quorum(now) {
             return None;
         }
-        let are_current = || {
-            self.get_reachable_peers(now)
-                .map(|(_, is_current)| is_current)
-        };
-        let (reachable_count, required_count) = (are_current().count(), self.confirmers.majority());
-        let current_count = are_current().filter(|is_current| *is_current).count();
-        Some(if is_election_quorum(&self.confirmers, are_current()) {
-            match self.is_catching_up && current_count < required_count {
-                true => WaitReason::CatchingUp,
-                false => WaitReason::Electing,
+        let states = self.list_disk_states(now).into_iter().flatten();
+        let current_count = states
+            .clone()
+            .filter(|state| *state == DiskState::Current)
+            .count();
+        Some(match self.get_quorum_rule().check_quorum(states) {
+            Err(error) => WaitReason::NoQuorum(error),
+            Ok(()) if self.is_catching_up && current_count < self.confirmers.majority() => {
+                WaitReason::CatchingUp
             }
-        } else if reachable_count < required_count {
-            WaitReason::NoMajority {
-                reachable_count,
-                required_count,
-            }
-        } else {
-            WaitReason::Recovering {
-                current_count,
-                required_count,
-                unreachable_count: self.confirmers.keys.len() - reachable_count,
-            }
+            Ok(()) => WaitReason::Electing,
         })
     }
 
-    /// The index of each reachable confirmer, and whether it is `current`.
-    fn get_reachable_peers(&self, now: Duration) -> impl Iterator<Item = (u8, bool)> {
+    /// The disk state of each confirmer by its index, or `None` if it has not been heard recently.
+    pub fn list_disk_states(&self, now: Duration) -> Vec<Option<DiskState>> {
         let timeout = self.timing.get_election_timeout();
-        self.get_all_indexes().filter_map(move |index| {
+        let get_state = |index| {
             if Some(index) == self.own_index {
-                return Some((index, self.is_current()));
+                return Some(self.disk_state());
             }
-            let Peer {
-                heard_at,
-                is_current,
-            } = *self.peers.get(&index)?;
-            (now < heard_at + timeout).then_some((index, is_current))
-        })
+            let peer = self.peers.get(&index)?;
+            (now < peer.heard_at + timeout).then_some(peer.disk_state)
+        };
+        self.get_all_indexes().map(get_state).collect()
     }
 }

@@ -115,14 +115,24 @@ impl Node {
                 actual,
             });
         }
-        let mut record_count = 0;
+        let (mut record_count, mut is_chain_imported) = (0, false);
         loop {
             let record = read_record(&mut input, record_count).await?;
             if record.is_empty() {
+                if is_chain_imported {
+                    self.send_request(Request::FinishImport).await?;
+                }
                 return Ok(record_count);
             }
-            self.send_request(Request::ImportRecord(record.into()))
+            let reply = self
+                .send_request(Request::ImportRecord(record.into()))
                 .await?;
+            is_chain_imported |= matches!(
+                reply,
+                Reply::Imported {
+                    has_checkpoints: true
+                }
+            );
             record_count += 1;
         }
     }

@@ -6,11 +6,8 @@ use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use tempfile::NamedTempFile;
-
-use kumo_store::{DiskFileSystem, Storage, StorageConfig};
 
 use crate::marker;
 use crate::{DEFAULT_API_ADDRESS, Identity, Settings, SetupError, generate_random_bytes};
@@ -84,29 +81,7 @@ impl DataDirectory {
         // The identity comes last, so that an interrupted call can be repeated.
         write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
         sync_directory(&self.path.join(".."))?;
-        self.store_founder_genesis(identity)
-    }
-
-    /// Lets a founder that first starts after a reboot tell its new database from a wiped one.
-    fn store_founder_genesis(&self, identity: &Identity) -> Result<(), SetupError> {
-        let Some(genesis) = identity
-            .genesis
-            .clone()
-            .filter(|genesis| genesis.members.len() == 1)
-        else {
-            return Ok(());
-        };
-        let path = self.data_path();
-        let file_system = DiskFileSystem::open(&path).map_err(SetupError::for_file(&path))?;
-        let result = Storage::open(Arc::new(file_system), StorageConfig::default()).and_then(
-            |mut storage| {
-                storage.install_genesis(genesis)?;
-                storage.sync_now()
-            },
-        );
-        result
-            .map_err(std::io::Error::other)
-            .map_err(SetupError::for_file(&path))
+        marker::record_unused_key(&self.data_path())
     }
 
     /// Reads `identity.json`.
@@ -137,6 +112,8 @@ impl DataDirectory {
     pub fn read_settings(&self) -> Result<Settings, SetupError> {
         let mut settings = self.parse_settings()?;
         settings.peers_file = settings.peers_file.map(|file| self.path.join(file));
+        let marker_directory = settings.durable_marker_directory;
+        settings.durable_marker_directory = marker_directory.map(|path| self.path.join(path));
         Ok(settings)
     }
 
@@ -242,7 +219,7 @@ pub(crate) fn sync_directory(path: &Path) -> Result<(), SetupError> {
 }
 
 /// Replaces the file at `path` atomically and durably. Its mode is 0600.
-fn write_private_file(path: &Path, text: &str) -> Result<(), SetupError> {
+pub(crate) fn write_private_file(path: &Path, text: &str) -> Result<(), SetupError> {
     let directory = path.parent().unwrap_or(Path::new("."));
     let write = || {
         let mut file = NamedTempFile::new_in(directory)?;

@@ -1,5 +1,7 @@
 //! A node's secret key and the database that it belongs to.
 
+use std::num::NonZeroU8;
+
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_log::{DatabaseId, Keypair, PublicKey, codec};
 use kumo_view::Application;
@@ -55,6 +57,16 @@ impl Identity {
             vec![member],
         )?;
         Ok(Self::from_genesis(keypair, genesis))
+    }
+
+    /// States how many hubs the new database of [`Self::generate_founder`] will have, which changes its
+    /// id. A confirmer set well below `count` needs an operator after a majority of it has rebooted.
+    pub fn with_planned_hubs(self, count: NonZeroU8) -> Self {
+        let Some(mut genesis) = self.genesis.clone() else {
+            return self;
+        };
+        genesis.set_planned_confirmer_count(count.get());
+        Self::from_genesis(self.keypair, genesis)
     }
 
     /// The identity of a node that knows its database's `genesis`. `keypair` must be newly

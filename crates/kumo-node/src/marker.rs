@@ -1,22 +1,30 @@
-//! Where the boot marker lives.
+//! Where the boot marker lives, and whether it describes the last process of its key.
 //!
 //! The marker is named after the key and not the data directory, so a backup that is restored to
 //! another path is still recognized as old.
 
-use std::os::unix::fs::MetadataExt;
+use std::fs::{File, TryLockError};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
-use kumo_store::{BootMarker, FileBootMarker};
+use kumo_store::{BootMarker, FileBootMarker, MemoryBootMarker};
 
-use crate::directory::create_private_directory;
+use crate::directory::{create_private_directory, sync_directory, write_private_file};
 use crate::{Identity, SetupError};
+
+/// An empty file in `data/` that exists from the creation of a key to its first use.
+const UNUSED_KEY_FILE: &str = "unused-key";
+/// The inode number and change time of that file, which no copy of it has.
+const UNUSED_KEY_INODE_FILE: &str = "unused-key.inode";
 
 /// `XDG_RUNTIME_DIR`, or else a directory of this user in shared memory or the temporary directory.
 pub(crate) fn get_default_runtime_directory() -> PathBuf {
-    if let Some(path) = env::var_os("XDG_RUNTIME_DIR").filter(|path| !path.is_empty()) {
-        return path.into();
-    }
+    let path = env::var_os("XDG_RUNTIME_DIR").filter(|path| !path.is_empty());
+    path.map_or_else(get_user_directory, PathBuf::from)
+}
+
+fn get_user_directory() -> PathBuf {
     let shared_memory = Path::new("/dev/shm");
     let parent = if shared_memory.is_dir() {
         shared_memory.to_owned()
@@ -66,4 +74,120 @@ pub(crate) fn create_marker(
     FileBootMarker::new(&path)
         .write_marker(&[])
         .map_err(SetupError::for_file(&path))
+}
+
+/// Records in `data_path` that its key is unused. Unlike the marker, the record survives a reboot and a
+/// change of the runtime directory. It does not survive a wipe, or a restore from a copy.
+pub(crate) fn record_unused_key(data_path: &Path) -> Result<(), SetupError> {
+    create_private_directory(data_path)?;
+    let path = data_path.join(UNUSED_KEY_FILE);
+    write_private_file(&path, "")?;
+    let inode = describe_inode(&path).map_err(SetupError::for_file(&path))?;
+    write_private_file(&data_path.join(UNUSED_KEY_INODE_FILE), &inode)?;
+    sync_directory(&data_path.join(".."))
+}
+
+/// Durably deletes that record. Call it before the process sends anything.
+pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
+    for name in [UNUSED_KEY_FILE, UNUSED_KEY_INODE_FILE] {
+        let path = data_path.join(name);
+        if path.exists() {
+            fs::remove_file(&path).map_err(SetupError::for_file(&path))?;
+            sync_directory(data_path)?;
+        }
+    }
+    Ok(())
+}
+
+fn is_key_unused(data_path: &Path) -> bool {
+    let actual = describe_inode(&data_path.join(UNUSED_KEY_FILE));
+    let expected = fs::read_to_string(data_path.join(UNUSED_KEY_INODE_FILE));
+    matches!((actual, expected), (Ok(actual), Ok(expected)) if actual == expected)
+}
+
+fn describe_inode(path: &Path) -> io::Result<String> {
+    let metadata = fs::metadata(path)?;
+    Ok(format!(
+        "{} {}.{:09}\n",
+        metadata.ino(),
+        metadata.ctime(),
+        metadata.ctime_nsec()
+    ))
+}
+
+/// Opens the boot marker at `path` with its lock, and discards content that a later process may have
+/// outdated. If a copy of this node holds the lock, the marker describes that copy's disk, so this one
+/// starts without a marker, as after a reboot.
+pub(crate) fn open_marker(
+    path: &Path,
+    data_path: &Path,
+    identity: &Identity,
+    durable_directory: Option<&Path>,
+) -> Result<(Box<dyn BootMarker>, Option<File>), SetupError> {
+    let file = File::options()
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
+        .map_err(SetupError::for_file(path))?;
+    match file.try_lock() {
+        Ok(()) => {}
+        Err(TryLockError::WouldBlock) => {
+            tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
+            return Ok((Box::new(MemoryBootMarker::new()), None));
+        }
+        Err(TryLockError::Error(cause)) => return Err(SetupError::for_file(path)(cause)),
+    }
+    let mut marker = FileBootMarker::new(path);
+    let is_used = marker
+        .read_marker()
+        .is_some_and(|content| !content.is_empty());
+    let path = fs::canonicalize(path).map_err(SetupError::for_file(path))?;
+    let link = get_marker_path(&get_user_directory(), identity).with_added_extension("latest");
+    let is_superseded = fs::read_link(&link).is_ok_and(|latest| latest != path);
+    if !is_used && !is_superseded && is_key_unused(data_path) {
+        marker
+            .write_marker(&[])
+            .map_err(SetupError::for_file(&path))?;
+    } else if !is_used || is_superseded {
+        file.set_len(0).map_err(SetupError::for_file(&path))?;
+        if let Err(error) = supersede_other_markers(&path, &link, identity) {
+            tracing::warn!("cannot record which runtime directory has the boot marker: {error}");
+        }
+    }
+    if let Some(directory) = durable_directory {
+        marker = marker.with_durable_copy(get_durable_path(directory, data_path, identity)?);
+    }
+    Ok((Box::new(marker), Some(file)))
+}
+
+/// Points `link` at the marker at `path`. The key may have an older one in another runtime directory.
+fn supersede_other_markers(
+    path: &Path,
+    link: &Path,
+    identity: &Identity,
+) -> Result<(), SetupError> {
+    prepare_marker_path(&get_user_directory(), identity)?;
+    if link.is_symlink() {
+        fs::remove_file(link).map_err(SetupError::for_file(link))?;
+    }
+    symlink(path, link).map_err(SetupError::for_file(link))
+}
+
+/// A marker on the data's file system would be restored together with the data.
+fn get_durable_path(
+    directory: &Path,
+    data_path: &Path,
+    identity: &Identity,
+) -> Result<PathBuf, SetupError> {
+    let read_device = |path: &Path| {
+        let metadata = fs::metadata(path).map_err(SetupError::for_file(path));
+        metadata.map(|metadata| metadata.dev())
+    };
+    if read_device(directory)? == read_device(data_path)? {
+        let message = "durable_marker_directory is on the file system of the data directory; mount another medium there";
+        return Err(SetupError::for_file(directory)(io::Error::other(message)));
+    }
+    Ok(directory.join(format!("{}.marker", identity.public_key())))
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use kumo_transport::{Address, MAX_SITE_BYTES, ParsePeerError, PeerHint, parse_address};
@@ -26,6 +27,8 @@ const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overri
 # peers_file = "peers.txt"        # More of them, one per line. Relative to this directory.
 # discovery = true                # Find nodes on the LAN with mDNS.
 # configured_peers_only = false   # Dial no learned address, for a node behind a proxy.
+# planned_hubs = 15               # Replaces the count of `kumo init --planned-hubs`. Set it on every hub.
+# durable_marker_directory = "/mnt/marker"  # On another medium. A reboot then keeps this hub `current`.
 "#;
 
 /// A node's network settings. `None` selects the default.
@@ -51,6 +54,14 @@ pub struct Settings {
     pub discovery: Option<bool>,
     /// Whether to dial only `peers` and `peers_file`, and no learned address; `false` by default.
     pub configured_peers_only: Option<bool>,
+    /// Replaces the planned hub count of the genesis record. Every hub needs the same value.
+    pub planned_hubs: Option<NonZeroU8>,
+    /// A directory on another medium, which is never backed up, for a durable copy of the boot marker.
+    ///
+    /// A rebooted hub then stays `current`, so confirmation resumes with any majority. It is off by
+    /// default, because it needs that medium and adds a sync of it to every vote. Turn it on where hubs
+    /// often lose power together. See `journal/readiness.md`.
+    pub durable_marker_directory: Option<PathBuf>,
 }
 
 impl Settings {
@@ -67,6 +78,10 @@ impl Settings {
             configured_peers_only: self
                 .configured_peers_only
                 .or(fallback.configured_peers_only),
+            planned_hubs: self.planned_hubs.or(fallback.planned_hubs),
+            durable_marker_directory: self
+                .durable_marker_directory
+                .or(fallback.durable_marker_directory),
         }
     }
 

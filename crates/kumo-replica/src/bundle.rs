@@ -84,8 +84,15 @@ impl Replica {
     }
 
     /// Verifies and stores one record as it would a peer's message.
-    pub(crate) fn import_record(&mut self, record: &[u8]) -> Result<(), RequestError> {
-        match Message::decode(record).map_err(to_invalid_record)? {
+    pub(crate) fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
+        let message = Message::decode(record).map_err(to_invalid_record)?;
+        let has_checkpoints = matches!(message, Message::Checkpoints(_));
+        self.import_message(message)?;
+        Ok(Reply::Imported { has_checkpoints })
+    }
+
+    fn import_message(&mut self, message: Message) -> Result<(), RequestError> {
+        match message {
             Message::Genesis(genesis) => {
                 let (actual, expected) = (genesis.compute_id(), self.config.database);
                 if actual != expected {
@@ -97,7 +104,7 @@ impl Replica {
             }
             Message::Checkpoints(items) => {
                 check_message_limits(&items).map_err(to_invalid_record)?;
-                self.readiness.record_import();
+                self.readiness.begin_import();
                 self.receive_checkpoints(None, items)
                     .map_err(|error| match error {
                         IntakeError::Store(error) => convert_store_error(error),

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint, LogUpdate};
-use kumo_confirm::{Body, Config, Confirmer, HashedCheckpoint, Output, Startup, VoteRecord};
+use kumo_confirm::{
+    Body, Config, Confirmer, DiskState, HashedCheckpoint, Output, Startup, VoteRecord,
+};
 use kumo_log::{Hash, Payload, PublicKey, codec, pack};
 use kumo_sync::{
     replication::{Envelope, Message},
@@ -44,9 +46,18 @@ pub(crate) struct Confirmation {
     /// Whether storage refused the last attempt to save the vote.
     is_vote_refused: bool,
     needs_fresh_entry: bool,
+    /// Whether the process started with a disk that is known to have lost data.
+    has_lost_data: bool,
 }
 
 impl Confirmation {
+    pub fn new(has_lost_data: bool) -> Self {
+        Self {
+            has_lost_data,
+            ..Self::default()
+        }
+    }
+
     pub fn machine(&self) -> Option<&Confirmer> {
         self.machine.as_deref()
     }
@@ -111,6 +122,7 @@ impl Replica {
                 self.write_control_entry(&[], Payload::Empty).is_err();
         }
         self.save_vote();
+        self.update_loss_record();
         if self.confirmation.needs_fresh_entry || self.confirmation.unsaved_vote.is_some() {
             self.wake_at(now + STORAGE_RETRY_DELAY);
         }
@@ -231,6 +243,9 @@ impl Replica {
                 .map(|body| body.0.clone())
                 .collect(),
             marker: self.marker.votes(),
+            has_lost_data: self.confirmation.has_lost_data,
+            planned_confirmer_count: (self.config.planned_confirmer_count)
+                .unwrap_or_else(|| chain.genesis().get_planned_confirmer_count()),
         };
         let mut machine = Confirmer::new(self.time.monotonic, Config::default(), startup, chain);
         if self
@@ -257,7 +272,7 @@ impl Replica {
                 {
                     self.counters.acknowledgment_count += recipients.len() as u64;
                 }
-                self.send_to_confirmers(&recipients, codec::encode(&message).into());
+                self.send_to_confirmers(&recipients, &message);
             }
             Output::Persist(record) => self.confirmation.unsaved_vote = Some(record),
             Output::AppendFreshEntry => self.confirmation.needs_fresh_entry = true,
@@ -297,8 +312,38 @@ impl Replica {
         }
     }
 
+    /// Keeps the record of a data loss until the sync of the vote that ends the recovery.
+    fn update_loss_record(&mut self) {
+        let Some(machine) = self.confirmation.machine() else {
+            return;
+        };
+        let is_recovery_saved =
+            machine.is_ending_recovery() && self.confirmation.unsaved_vote.is_none();
+        let is_lost = machine.disk_state() == DiskState::Lost && !is_recovery_saved;
+        if let Err(error) = RecordKind::DataLoss.set_present(&mut self.storage, is_lost) {
+            tracing::debug!("cannot update the record of a data loss: {error}");
+        }
+    }
+
+    /// Sends `message` to each recipient in a form that it can read. Without a link, its version is unknown.
+    fn send_to_confirmers(&mut self, recipients: &[PublicKey], message: &kumo_confirm::Message) {
+        let (upgraded, others): (Vec<_>, Vec<_>) = recipients.iter().partition(|key| {
+            let peer = self
+                .peers
+                .find_link(key)
+                .and_then(|link| self.peers.get(link));
+            peer.is_some_and(|peer| peer.protocol_version >= 2)
+        });
+        self.send_envelopes(&upgraded, codec::encode(message).into());
+        if !others.is_empty()
+            && let Some(message) = message.to_version_1()
+        {
+            self.send_envelopes(&others, codec::encode(&message).into());
+        }
+    }
+
     /// Sends `body` to each recipient directly or, if there is no link, through two other confirmers.
-    fn send_to_confirmers(&mut self, recipients: &[PublicKey], body: Bytes) {
+    fn send_envelopes(&mut self, recipients: &[PublicKey], body: Bytes) {
         let direct = Message::Confirmer(Envelope::Direct(body.clone()));
         let (lane, bytes) = (direct.lane(), direct.encode());
         for recipient in recipients {

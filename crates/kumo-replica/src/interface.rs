@@ -20,6 +20,8 @@ pub struct ReplicaConfig {
     pub database: DatabaseId,
     /// The database's first record, if the node was created with it. Otherwise a peer supplies it.
     pub genesis: Option<Genesis>,
+    /// Replaces [`Genesis::get_planned_confirmer_count`].
+    pub planned_confirmer_count: Option<u8>,
     /// Randomness that is new for each process. Log and ballot nonces derive from it.
     pub seed: [u8; 32],
 }
@@ -188,8 +190,10 @@ pub enum Request {
         /// The index of the first checkpoint to export. The default is the first one stored.
         first_checkpoint: Option<u64>,
     },
-    /// Verifies and stores one record of a bundle. Answered once durable.
+    /// Verifies and stores one record of a bundle. Answered with [`Reply::Imported`] once durable.
     ImportRecord(Bytes),
+    /// Reports that every record of a bundle with checkpoints was imported.
+    FinishImport,
 }
 
 /// Identifies a write across retries.
@@ -221,6 +225,11 @@ pub enum Reply {
         records: Vec<Bytes>,
         /// Continues the export, unless it is complete.
         next: Option<ExportCursor>,
+    },
+    /// A record of a bundle is stored.
+    Imported {
+        /// Whether it had checkpoints, so that [`Request::FinishImport`] must follow the last record.
+        has_checkpoints: bool,
     },
     /// The request was carried out.
     Done,
@@ -288,6 +297,11 @@ pub enum RequestError {
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),
+    /// The disk cannot be trusted, because it has only part of a bundle.
+    #[error(
+        "a bundle is only partly imported; import the whole bundle, or restart this node to do without the rest"
+    )]
+    ImportUnfinished,
     /// Too many requests are in progress.
     #[error("too many requests are in progress; retry")]
     Overloaded,

@@ -32,11 +32,13 @@ mod membership;
 mod message_jobs;
 mod missing_logs;
 mod pack_jobs;
+mod quorum_report;
 mod quotas;
 mod readiness;
 mod records;
 mod replica;
 mod snapshots;
+mod startup;
 mod status;
 #[cfg(test)]
 mod test_support;

@@ -14,6 +14,8 @@ pub(crate) struct MarkerState {
     votes: Option<Marker>,
     /// The greatest confirmed length since boot.
     confirmed_length: u64,
+    /// Why the last write failed, if it did.
+    write_error: Option<String>,
 }
 
 impl MarkerState {
@@ -28,6 +30,7 @@ impl MarkerState {
             marker,
             votes,
             confirmed_length,
+            write_error: None,
         }
     }
 
@@ -39,9 +42,23 @@ impl MarkerState {
         self.confirmed_length
     }
 
+    /// Whether the key has neither voted nor held a checkpoint.
+    pub fn is_unused_key(&self) -> bool {
+        self.votes == Some(Marker::default()) && self.confirmed_length == 0
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        let cause = self.write_error.as_ref()?;
+        Some(format!(
+            "cannot write the boot marker, without which a hub does not vote: {cause}"
+        ))
+    }
+
     pub fn write_votes(&mut self, votes: Option<Marker>) -> io::Result<()> {
-        self.marker
-            .write_marker(&codec::encode(&(votes, self.confirmed_length)))?;
+        let content = codec::encode(&(votes, self.confirmed_length));
+        let result = self.marker.write_marker(&content);
+        self.write_error = result.as_ref().err().map(io::Error::to_string);
+        result?;
         self.votes = votes;
         Ok(())
     }

@@ -1,205 +1,307 @@
-//! When a node that has just started may serve reads, accept writes, and help to elect a leader.
+//! When a node that has just started may accept writes, serve reads, and support a candidate.
+//!
+//! Whether a confirmer's vote counts is not decided here, but by `kumo_confirm::DiskState`. The timeouts
+//! of this module only delay an election that is already safe within the fault model.
 
 use std::time::Duration;
 
 use kumo_confirm::ChainSize;
-use kumo_store::{Storage, StoreError};
-use kumo_sync::replication::Access;
-use kumo_view::ViewKind;
 
-use crate::{Replica, ReplicaConfig, marker::MarkerState, records::RecordKind};
-
-/// How long a node looks for a peer that is ahead before it settles for its own data.
+/// How long a node looks for a peer that is ahead before it uses its own data.
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a `recovering` confirmer that has reached no other member.
 const ISOLATED_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the chain may stay unchanged before a non-member's report of a longer one is ignored.
 const UNKNOWN_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// What a node may do for its clients. A process only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// It has no view, and refuses reads and writes.
+    CatchingUp(Target),
+    /// It accepts writes, but has served a longer confirmed prefix than its view has.
+    Writable,
+    /// It accepts writes and serves reads.
+    Ready,
+}
+
+/// The checkpoint count at which a node has its first view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Target {
+    /// No linked member is ready.
+    Unknown,
+    /// What the ready members had when this node met them.
+    Reported(u64),
+    /// What a new key, a whole bundle or the operator established.
+    Fixed(u64),
+}
+
+/// What a process finds on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The key was created with the genesis record, and has never been used.
+    NewKey,
+    /// The node has yet to catch up with this disk.
+    NoView,
+    /// An earlier process has caught up with this disk.
+    View,
+}
+
+/// The state of the confirmed view and of the linked peers.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Observation {
+    pub view_size: ChainSize,
+    /// Whether the view has this node as a present or former member.
+    pub is_member: bool,
+    pub is_confirmer: bool,
+    /// The greatest checkpoint count here or on a linked peer.
+    pub known_checkpoint_count: u64,
+    /// The greatest checkpoint count of a linked member that is ready, or else of this node if it leads.
+    pub ready_peer_checkpoint_count: Option<u64>,
+}
+
+/// The greatest checkpoint counts that the linked peers report.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct PeerReports {
+    /// `None` if there are other members and none has reported.
+    pub member_checkpoint_count: Option<u64>,
+    /// A peer that was enrolled in a lost checkpoint is a member only once it has supplied that.
+    pub non_member_checkpoint_count: u64,
+}
+
+/// A change that the replica must act on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Transition {
+    BecameWritable,
+    BecameReady,
+}
+
 #[derive(Debug)]
 pub(crate) struct Readiness {
-    started_at: Duration,
-    /// When the certified chain last grew.
-    pub chain_changed_at: Duration,
-    /// Whether the node has ever caught up with this data directory. If so, it accepts writes.
-    has_view: bool,
-    is_readable: bool,
-    /// Whether the node was created with the genesis record, and has not run since.
-    is_founder: bool,
-    /// Whether the node started with no data, although its key may have been in use.
-    is_wiped: bool,
-    /// Whether checkpoints came from a bundle, which stands in for a peer.
-    has_imported: bool,
+    state: State,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
-    /// The checkpoint count of the first peer that was not catching up itself.
-    target_count: Option<u64>,
+    /// Whether the last bundle with checkpoints has yet to end, or was truncated or refused.
+    is_import_unfinished: bool,
+    started_at: Duration,
+    chain_changed_at: Duration,
 }
 
 impl Readiness {
-    pub fn new(
-        now: Duration,
-        config: &ReplicaConfig,
-        storage: &mut Storage,
-        marker: &MarkerState,
-    ) -> Self {
-        let is_unused_key =
-            marker.votes() == Some(Default::default()) && marker.confirmed_length() == 0;
-        let stored_length = storage.chain().map_or(0, |chain| chain.confirmed_length());
-        let wiped_key = RecordKind::Wiped.build_key(&[]);
-        let is_empty = storage.chain().is_none() && !is_unused_key;
-        if is_empty && let Err(error) = storage.put_record(&wiped_key, Vec::new()) {
-            tracing::warn!("cannot record that the node was wiped: {error}");
-        }
+    pub fn new(now: Duration, origin: Origin, previous_confirmed_length: u64) -> Self {
         Self {
+            state: match origin {
+                Origin::NewKey => State::CatchingUp(Target::Fixed(0)),
+                Origin::NoView => State::CatchingUp(Target::Unknown),
+                Origin::View => State::Writable,
+            },
+            previous_confirmed_length,
+            is_import_unfinished: false,
             started_at: now,
             chain_changed_at: now,
-            has_view: storage.chain().is_some()
-                && storage
-                    .get_record(&RecordKind::HasView.build_key(&[]))
-                    .is_some(),
-            is_readable: false,
-            is_founder: config.genesis.is_some() && is_unused_key,
-            previous_confirmed_length: marker.confirmed_length().max(stored_length),
-            is_wiped: is_empty || storage.get_record(&wiped_key).is_some(),
-            has_imported: false,
-            target_count: None,
         }
     }
 
     pub fn has_view(&self) -> bool {
-        self.has_view
-    }
-
-    pub fn record_import(&mut self) {
-        self.has_imported = true;
+        !matches!(self.state, State::CatchingUp(_))
     }
 
     pub fn is_readable(&self) -> bool {
-        self.is_readable
-    }
-}
-
-impl Replica {
-    /// Makes a new confirmer's genesis record durable, or a power loss would look like a wipe.
-    pub(crate) fn sync_founder_genesis(&mut self) -> Result<(), StoreError> {
-        if self.readiness.is_founder && self.is_confirmer_key(&self.key) {
-            self.storage.sync_now()?;
-        }
-        Ok(())
+        self.state == State::Ready
     }
 
-    pub(crate) fn advance_readiness(&mut self) {
-        if self.readiness.is_readable {
-            return;
+    pub fn is_import_unfinished(&self) -> bool {
+        self.is_import_unfinished
+    }
+
+    /// When [`Self::poll_transition`] is due without a new observation.
+    pub fn search_deadline(&self) -> Duration {
+        self.started_at + PEER_SEARCH_TIMEOUT
+    }
+
+    pub fn record_chain_change(&mut self, now: Duration) {
+        self.chain_changed_at = now;
+    }
+
+    /// Reports a record of checkpoints from a bundle.
+    pub fn begin_import(&mut self) {
+        self.is_import_unfinished = true;
+    }
+
+    /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
+    pub fn finish_import(&mut self, checkpoint_count: u64) {
+        self.is_import_unfinished = false;
+        self.fix_target(checkpoint_count);
+    }
+
+    /// Continues from the stored chain of `size`, on the operator's word.
+    pub fn accept_stored_chain(&mut self, size: ChainSize) {
+        assert!(
+            !self.is_import_unfinished,
+            "the chain of {size:?} is part of a bundle"
+        );
+        self.previous_confirmed_length = size.confirmed_length;
+        self.fix_target(size.checkpoint_count);
+    }
+
+    fn fix_target(&mut self, checkpoint_count: u64) {
+        if let State::CatchingUp(target) = &mut self.state {
+            *target = Target::Fixed(checkpoint_count);
         }
-        let Some(view) = self.view.read(ViewKind::Confirmed) else {
-            return;
+    }
+
+    /// Takes the next transition that `observation` allows.
+    pub fn poll_transition(
+        &mut self,
+        now: Duration,
+        observation: &Observation,
+    ) -> Option<Transition> {
+        let size = observation.view_size;
+        let (state, transition) = match &mut self.state {
+            State::CatchingUp(target) => {
+                let target_count = target.update_count(observation.ready_peer_checkpoint_count)?;
+                (observation.is_member && size.checkpoint_count >= target_count)
+                    .then_some((State::Writable, Transition::BecameWritable))?
+            }
+            State::Writable => {
+                // A device must work offline, so it serves its old view if no peer has a newer one.
+                let is_isolated_device = !observation.is_confirmer
+                    && now >= self.search_deadline()
+                    && size.checkpoint_count >= observation.known_checkpoint_count;
+                (size.confirmed_length >= self.previous_confirmed_length || is_isolated_device)
+                    .then_some((State::Ready, Transition::BecameReady))?
+            }
+            State::Ready => return None,
         };
-        let checkpoint_count = self.get_checkpoint_count();
-        let is_search_over = self.is_due(self.readiness.started_at + PEER_SEARCH_TIMEOUT);
-        let is_alone = is_search_over
-            && self
-                .peers
-                .iter()
-                .all(|(_, peer)| peer.checkpoint_count() <= checkpoint_count)
-            && view.chain().checkpoint_count() == checkpoint_count;
-        let is_regained = view.confirmed_length() >= self.readiness.previous_confirmed_length;
-        if !self.readiness.has_view {
-            let is_member = view.chain().membership().get_member(&self.key).is_some();
-            if !is_member
-                || !self.has_caught_up(view.chain().checkpoint_count(), is_alone, is_regained)
-            {
-                return;
-            }
-            if let Err(error) = self
-                .storage
-                .put_record(&RecordKind::HasView.build_key(&[]), Vec::new())
-            {
-                tracing::warn!("cannot record that the node has a view: {error}");
-            }
-            self.readiness.has_view = true;
-            self.report_members();
-        }
-        // A device must work offline, so it serves its old view if no peer can supply a newer one.
-        if is_regained || (is_alone && !self.is_confirmer_key(&self.key)) {
-            self.readiness.is_readable = true;
-            self.wait_for_sync(crate::durability::Waiter::Readable);
-        }
+        self.state = state;
+        Some(transition)
     }
 
     /// Whether a chain of `size` covers all that the boot marker and the peers show to be certified.
     /// A reboot clears the marker, so the answer is no until the peers have had time to connect.
-    pub(crate) fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
-        let (now, readiness) = (self.now(), &self.readiness);
-        let peers = || self.peers.iter().map(|(_, peer)| peer);
-        let has_reached_member =
-            peers().any(|peer| peer.access == Access::Member && peer.status.is_some());
-        let search_timeout = match has_reached_member || self.is_only_member() {
-            true => PEER_SEARCH_TIMEOUT,
-            false => ISOLATED_SEARCH_TIMEOUT,
+    pub fn covers_known_checkpoints(
+        &self,
+        now: Duration,
+        size: ChainSize,
+        reports: PeerReports,
+    ) -> bool {
+        let search_timeout = match reports.member_checkpoint_count {
+            Some(_) => PEER_SEARCH_TIMEOUT,
+            None => ISOLATED_SEARCH_TIMEOUT,
         };
-        // A peer that was enrolled in a lost checkpoint is a member only once it has supplied that.
-        let counts_non_members = now < readiness.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
-        let is_peer_ahead = peers()
-            .filter(|peer| peer.access == Access::Member || counts_non_members)
-            .any(|peer| peer.checkpoint_count() > size.checkpoint_count);
-        readiness.has_view
-            && now >= readiness.started_at + search_timeout
-            && size.confirmed_length >= readiness.previous_confirmed_length
-            && !is_peer_ahead
+        let ignores_non_members = now >= self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
+        !self.is_import_unfinished
+            && now >= self.started_at + search_timeout
+            && size.confirmed_length >= self.previous_confirmed_length
+            && Some(size.checkpoint_count) >= reports.member_checkpoint_count
+            && (size.checkpoint_count >= reports.non_member_checkpoint_count || ignores_non_members)
     }
+}
 
-    /// Lets a confirmer that is catching up continue from the data that it has, on the operator's word.
-    pub(crate) fn accept_own_data(&mut self) {
-        let is_waiting = !self.readiness.is_readable && self.is_confirmer_key(&self.key);
-        let Some(chain) = self.storage.chain().filter(|_| is_waiting) else {
-            return;
+impl Target {
+    /// Applies the count of the ready members, and returns the target's count.
+    fn update_count(&mut self, reported_count: Option<u64>) -> Option<u64> {
+        let count = match *self {
+            Self::Fixed(count) => return Some(count),
+            Self::Reported(known) => reported_count.map(|count| count.min(known)),
+            Self::Unknown => reported_count,
         };
-        if let Err(error) = self.marker.reset_confirmed_length(chain.confirmed_length()) {
-            tracing::warn!("cannot write the boot marker: {error}");
+        *self = count.map_or(Self::Unknown, Self::Reported);
+        count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{Transition::*, *};
+
+    const DAY: Duration = Duration::from_secs(86_400);
+    const NO_REPORTS: PeerReports = PeerReports {
+        member_checkpoint_count: None,
+        non_member_checkpoint_count: 0,
+    };
+
+    fn build_size(checkpoint_count: u64) -> ChainSize {
+        ChainSize {
+            checkpoint_count,
+            confirmed_length: 10 * checkpoint_count,
         }
-        self.readiness.previous_confirmed_length = chain.confirmed_length();
-        self.readiness.is_founder = true;
     }
 
-    fn is_only_member(&self) -> bool {
-        self.storage
-            .chain()
-            .is_some_and(|chain| chain.membership().member_count() == 1)
+    fn observe_hub(checkpoint_count: u64, peer_count: Option<u64>) -> Observation {
+        Observation {
+            view_size: build_size(checkpoint_count),
+            is_member: true,
+            is_confirmer: true,
+            known_checkpoint_count: checkpoint_count.max(peer_count.unwrap_or(0)),
+            ready_peer_checkpoint_count: peer_count,
+        }
     }
 
-    fn is_only_confirmer(&self) -> bool {
-        self.storage
-            .chain()
-            .is_some_and(|chain| chain.confirmers().keys == [self.key])
+    fn collect_transitions(readiness: &mut Readiness, observation: Observation) -> Vec<Transition> {
+        std::iter::from_fn(|| readiness.poll_transition(DAY, &observation)).collect()
     }
 
-    /// Whether a node that began with no data has what its peers had when it met them.
-    fn has_caught_up(&mut self, view_count: u64, is_alone: bool, is_regained: bool) -> bool {
-        let members = self
-            .peers
-            .iter()
-            .filter(|(_, peer)| peer.access == Access::Member);
-        let statuses = members.filter_map(|(_, peer)| peer.status);
-        let peer_count = statuses
-            .filter(|s| !s.is_catching_up)
-            .map(|s| s.checkpoint_count)
-            .max();
-        let target = &mut self.readiness.target_count;
-        *target = peer_count.map(|count| count.min(target.unwrap_or(u64::MAX)));
-        let target = *target;
-        let is_recreated = self.config.genesis.is_some()
-            && is_regained
-            && (is_alone || self.is_only_member())
-            && !(self.readiness.is_wiped && self.is_only_confirmer());
-        let is_imported = self.readiness.has_imported
-            && self
-                .storage
-                .chain()
-                .is_some_and(|chain| chain.checkpoint_count() == view_count);
-        self.readiness.is_founder
-            || is_imported
-            || target.map_or(is_recreated, |count| view_count >= count)
+    #[test]
+    fn an_empty_node_waits_for_what_a_ready_peer_had_when_they_met() {
+        let mut readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(0, None)),
+            []
+        );
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(2, Some(3))),
+            []
+        );
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(3, Some(9))),
+            [BecameWritable, BecameReady]
+        );
+    }
+
+    #[test]
+    fn only_a_whole_bundle_ends_the_wait() {
+        let mut readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
+        readiness.begin_import();
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(2, None)),
+            []
+        );
+        readiness.finish_import(4);
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(3, None)),
+            []
+        );
+        assert_eq!(
+            collect_transitions(&mut readiness, observe_hub(4, None)),
+            [BecameWritable, BecameReady]
+        );
+    }
+
+    #[test]
+    fn an_unfinished_import_delays_an_election() {
+        let mut readiness = Readiness::new(Duration::ZERO, Origin::View, 0);
+        assert!(readiness.covers_known_checkpoints(DAY, build_size(1), NO_REPORTS));
+        readiness.begin_import();
+        assert!(!readiness.covers_known_checkpoints(DAY, build_size(1), NO_REPORTS));
+    }
+
+    #[test]
+    fn only_a_device_or_a_trusted_hub_serves_a_view_that_is_behind_the_marker() {
+        let mut hub = Readiness::new(Duration::ZERO, Origin::View, 50);
+        assert_eq!(collect_transitions(&mut hub, observe_hub(2, None)), []);
+        hub.accept_stored_chain(build_size(2));
+        assert_eq!(
+            collect_transitions(&mut hub, observe_hub(2, None)),
+            [BecameReady]
+        );
+
+        let mut device = Readiness::new(Duration::ZERO, Origin::View, 50);
+        let observation = Observation {
+            is_confirmer: false,
+            ..observe_hub(2, None)
+        };
+        assert_eq!(device.poll_transition(Duration::ZERO, &observation), None);
+        assert_eq!(collect_transitions(&mut device, observation), [BecameReady]);
     }
 }

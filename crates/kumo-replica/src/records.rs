@@ -1,7 +1,7 @@
 //! The keys of the replica's records in storage.
 
 use kumo_log::codec;
-use kumo_store::Storage;
+use kumo_store::{Storage, StoreError};
 use serde::de::DeserializeOwned;
 
 /// A kind of record. Its value is the first byte of the record's key.
@@ -24,16 +24,32 @@ pub(crate) enum RecordKind {
     MissingEntryWaits = b'g',
     /// Present once the node has caught up for the first time.
     HasView = b'r',
+    /// Present on the disk that the key first ran on, which is therefore no wiped one.
+    FirstDisk = b'0',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
-    /// Present if the node started with no data, although its key may have been in use.
-    Wiped = b'w',
+    /// Present from a start with an empty, damaged or old disk until the node is `current` again.
+    DataLoss = b'w',
 }
 
 impl RecordKind {
     /// The key of the record of this kind that `suffix` identifies.
     pub fn build_key(self, suffix: &[u8]) -> Vec<u8> {
         [&[self as u8], suffix].concat()
+    }
+
+    /// Whether the record of this kind that has no suffix exists.
+    pub fn is_present(self, storage: &Storage) -> bool {
+        storage.get_record(&[self as u8]).is_some()
+    }
+
+    /// Creates that record with an empty value or deletes it, unless it is already so.
+    pub fn set_present(self, storage: &mut Storage, is_present: bool) -> Result<(), StoreError> {
+        match (self.is_present(storage), is_present) {
+            (false, true) => storage.put_record(&[self as u8], Vec::new()),
+            (true, false) => storage.delete_record(&[self as u8]),
+            _ => Ok(()),
+        }
     }
 
     /// Reads and decodes one record.

@@ -17,7 +17,7 @@ use crate::{
     fork_search::ForkSearch, forks::Forks, healing::Healing, history_repair::HistoryRepair,
     marker::MarkerState, member_updates::MemberUpdates, membership::MembershipRequests,
     missing_logs::MissingLogs, pack_jobs::PackJobs, readiness::Readiness, records::RecordKind,
-    snapshots::Snapshots, status::Counters, writes::OwnLogs,
+    snapshots::Snapshots, startup::inspect_disk, status::Counters, writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -85,15 +85,13 @@ impl Replica {
             });
         }
         let mut marker = MarkerState::read(marker);
-        if storage.recovery_report().has_lost_state() {
-            marker.write_votes(None)?;
-        }
+        let disk = inspect_disk(&config, &mut storage, &mut marker)?;
         let mut random = ChaCha20Rng::from_seed(config.seed);
         let mut open_log =
             || LogWriter::new(config.keypair.clone(), config.database, random.random());
         let mut replica = Self {
             own_logs: OwnLogs::new(open_log(), open_log()),
-            readiness: Readiness::new(time.monotonic, &config, &mut storage, &marker),
+            readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length),
             healing: Healing::default(),
             anchoring: Anchoring::new(time.monotonic),
             forks: Forks::read(&storage),
@@ -111,7 +109,7 @@ impl Replica {
             exchange: EntryExchange::default(),
             probes: ProbeRouter::default(),
             checkpoint_intake: CheckpointIntake::default(),
-            confirmation: Confirmation::default(),
+            confirmation: Confirmation::new(disk.has_lost_data),
             counters: Counters::default(),
             download_backoff: DownloadBackoff::default(),
             durability: Durability::default(),
@@ -131,7 +129,7 @@ impl Replica {
             Some(genesis) => replica.install_genesis(genesis)?,
             None => replica.handle_chain_change(),
         }
-        replica.sync_founder_genesis()?;
+        replica.sync_startup_state(disk.origin)?;
         replica.find_staged_writes()?;
         replica.advance(time);
         Ok(replica)
@@ -273,7 +271,7 @@ impl Replica {
             self.report_members();
         }
         self.confirmation.progress_at = self.now();
-        self.readiness.chain_changed_at = self.now();
+        self.readiness.record_chain_change(self.now());
         self.entry_intake.has_stale_sessions = true;
         self.exchange.recheck_offers();
         self.handle_graph_change();
@@ -312,8 +310,7 @@ impl Replica {
             }
             Request::GetStatus => self.reply(id, Ok(Reply::Status(Box::new(self.get_status())))),
             Request::TrustDisk => {
-                self.accept_own_data();
-                self.with_confirmer(|confirmer, _| confirmer.trust_disk());
+                self.trust_own_disk()?;
                 self.reply(id, Ok(Reply::Done));
             }
             Request::AcknowledgeLoss => {
@@ -328,8 +325,12 @@ impl Replica {
                 self.reply_when_durable(id, reply);
             }
             Request::ImportRecord(record) => {
-                self.import_record(&record)?;
-                self.reply_when_durable(id, Reply::Done);
+                let reply = self.import_record(&record)?;
+                self.reply_when_durable(id, reply);
+            }
+            Request::FinishImport => {
+                self.readiness.finish_import(self.get_checkpoint_count());
+                self.reply(id, Ok(Reply::Done));
             }
         }
         Ok(())

@@ -192,9 +192,8 @@ impl Replica {
         if let Some(removal) = self.describe_removal() {
             return removal;
         }
-        let machine = self.confirmation.machine();
-        if let Some(reason) = machine.and_then(|machine| machine.get_wait_reason(self.now())) {
-            return reason.to_string();
+        if let Some(explanation) = self.describe_quorum() {
+            return explanation;
         }
         let explanation = if self.confirmation.has_quorum(self.now()) {
             "a majority of confirmers is reachable but confirms nothing; check their disks with `kumo status`"
@@ -257,6 +256,7 @@ impl Replica {
             )
         }));
         problems.extend(self.describe_removal());
+        problems.extend(self.marker.describe_problem());
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();

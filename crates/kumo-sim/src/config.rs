@@ -19,6 +19,8 @@ pub struct ClusterConfig {
     pub hub_count: usize,
     /// The first this many hubs are the confirmers of the genesis record.
     pub confirmer_count: usize,
+    /// Replaces the planned confirmer count of the genesis record.
+    pub planned_confirmer_count: Option<u8>,
     /// Writers of the genesis record.
     pub device_count: usize,
     /// Running nodes that are not members at first.
@@ -86,6 +88,7 @@ impl ClusterConfig {
             seed: 0,
             hub_count,
             confirmer_count: hub_count,
+            planned_confirmer_count: Some(1),
             device_count,
             spare_count: 0,
             is_genesis_preinstalled: false,

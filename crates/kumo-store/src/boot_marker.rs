@@ -6,19 +6,26 @@
 use std::fmt::Debug;
 use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The largest marker content in bytes.
-pub const MAX_MARKER_LENGTH: usize = 255;
+pub const MAX_MARKER_LENGTH: usize = 247;
 
 const FORMAT_VERSION: u8 = 1;
-/// Version, length, padded content and checksum.
-const FILE_LENGTH: usize = 2 + MAX_MARKER_LENGTH + 8;
+/// Version, length and padded content precede the time of the write, which is 0 if it is unknown.
+const TIME_OFFSET: usize = 2 + MAX_MARKER_LENGTH;
+/// The time and a checksum end the file.
+const FILE_LENGTH: usize = TIME_OFFSET + 16;
+/// A file whose inode changed later than this after the time in it is a copy.
+const MAX_WRITE_DELAY_MS: i64 = 20;
+/// A process that was descheduled for longer than that repeats the write.
+const MAX_WRITE_ATTEMPTS: usize = 8;
 
 /// Storage for the boot marker.
 pub trait BootMarker: Debug + Send {
@@ -31,49 +38,110 @@ pub trait BootMarker: Debug + Send {
 
 /// A boot marker in a file. The caller chooses a path that a reboot clears.
 ///
-/// Each update is one fixed-length write within a page, which a killed process cannot tear.
+/// Each update is one fixed-length write within a page, which a killed process cannot tear. A file that
+/// was put back from a copy counts as absent.
 #[derive(Debug)]
 pub struct FileBootMarker {
     path: PathBuf,
+    /// The file of the last write.
+    file: Option<fs::File>,
+    durable_path: Option<PathBuf>,
 }
 
 impl FileBootMarker {
     /// Uses the file at `path`. The file and its directory are created by the first write.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into() }
+        Self {
+            path: path.into(),
+            file: None,
+            durable_path: None,
+        }
     }
 
-    /// Opens the path for every write, so that a marker that was removed or replaced meanwhile
-    /// never stays behind the votes.
-    fn open_file(&self) -> io::Result<fs::File> {
-        let mut options = fs::OpenOptions::new();
-        options.write(true).create(true).mode(0o600);
-        match (options.open(&self.path), self.path.parent()) {
+    /// Also syncs each write to `path`, and reads that file if the marker is absent.
+    pub fn with_durable_copy(self, path: PathBuf) -> Self {
+        Self {
+            durable_path: Some(path),
+            ..self
+        }
+    }
+
+    /// Opens the path for every write, so that a marker that was removed or replaced meanwhile never
+    /// stays behind the votes. If its directory is gone for good, as after a logout, the last file takes
+    /// the writes: the next process then finds either that file or none.
+    fn open_file(&mut self) -> io::Result<&fs::File> {
+        let result = match (open_for_writing(&self.path), self.path.parent()) {
             (Err(error), Some(directory)) if error.kind() == io::ErrorKind::NotFound => {
                 let mut builder = fs::DirBuilder::new();
-                builder.recursive(true).mode(0o700).create(directory)?;
-                options.open(&self.path)
+                let result = builder.recursive(true).mode(0o700).create(directory);
+                result.and_then(|()| open_for_writing(&self.path))
             }
             (result, _) => result,
-        }
+        };
+        let file = result.or_else(|error| self.file.take().ok_or(error))?;
+        Ok(self.file.insert(file))
     }
 }
 
 impl BootMarker for FileBootMarker {
     fn read_marker(&self) -> Option<Vec<u8>> {
-        let bytes: [u8; FILE_LENGTH] = fs::read(&self.path).ok()?.try_into().ok()?;
-        let (body, checksum) = bytes.split_last_chunk::<8>()?;
-        let is_valid = body[0] == FORMAT_VERSION && xxh3_64(body).to_le_bytes() == *checksum;
-        is_valid.then(|| body[2..][..usize::from(body[1])].to_vec())
+        read_file(&self.path).or_else(|| read_file(self.durable_path.as_ref()?))
     }
 
     fn write_marker(&mut self, content: &[u8]) -> io::Result<()> {
-        let mut bytes = vec![FORMAT_VERSION, check_length(content)?];
-        bytes.extend_from_slice(content);
-        bytes.resize(FILE_LENGTH - 8, 0);
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        self.open_file()?.write_all_at(&bytes, 0)
+        let add_path = |path: &Path, error: io::Error| {
+            io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+        };
+        if let Some(path) = &self.durable_path {
+            open_for_writing(path)
+                .and_then(|file| write_file(&file, content).and_then(|()| file.sync_data()))
+                .map_err(|error| add_path(path, error))?;
+        }
+        let result = self.open_file().and_then(|file| write_file(file, content));
+        result.map_err(|error| add_path(&self.path, error))
     }
+}
+
+fn open_for_writing(path: &Path) -> io::Result<fs::File> {
+    let mut options = fs::OpenOptions::new();
+    options.write(true).create(true).mode(0o600).open(path)
+}
+
+fn read_file(path: &Path) -> Option<Vec<u8>> {
+    let bytes: [u8; FILE_LENGTH] = fs::read(path).ok()?.try_into().ok()?;
+    let (body, checksum) = bytes.split_last_chunk::<8>()?;
+    let written_at_ms = i64::from_le_bytes(*body.last_chunk()?);
+    let is_valid = body[0] == FORMAT_VERSION
+        && xxh3_64(body).to_le_bytes() == *checksum
+        && (written_at_ms == 0 || is_original(&fs::metadata(path).ok()?, written_at_ms));
+    let content = body[2..TIME_OFFSET].get(..usize::from(body[1]))?;
+    is_valid.then(|| content.to_vec())
+}
+
+#[allow(
+    clippy::disallowed_methods,
+    reason = "the simulator uses `MemoryBootMarker`"
+)]
+fn write_file(file: &fs::File, content: &[u8]) -> io::Result<()> {
+    let mut bytes = [&[FORMAT_VERSION, check_length(content)?], content].concat();
+    for _ in 0..MAX_WRITE_ATTEMPTS {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH);
+        let now_ms = now.unwrap_or_default().as_millis() as i64;
+        bytes.resize(TIME_OFFSET, 0);
+        bytes.extend(now_ms.to_le_bytes());
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        file.write_all_at(&bytes, 0)?;
+        if is_original(&file.metadata()?, now_ms) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// A copy can keep a file's content and modification time, but not its change time.
+fn is_original(metadata: &fs::Metadata, written_at_ms: i64) -> bool {
+    let changed_at_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+    changed_at_ms <= written_at_ms.saturating_add(MAX_WRITE_DELAY_MS)
 }
 
 /// A boot marker in memory. Clones share the content.
@@ -107,9 +175,11 @@ impl BootMarker for MemoryBootMarker {
 }
 
 fn check_length(content: &[u8]) -> io::Result<u8> {
-    u8::try_from(content.len()).map_err(|_| {
-        let length = content.len();
-        let message = format!("marker length {length} exceeds {MAX_MARKER_LENGTH} bytes");
-        io::Error::new(io::ErrorKind::InvalidInput, message)
-    })
+    let length = content.len();
+    (length <= MAX_MARKER_LENGTH)
+        .then_some(length as u8)
+        .ok_or_else(|| {
+            let message = format!("marker length {length} exceeds {MAX_MARKER_LENGTH} bytes");
+            io::Error::new(io::ErrorKind::InvalidInput, message)
+        })
 }

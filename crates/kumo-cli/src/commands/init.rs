@@ -1,13 +1,14 @@
 //! `kumo init`.
 
+use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use kumo_chain::{DEFAULT_PLANNED_CONFIRMER_COUNT, MAX_CONFIRMERS};
 use kumo_ledger::Ledger;
 use kumo_log::DatabaseId;
 use kumo_node::{DataDirectory, Identity};
 use serde_json::json;
-use unicode_normalization::UnicodeNormalization;
 
 use super::serve::NetworkArguments;
 use crate::output::print_result;
@@ -24,6 +25,12 @@ pub struct InitArguments {
     /// Create an identity for the existing database with this id.
     #[arg(long, value_name = "ID")]
     database: Option<DatabaseId>,
+    /// The most hubs that the new database will have. While two or more are missing, or only one of
+    /// two exists, a reboot of most hubs can need `kumo confirmer trust-disk`.
+    #[arg(long, value_name = "COUNT", conflicts_with = "database",
+        default_value_t = DEFAULT_PLANNED_CONFIRMER_COUNT,
+        value_parser = clap::value_parser!(u8).range(1..=MAX_CONFIRMERS as i64))]
+    planned_hubs: u8,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -32,8 +39,10 @@ pub fn initialize_node(arguments: InitArguments, is_json: bool) -> Result<()> {
     let identity = match arguments.database {
         Some(database) => Identity::generate(database),
         None => {
-            let name: String = arguments.name.unwrap_or_default().nfc().collect();
+            let name = arguments.name.unwrap_or_default();
+            let name = kumo_ledger::names::clean_name(&name);
             Identity::generate_founder(&name, &Ledger)?
+                .with_planned_hubs(NonZeroU8::try_from(arguments.planned_hubs)?)
         }
     };
     DataDirectory::new(arguments.data_dir)

@@ -67,7 +67,7 @@ impl NetworkArguments {
             peers: self.peers,
             peers_file: self.peers_file.map(std::path::absolute).transpose()?,
             discovery: self.no_discovery.then_some(false),
-            configured_peers_only: None,
+            ..Settings::default()
         })
     }
 }

@@ -57,6 +57,7 @@ impl From<RequestError> for ApiError {
             }
             RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
             RequestError::InvalidRecord(_) => (StatusCode::BAD_REQUEST, "invalid_bundle"),
+            RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
             RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         };
         Self::new(status, code, error)

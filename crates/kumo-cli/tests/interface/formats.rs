@@ -96,6 +96,7 @@ fn a_hub_opens_with_its_history_and_snapshot_and_confirms_a_bundle() {
     );
     assert_eq!(hub.get("/v1/status").expect_ok()["snapshot_length"], 70_001);
 
+    hub.run_json(&["confirmer", "trust-disk"]);
     hub.run_json(&[
         "bundle",
         "import",

@@ -7,6 +7,7 @@ mod damage;
 mod events;
 mod formats;
 mod invitations;
+mod lost_disks;
 mod members;
 mod mock_peer;
 mod names;

@@ -214,6 +214,8 @@ fn the_only_hub_fetches_what_it_lost_before_it_confirms_again() {
             copy_directory(&backup, &data);
         }
         hub.start(&["--site", "hub"]);
+        hub.wait_until_ready();
+        hub.run_json(&["confirmer", "trust-disk"]);
 
         device.write_confirmed(&[build_receive("north", "rice", 2)]);
         hub.wait_for_same_view(&device);

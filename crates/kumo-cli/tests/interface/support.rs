@@ -25,6 +25,8 @@ pub struct TestNode {
     pub api_url: String,
     pub listen_address: String,
     pub token: String,
+    /// The name of `XDG_RUNTIME_DIR` in the node's temporary directory.
+    pub runtime_name: &'static str,
 }
 
 pub struct Response {
@@ -85,6 +87,7 @@ impl TestNode {
             api_url: String::new(),
             listen_address: allocate_listen_address(),
             token: String::new(),
+            runtime_name: "runtime",
         }
     }
 
@@ -145,7 +148,7 @@ impl TestNode {
             .args(arguments)
             .arg("--data-dir")
             .arg(self.data_directory());
-        command.env("XDG_RUNTIME_DIR", self.get_path("runtime"));
+        command.env("XDG_RUNTIME_DIR", self.get_path(self.runtime_name));
         command
     }
 

@@ -1,6 +1,7 @@
 //! One node of a cluster: its addresses, its client and its data directory.
 
 use std::fs;
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicI64;
 
@@ -87,6 +88,8 @@ impl Node {
             peers_file: Some(peers_path.to_owned()),
             discovery: Some(false),
             configured_peers_only: self.addresses.is_confined.then_some(true),
+            // A genesis record with one confirmer would be taken for the start of a larger deployment.
+            planned_hubs: (genesis.members.len() == 1).then_some(NonZeroU8::MIN),
             ..Settings::default()
         };
         if !directory.is_initialized() {

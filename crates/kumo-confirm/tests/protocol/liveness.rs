@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use kumo_confirm::{PROBE_LIFETIME, WaitReason};
+use kumo_confirm::{PROBE_LIFETIME, QuorumError, WaitReason};
 use rand::RngExt;
 
 use crate::{
-    node::{Entry, Restart, get_key},
+    node::{Disk, Entry, Restart, get_key},
     simulation::{Conditions, Simulation},
 };
 
@@ -249,25 +249,18 @@ fn rebooted_majority_waits_for_all_confirmers_or_the_operator() {
             .confirmer
             .get_wait_reason(simulation.now)
     };
-    let recovering = WaitReason::Recovering {
-        current_count: 1,
-        required_count: 2,
-        unreachable_count: 1,
-    };
+    let recovering = WaitReason::NoQuorum(QuorumError::MissingConfirmers);
     assert_eq!(get_reason(0), Some(recovering));
     assert_eq!(
         get_reason(2),
-        Some(WaitReason::NoMajority {
-            reachable_count: 1,
-            required_count: 2
-        })
+        Some(WaitReason::NoQuorum(QuorumError::NoMajority))
     );
     simulation.nodes[0].confirmer.trust_disk();
     expect_confirmation(&mut simulation, 1, SECOND);
 }
 
 #[test]
-fn wiped_confirmers_elect_no_leader_until_one_has_the_known_checkpoints() {
+fn restored_confirmers_elect_no_leader_until_one_has_the_known_checkpoints() {
     for confirmer_count in 1..=3 {
         let (mut simulation, leader) = start_cluster(confirmer_count, 10);
         expect_confirmation(&mut simulation, leader, SECOND);
@@ -275,7 +268,8 @@ fn wiped_confirmers_elect_no_leader_until_one_has_the_known_checkpoints() {
         simulation.run_for(SECOND);
         simulation.nodes[0].host.known_checkpoint_count = 1;
         for node in 0..confirmer_count {
-            simulation.restart(node, Restart::Restore(Default::default()));
+            simulation.nodes[node].host.marker = None;
+            simulation.restart(node, Restart::Restore(Disk::new_unused().into()));
         }
         simulation.run_for(20 * SECOND);
         assert_eq!(simulation.find_leader(), None);

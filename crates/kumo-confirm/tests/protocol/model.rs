@@ -172,7 +172,10 @@ impl Protocol {
                 .cloned()
                 .map(Action::CopyHistory),
         );
-        if budget.restart_count > 0 && node.host.disk != Disk::default() {
+        if budget.restart_count > 0
+            && node.host.disk != Disk::default()
+            && node.host.disk != Disk::new_unused()
+        {
             if others().all(|other| !state.nodes[other].1.has_lost_state) {
                 actions.push(Action::Restart(Restart::Restore(Box::default())));
             }

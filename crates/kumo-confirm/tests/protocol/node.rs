@@ -10,8 +10,8 @@ use kumo_chain::{
     Certificate, ChainState, Change, Checkpoint, Effect, Genesis, Member, Role, Vote,
 };
 use kumo_confirm::{
-    BodyStatus, ChainSize, Config, Confirmer, HashedCheckpoint, Host, Marker, Output, Proposal,
-    Startup, VoteRecord,
+    BodyStatus, ChainSize, Config, Confirmer, DiskState, HashedCheckpoint, Host, Marker, Output,
+    Proposal, Startup, VoteRecord,
 };
 use kumo_log::{EntryId, Hash, Keypair, LogId, PublicKey, Signature, codec};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,18 @@ pub struct Disk {
     pub history: Vec<(HashedCheckpoint, Option<Certificate>)>,
     pub bodies: BTreeMap<Hash, HashedCheckpoint>,
     pub record: Option<VoteRecord>,
+    /// False on an empty disk, and from a detected loss until the node has recovered.
+    pub has_kept_data: bool,
+}
+
+impl Disk {
+    /// The disk of a key that has never been used. The default is a wiped one.
+    pub fn new_unused() -> Self {
+        Self {
+            has_kept_data: true,
+            ..Self::default()
+        }
+    }
 }
 
 /// A chain state that hashes as its last checkpoint.
@@ -96,6 +108,9 @@ pub struct TestHost {
     pub entries: BTreeSet<Entry>,
     /// The checkpoint count that the node knows to be certified somewhere.
     pub known_checkpoint_count: u64,
+    pub planned_confirmer_count: u8,
+    /// If false, the node takes a wipe for a reboot, to show that the rule for lost data is needed.
+    pub detects_wipes: bool,
     pub is_disk_full: bool,
     pub is_marker_read_only: bool,
     /// Real signatures take most of a test's time, so they are off unless a test is about them.
@@ -330,10 +345,12 @@ impl Node {
                 nonce: 1000 * (index as u64 + 1),
                 genesis: chain.clone(),
                 chain: chain.clone(),
-                disk: Disk::default(),
+                disk: Disk::new_unused(),
                 marker: Some(Marker::default()),
                 entries: BTreeSet::new(),
                 known_checkpoint_count: 0,
+                planned_confirmer_count: confirmer_count as u8,
+                detects_wipes: true,
                 is_disk_full: false,
                 is_marker_read_only: false,
                 uses_signatures: false,
@@ -342,7 +359,7 @@ impl Node {
             Self {
                 confirmer,
                 host,
-                synced: Disk::default(),
+                synced: Disk::new_unused(),
                 syncing: None,
                 has_lost_state: false,
                 config,
@@ -383,6 +400,8 @@ impl Node {
             .for_each(|record| host.append(record));
         (self.synced, self.syncing) = (disk, None);
         self.confirmer = start_process(now, self.config, host);
+        host.disk.has_kept_data = self.confirmer.disk_state() != DiskState::Lost;
+        self.synced.has_kept_data = host.disk.has_kept_data;
         self.has_lost_state |= matches!(restart, Restart::Restore(_));
     }
 
@@ -409,6 +428,7 @@ impl Node {
                 if let Output::Persist(record) = &output {
                     assert!(self.syncing.is_none(), "two writes are outstanding");
                     self.host.disk.record = Some(record.clone());
+                    self.host.disk.has_kept_data |= self.confirmer.is_ending_recovery();
                     self.syncing = Some(self.host.disk.clone());
                 }
                 outputs.push(output);
@@ -438,6 +458,8 @@ fn start_process(now: Duration, config: Config, host: &TestHost) -> Confirmer {
         record: host.disk.record.clone(),
         stored_bodies: host.disk.bodies.values().cloned().collect(),
         marker: host.marker,
+        has_lost_data: host.detects_wipes && !host.disk.has_kept_data,
+        planned_confirmer_count: host.planned_confirmer_count,
     };
     Confirmer::new(now, config, startup, host.chain())
 }

@@ -1,16 +1,13 @@
 //! Opens a node's files and sockets, and starts its threads.
 
 use std::collections::HashMap;
-use std::fs::{self, File, TryLockError};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
 use kumo_replica::{Input, Job, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
-use kumo_store::{
-    BootMarker, DiskFileSystem, FileBootMarker, MemoryBootMarker, Storage, StorageConfig, SyncJob,
-};
+use kumo_store::{DiskFileSystem, Storage, StorageConfig, SyncJob};
 use kumo_transport::{Transport, TransportConfig, parse_peers_file};
 use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view};
 use parking_lot::Mutex;
@@ -24,6 +21,7 @@ use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
 use crate::directory::{create_private_directory, sync_directory};
+use crate::marker::{open_marker, record_key_use};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
 };
@@ -41,7 +39,12 @@ pub(crate) fn start_runtime(
     create_private_directory(&data_path)?;
     sync_directory(directory.path())?;
 
-    let (marker, marker_lock) = open_marker(&directory.prepare_marker_path(identity)?)?;
+    let (marker, marker_lock) = open_marker(
+        &directory.prepare_marker_path(identity)?,
+        &data_path,
+        identity,
+        settings.durable_marker_directory.as_deref(),
+    )?;
     let duplicate_key = marker_lock.is_none().then(|| identity.public_key());
     locks.extend(marker_lock);
 
@@ -69,6 +72,7 @@ pub(crate) fn start_runtime(
         keypair: identity.keypair.clone(),
         database: identity.database,
         genesis: identity.genesis.clone(),
+        planned_confirmer_count: settings.planned_hubs.map(u8::from),
         seed: generate_random_bytes(),
     };
     let replica = Replica::open(
@@ -78,6 +82,7 @@ pub(crate) fn start_runtime(
         runtime.shared.view.clone(),
         runtime.shared.clock.read_time(),
     )?;
+    record_key_use(&data_path)?;
     start_threads(&runtime, replica, view_worker, duplicate_key)?;
     Ok(runtime)
 }
@@ -102,26 +107,6 @@ fn build_transport_config(
     config.configured_peers_only = settings.configured_peers_only.unwrap_or(false);
     config.lan_discovery = settings.discovery.unwrap_or(true);
     Ok(config)
-}
-
-/// Opens the boot marker with its lock. If a copy of this node holds the lock, the marker describes
-/// that copy's disk, so this one starts without a marker, as after a reboot.
-fn open_marker(path: &Path) -> Result<(Box<dyn BootMarker>, Option<File>), SetupError> {
-    let file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path)
-        .map_err(SetupError::for_file(path))?;
-    match file.try_lock() {
-        Ok(()) => Ok((Box::new(FileBootMarker::new(path)), Some(file))),
-        Err(TryLockError::WouldBlock) => {
-            tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
-            Ok((Box::new(MemoryBootMarker::new()), None))
-        }
-        Err(TryLockError::Error(cause)) => Err(SetupError::for_file(path)(cause)),
-    }
 }
 
 fn check_application(

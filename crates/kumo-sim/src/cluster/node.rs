@@ -141,6 +141,7 @@ impl Node {
             keypair: self.keypair.clone(),
             database,
             genesis: self.genesis.clone(),
+            planned_confirmer_count: config.planned_confirmer_count,
             seed,
         };
         let (marker, disk) = (self.marker.clone(), self.disk.clone());

@@ -47,6 +47,21 @@ fn lose_all_hubs(hub_count: usize, is_wiped: bool, is_rebooted: bool) -> Result<
 }
 
 impl Loss {
+    /// Reconnects the device, and vouches for each hub once it has the device's chain.
+    fn trust_restored_hubs(&mut self) -> TestResult {
+        self.cluster.heal_network();
+        let expected_count = self.cluster.chain().checkpoint_count();
+        run_seconds(&mut self.cluster, 100)?;
+        for hub in 0..self.device {
+            let status = get_status(&self.cluster, hub);
+            assert_eq!(
+                (status.checkpoint_count, status.has_quorum),
+                (expected_count, false)
+            );
+        }
+        (0..self.device).try_for_each(|hub| self.cluster.trust_disk(hub))
+    }
+
     /// Reconnects the device, and requires the hubs to continue its chain.
     fn check_recovery(mut self) -> TestResult {
         self.cluster.heal_network();
@@ -59,7 +74,7 @@ impl Loss {
 }
 
 #[test]
-fn hubs_that_can_detect_their_loss_wait_for_a_device_without_a_timeout() -> TestResult {
+fn hubs_that_can_detect_their_loss_fetch_the_chain_and_wait_for_the_operator() -> TestResult {
     for hub_count in 1..=3 {
         for (is_wiped, is_rebooted) in [(true, false), (true, true), (false, false)] {
             let mut loss = lose_all_hubs(hub_count, is_wiped, is_rebooted)?;
@@ -70,6 +85,7 @@ fn hubs_that_can_detect_their_loss_wait_for_a_device_without_a_timeout() -> Test
             run_seconds(&mut loss.cluster, 100)?;
             let wait_reason = get_status(&loss.cluster, 0).confirmation_wait;
             assert!(wait_reason.is_some_and(|reason| reason.contains("trust-disk")));
+            loss.trust_restored_hubs()?;
             loss.check_recovery()?;
         }
     }

@@ -1,0 +1,241 @@
+//! Hubs that return with an empty or old disk, a leftover marker, or a copy of their marker.
+
+use std::{fs, time::Duration};
+
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, build_receive, copy_directory, wait_until};
+
+/// Longer than a rebooted hub looks for peers before it stands for election.
+const ELECTION_DELAY: Duration = Duration::from_secs(7);
+
+fn get_status(node: &TestNode) -> Value {
+    node.get("/v1/status").expect_ok()
+}
+
+fn receive_rice(node: &TestNode) {
+    node.write_confirmed(&[build_receive("north", "rice", 1)]);
+}
+
+pub fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
+    let hubs = ["hub-1", "hub-2"].map(|name| {
+        let hub = founder.start_member(name, &["writer"]);
+        let member = json!({"name": name, "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
+        founder.post("/v1/members", &member).expect_ok();
+        hub
+    });
+    receive_rice(founder);
+    hubs.iter().for_each(|hub| hub.wait_for_same_view(founder));
+    hubs
+}
+
+pub fn power_off(node: &mut TestNode) {
+    node.kill();
+    fs::remove_dir_all(node.get_path(node.runtime_name)).unwrap();
+}
+
+pub fn wait_for_explanation(node: &TestNode, fragment: &str) {
+    wait_until(&format!("confirmation_wait has {fragment:?}"), || {
+        let status = get_status(node);
+        status["confirmation_wait"]
+            .as_str()
+            .is_some_and(|text| text.contains(fragment))
+    });
+}
+
+fn back_up(node: &TestNode, name: &str) {
+    copy_directory(
+        &node.get_path(name),
+        &node.get_path(&format!("{name}.backup")),
+    );
+}
+
+fn restore_backup(node: &TestNode, name: &str) {
+    fs::remove_dir_all(node.get_path(name)).unwrap();
+    copy_directory(
+        &node.get_path(&format!("{name}.backup")),
+        &node.get_path(name),
+    );
+}
+
+fn wipe_data(node: &TestNode) {
+    fs::remove_dir_all(node.data_directory().join("data")).unwrap();
+}
+
+fn assert_nothing_is_confirmed(node: &TestNode) {
+    std::thread::sleep(ELECTION_DELAY);
+    let path = "/v1/operations?wait=confirmed&timeout_ms=500";
+    let response = node.post(path, &build_receive("south", "salt", 1));
+    assert!(
+        response.status == 503 || response.body["status"] == "tentative",
+        "{}",
+        response.body
+    );
+    assert_eq!(get_status(node)["quorum"], false);
+}
+
+/// Starts the stopped founder alone, and then the stopped `hubs`, whose history it must adopt.
+fn check_founder_waits_for_hubs(founder: &mut TestNode, hubs: &mut [TestNode; 2]) {
+    founder.start(&["--site", "hub"]);
+    assert_nothing_is_confirmed(founder);
+    assert_eq!(get_status(founder)["confirmer_state"], "recovering");
+    for (hub, site) in hubs.iter_mut().zip(["hub-1", "hub-2"]) {
+        hub.start(&["--site", site, "--peer", &founder.listen_address]);
+    }
+    wait_until("the founder votes again", || {
+        get_status(founder)["confirmer_state"] == "current"
+    });
+    founder.wait_until_ready();
+    receive_rice(founder);
+    founder.wait_for_same_view(&hubs[0]);
+    assert_eq!(founder.get_items("/v1/stock?item=rice")[0]["quantity"], 2);
+}
+
+fn check_founder_with_stale_tablet(lose_disk: fn(&TestNode)) {
+    let mut founder = TestNode::start_founder();
+    let mut tablet = founder.start_member("tablet", &["writer"]);
+    assert!(tablet.terminate() && founder.terminate());
+    back_up(&founder, "node");
+    founder.start(&["--site", "hub"]);
+    founder.wait_until_ready();
+    let mut hubs = add_two_hubs(&founder);
+    hubs.iter_mut().for_each(TestNode::kill);
+    power_off(&mut founder);
+    lose_disk(&founder);
+    tablet.start(&["--site", "tablet", "--peer", &founder.listen_address]);
+    check_founder_waits_for_hubs(&mut founder, &mut hubs);
+}
+
+#[test]
+fn a_wiped_founder_does_not_resume_the_epoch_of_a_stale_tablet() {
+    check_founder_with_stale_tablet(wipe_data);
+}
+
+#[test]
+fn a_founder_restored_from_before_the_other_hubs_does_not_resume_its_epoch() {
+    check_founder_with_stale_tablet(|founder| restore_backup(founder, "node"));
+}
+
+fn check_leftover_marker(is_marker_used: bool, lose_disk: fn(&TestNode)) {
+    let mut founder = match is_marker_used {
+        true => TestNode::start_founder(),
+        false => TestNode::initialize(&["--name", "hub"]),
+    };
+    founder.kill();
+    back_up(&founder, "node");
+    founder.runtime_name = "other-runtime";
+    founder.start(&["--site", "hub"]);
+    if is_marker_used {
+        founder.run_json(&["confirmer", "trust-disk"]);
+    } else {
+        assert!(
+            !founder
+                .run_text(&["status", "--wait"], b"")
+                .contains("trust-disk")
+        );
+    }
+    founder.wait_until_ready();
+    let mut hubs = add_two_hubs(&founder);
+    hubs.iter_mut().for_each(TestNode::kill);
+    founder.kill();
+    lose_disk(&founder);
+    founder.runtime_name = "runtime";
+    check_founder_waits_for_hubs(&mut founder, &mut hubs);
+}
+
+#[test]
+fn the_unused_marker_of_init_does_not_vouch_for_a_wiped_founder() {
+    check_leftover_marker(false, wipe_data);
+}
+
+#[test]
+fn the_unused_marker_of_init_does_not_vouch_for_a_backup_from_before_the_first_start() {
+    check_leftover_marker(false, |founder| restore_backup(founder, "node"));
+}
+
+#[test]
+fn a_marker_in_a_former_runtime_directory_does_not_vouch_for_a_backup_of_its_time() {
+    check_leftover_marker(true, |founder| restore_backup(founder, "node"));
+}
+
+#[test]
+fn a_hub_that_is_restored_together_with_its_marker_does_not_vote() {
+    let mut founder = TestNode::start_founder();
+    let [mut reverted, mut lagging] = add_two_hubs(&founder);
+    lagging.kill();
+    reverted.kill();
+    for name in ["node", "runtime"] {
+        back_up(&reverted, name);
+    }
+    reverted.start(&["--site", "hub-1", "--peer", &founder.listen_address]);
+    receive_rice(&founder);
+    founder.kill();
+    reverted.kill();
+    for name in ["node", "runtime"] {
+        restore_backup(&reverted, name);
+    }
+    reverted.start(&["--site", "hub-1"]);
+    lagging.start(&["--site", "hub-2", "--peer", &reverted.listen_address]);
+    assert_nothing_is_confirmed(&lagging);
+
+    founder.start(&["--site", "hub", "--peer", &reverted.listen_address]);
+    receive_rice(&lagging);
+    assert_eq!(lagging.get_items("/v1/stock?item=rice")[0]["quantity"], 3);
+}
+
+#[test]
+fn a_wiped_single_hub_is_restored_by_a_whole_bundle_after_a_truncated_one() {
+    let mut hub = TestNode::initialize(&["--name", "hub", "--planned-hubs", "1"]);
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    for batch in 0..8_u128 {
+        let build_put = |index: u128| {
+            let words =
+                (0..100).map(|word| (batch << 40 | index << 20 | word << 1 | 1).wrapping_pow(41));
+            let value = String::from_iter(words.map(|word| format!("{word:x}")));
+            json!({"type": "kv.put", "key": format!("{batch}-{index}"), "value": value})
+        };
+        hub.write_confirmed(&Vec::from_iter((0..400).map(build_put)));
+    }
+    let expected_hash = hub.get("/v1/digest").expect_ok()["view_hash"].take();
+    let paths = ["whole.kumo", "truncated.kumo"].map(|name| hub.get_path(name));
+    let [whole, truncated] = paths.each_ref().map(|path| path.to_str().unwrap());
+    hub.run_json(&["bundle", "export", whole]);
+    let bytes = fs::read(whole).unwrap();
+    fs::write(truncated, &bytes[..bytes.len() * 3 / 4]).unwrap();
+    power_off(&mut hub);
+    wipe_data(&hub);
+    hub.start(&["--site", "hub"]);
+
+    hub.assert_command_fails(&["bundle", "import", truncated], b"", "truncated");
+    assert_ne!(get_status(&hub)["checkpoint_count"], 0);
+    assert_nothing_is_confirmed(&hub);
+    assert_eq!(get_status(&hub)["state"], "catching_up");
+    hub.assert_command_fails(&["confirmer", "trust-disk"], b"", "partly imported");
+
+    hub.run_json(&["bundle", "import", whole]);
+    hub.wait_until_ready();
+    assert_eq!(
+        hub.get("/v1/digest").expect_ok()["view_hash"],
+        expected_hash
+    );
+    wait_for_explanation(&hub, "lost data: hub");
+    hub.run_json(&["confirmer", "trust-disk"]);
+    receive_rice(&hub);
+    assert_eq!(get_status(&hub)["problems"], json!([]));
+
+    // The loss is over, so the only planned hub resumes by itself after a reboot.
+    power_off(&mut hub);
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+}
+
+#[test]
+fn a_hub_keeps_voting_after_its_runtime_directory_is_gone_for_good() {
+    let hub = TestNode::start_founder();
+    receive_rice(&hub);
+    fs::remove_dir_all(hub.get_path("runtime")).unwrap();
+    fs::write(hub.get_path("runtime"), "not a directory").unwrap();
+    receive_rice(&hub);
+}

@@ -1,0 +1,69 @@
+//! Explains why the confirmers confirm nothing, with their names and the remedy.
+
+use kumo_confirm::{DiskState, QuorumError, WaitReason};
+
+use crate::{Replica, RequestError};
+
+impl Replica {
+    /// Why this confirmer has no quorum.
+    pub(crate) fn describe_quorum(&self) -> Option<String> {
+        let (chain, machine) = (self.storage.chain()?, self.confirmation.machine()?);
+        let reason = machine.get_wait_reason(self.now())?;
+        if self.readiness.is_import_unfinished() && !machine.is_current() {
+            return Some(RequestError::ImportUnfinished.to_string());
+        }
+        let members = chain
+            .confirmers()
+            .keys
+            .iter()
+            .filter_map(|key| chain.membership().get_member(key));
+        let names = members.map(|member| member.name.as_str());
+        let hubs: Vec<_> = names.zip(machine.list_disk_states(self.now())).collect();
+        Some(describe_reason(reason, &hubs))
+    }
+}
+
+/// `hubs` has each confirmer's name, and its state if it is reachable.
+fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> String {
+    let (hub_count, majority) = (hubs.len(), hubs.len() / 2 + 1);
+    let remedy = "run `kumo confirmer trust-disk` on rebooted hubs whose disks were not restored or replaced";
+    let (cause, remedy) = match reason {
+        WaitReason::Electing => return "the confirmers are electing a leader".to_owned(),
+        WaitReason::CatchingUp => {
+            return "this hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk`".to_owned();
+        }
+        WaitReason::Halted => {
+            return "two certificates conflict: a majority of confirmers lost durable state".to_owned();
+        }
+        WaitReason::Reverted => {
+            return "this hub has forgotten one of its votes, as after a revert to a snapshot of its machine; restart it".to_owned();
+        }
+        WaitReason::NoQuorum(QuorumError::NoMajority) => (
+            format!("fewer than {majority} of the {hub_count} hubs are reachable"),
+            "start or reconnect the unreachable hubs".to_owned(),
+        ),
+        WaitReason::NoQuorum(QuorumError::MissingConfirmers) => (
+            format!("fewer than {majority} of the {hub_count} hubs are reachable and current"),
+            format!("reconnect every unreachable hub, or {remedy}"),
+        ),
+        WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count }) => (
+            format!("with {hub_count} of {planned_count} planned hubs, a reboot looks like a restore from before the others were added"),
+            format!("connect a hub that was added later; if there is none, {remedy}"),
+        ),
+        WaitReason::NoQuorum(QuorumError::LostMajority) => (
+            format!("fewer than {majority} of the {hub_count} known hubs have kept their data"),
+            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run `kumo confirmer trust-disk`".to_owned(),
+        ),
+    };
+    let groups = [
+        ("unreachable", None),
+        ("rebooted", Some(DiskState::Unverified)),
+        ("lost data", Some(DiskState::Lost)),
+    ];
+    let groups = groups.into_iter().filter_map(|(label, state)| {
+        let mut names = Vec::from_iter(hubs.iter().filter(|hub| hub.1 == state).map(|hub| hub.0));
+        names.sort_unstable();
+        (!names.is_empty()).then(|| format!("{label}: {}", names.join(", ")))
+    });
+    format!("{cause} ({}); {remedy}", Vec::from_iter(groups).join("; "))
+}
