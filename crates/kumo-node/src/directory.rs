@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
@@ -56,6 +56,17 @@ impl DataDirectory {
         self.path.join(DATA_DIRECTORY)
     }
 
+    /// Creates `data/` with mode 0700, or restricts an existing one to that, and returns its path.
+    pub(crate) fn prepare_data_path(&self) -> Result<PathBuf, SetupError> {
+        let path = self.data_path();
+        create_private_directory(&path)?;
+        // This fails if another user owns the directory, or its file system has no modes.
+        if let Err(error) = fs::set_permissions(&path, fs::Permissions::from_mode(0o700)) {
+            tracing::warn!(path = %path.display(), "cannot set mode 0700: {error}");
+        }
+        Ok(path)
+    }
+
     /// Whether the directory has an identity.
     pub fn is_initialized(&self) -> bool {
         self.path.join(IDENTITY_FILE).exists()
@@ -81,7 +92,7 @@ impl DataDirectory {
         // The identity comes last, so that an interrupted call can be repeated.
         write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
         sync_directory(&self.path.join(".."))?;
-        marker::record_unused_key(&self.data_path())
+        marker::record_unused_key(&self.prepare_data_path()?)
     }
 
     /// Reads `identity.json`.

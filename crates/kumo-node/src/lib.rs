@@ -58,7 +58,7 @@ pub use directory::{DataDirectory, is_valid_token};
 pub use error::{NodeError, SetupError};
 pub use identity::{Identity, create_genesis, generate_keypair, generate_random_bytes};
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
-pub use kumo_replica::{Idempotency, RequestError, Status};
+pub use kumo_replica::{ChangeOptions, Idempotency, RequestError, Status};
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
 pub use runtime::{Allocator, configure_allocator, release_thread_memory};
 pub use settings::{DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS, Settings, resolve_address};

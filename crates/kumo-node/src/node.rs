@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kumo_chain::Change;
 use kumo_log::{DatabaseId, EntryId, Keypair, LogId, PublicKey};
-use kumo_replica::{Idempotency, Reply, Request, RequestError, Status};
+use kumo_replica::{ChangeOptions, Idempotency, Reply, Request, RequestError, Status};
 use kumo_store::HistoryReader;
 use kumo_transport::{EnrolmentRequest, Transport};
 use kumo_view::{Application, Receipt, ViewHandle, ViewKind, ViewReader};
@@ -182,10 +182,23 @@ impl Node {
     }
 
     /// Saves `changes` as one membership entry, which takes effect once it is confirmed. Without a
-    /// reachable majority of confirmers, it saves nothing.
+    /// reachable majority of confirmers, it saves nothing. It refuses to readmit a removed key.
     pub async fn change_membership(&self, changes: Vec<Change>) -> Result<EntryId, NodeError> {
+        let options = ChangeOptions {
+            allows_demotion: true,
+            ..ChangeOptions::default()
+        };
+        self.change_membership_with(changes, options).await
+    }
+
+    /// As [`Self::change_membership`], with `options` that say what the changes may do.
+    pub async fn change_membership_with(
+        &self,
+        changes: Vec<Change>,
+        options: ChangeOptions,
+    ) -> Result<EntryId, NodeError> {
         Ok(self
-            .save_entries(Request::ChangeMembership(changes))
+            .save_entries(Request::ChangeMembership(changes, options))
             .await?
             .first)
     }

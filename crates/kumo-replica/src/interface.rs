@@ -9,7 +9,7 @@ use kumo_store::{StoreError, SyncJob, SyncResult};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
 use kumo_view::{Reason, ViewError};
 
-use crate::{ExportCursor, Replica, Status};
+use crate::{ChangeOptions, ExportCursor, Replica, Status};
 
 /// The identity of a replica.
 #[derive(Clone, Debug)]
@@ -173,7 +173,7 @@ pub enum Request {
     },
     /// Saves one membership entry after a round trip through a confirmer majority. Answered with
     /// [`Reply::Written`] once durable; the changes take effect when the entry is confirmed.
-    ChangeMembership(Vec<Change>),
+    ChangeMembership(Vec<Change>, ChangeOptions),
     /// Saves a waiver, whose checkpoint confirms the entries that wait for lost entries of these logs.
     /// Answered with [`Reply::Written`] once durable.
     WaiveLogs(BTreeSet<LogId>),
@@ -272,10 +272,46 @@ pub enum RequestError {
     /// No confirmer majority answered.
     #[error("no confirmer majority is reachable, so nothing was changed")]
     NoQuorum,
-    /// A new confirmer must replicate first. If it was no member, it was added without that role.
+    /// A new confirmer must replicate first.
     #[error("member {name:?} has not caught up yet; start that node and retry")]
     NotCaughtUp {
         /// The new confirmer.
+        name: String,
+    },
+    /// A new confirmer is no member yet, and is linked to no member.
+    #[error(
+        "the new confirmer {name:?} is not connected; start that node with a member as its peer, and retry"
+    )]
+    NotConnected {
+        /// The new confirmer.
+        name: String,
+    },
+    /// The change is accepted and incomplete. New confirmers that were no members have been added as
+    /// readers, and this process appends the change once they have caught up.
+    #[error(
+        "{name:?} is added as a reader, and the change follows once it has caught up; repeat the request if this node restarts before that"
+    )]
+    PromotionPending {
+        /// A new confirmer.
+        name: String,
+        /// The entry that added the readers.
+        enrolment: EntryId,
+    },
+    /// Another request changed the same members while new confirmers caught up.
+    #[error("another request changed these members while the new confirmers caught up as readers")]
+    Superseded,
+    /// The change would readmit a removed key, which its options do not allow.
+    #[error("the key of {name:?} was removed, and returns only with the option readmit")]
+    RemovedKey {
+        /// The removed member.
+        name: String,
+    },
+    /// The change would take the role `confirmer` from a member, which its options do not allow.
+    #[error(
+        "{name:?} would lose the role confirmer; list that role too, or give the option demote"
+    )]
+    ConfirmerDemotion {
+        /// The confirmer.
         name: String,
     },
     /// The membership changes are invalid.

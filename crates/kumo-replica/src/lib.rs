@@ -11,6 +11,7 @@
 
 mod anchors;
 mod bundle;
+mod change_guards;
 mod checkpoint_intake;
 mod checkpoint_limits;
 mod checkpoint_supply;
@@ -45,6 +46,7 @@ mod test_support;
 mod writes;
 
 pub use bundle::{ExportCursor, encode_batch_record};
+pub use change_guards::ChangeOptions;
 pub use interface::{
     Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
     RequestError, RequestId, Time,

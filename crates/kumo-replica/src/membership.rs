@@ -1,4 +1,8 @@
 //! Membership changes, which are appended only after a fresh round trip through a majority.
+//!
+//! A refused request has appended nothing. A new confirmer that is no member must be one to catch up, so
+//! it is added as a reader once it is known to be connected. From then on the request is not refused: it
+//! is answered as pending, and continues.
 
 use std::{
     cmp::Reverse,
@@ -6,21 +10,26 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{Change, MAX_CHANGES, Member, Role, Roles};
+use kumo_chain::{Change, MAX_CHANGES, Member, Membership, Role, Roles};
 use kumo_confirm::{PROBE_LIFETIME, ProbeId};
 use kumo_log::{EntryId, Head, Payload, PublicKey, codec};
 use kumo_sync::{
-    replication::{Probe, ProbeReply},
+    replication::{Access, Probe, ProbeReply},
     topology::LinkId,
 };
 use kumo_view::ViewKind;
 use rand::RngExt;
 
-use crate::{Replica, Reply, RequestError, RequestId, writes::OwnLog};
+use crate::{
+    ChangeOptions, Replica, Reply, RequestError, RequestId, change_guards::omit_redundant_changes,
+    writes::OwnLog,
+};
 
 /// How long a request waits for a majority and for new confirmers.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+/// The time between two attempts of a request that was answered as pending.
+const PENDING_RETRY_DELAY: Duration = Duration::from_secs(5);
 /// The most requests in progress here, and the most probes that are run for other nodes.
 const MAX_REQUESTS: usize = 1024;
 
@@ -34,6 +43,7 @@ pub(crate) struct MembershipRequests {
 #[derive(Debug)]
 struct PendingChange {
     changes: Vec<Change>,
+    options: ChangeOptions,
     /// The heads of the view at the request. A fork can stage those entries again before the append.
     shown_heads: Vec<Head>,
     expires_at: Duration,
@@ -41,10 +51,61 @@ struct PendingChange {
     /// The probes whose replies still count.
     probes: Vec<Probe>,
     has_majority: bool,
-    /// Whether new confirmers that were no members have been added without that role.
-    has_enrolled: bool,
+    /// The checkpoints that confirmers had reported at the first reply. The changes are checked against them.
+    required_count: Option<u64>,
+    enrolment: Option<Enrolment>,
+    /// Whether the request was answered as pending.
+    is_answered: bool,
+    /// The new confirmers that are no members, and are linked to one.
+    connected_confirmers: BTreeSet<PublicKey>,
     /// The new confirmers that are `current` and have caught up.
     ready_confirmers: BTreeSet<PublicKey>,
+}
+
+/// The entry that added a request's new confirmers as readers.
+#[derive(Clone, Debug)]
+struct Enrolment {
+    entry: EntryId,
+    /// The name of the first reader.
+    name: String,
+    /// The members before and after the entry.
+    memberships: [Membership; 2],
+}
+
+impl Enrolment {
+    /// Whether a member that `changes` name has since been changed by another request, which then prevails.
+    fn is_superseded(&self, membership: &Membership, changes: &[Change]) -> bool {
+        let is_changed = |change: &Change, earlier: &Membership| match change {
+            Change::Put(Member { key, .. }) => {
+                earlier.get_member(key) != membership.get_member(key)
+            }
+            Change::Remove(name) => earlier.find_member(name) != membership.find_member(name),
+            _ => false,
+        };
+        let mut changes = changes.iter();
+        changes.any(|change| {
+            self.memberships
+                .iter()
+                .all(|earlier| is_changed(change, earlier))
+        })
+    }
+}
+
+impl PendingChange {
+    /// Discards the round trip through the majority, which must be the last step before an append.
+    fn discard_majority(&mut self) {
+        self.has_majority = false;
+        self.probes.retain(|probe| probe.candidate.is_some());
+    }
+
+    /// Schedules another attempt, in which no earlier reply counts.
+    fn schedule_retry(&mut self, now: Duration) {
+        self.has_majority = false;
+        self.probes.clear();
+        self.ready_confirmers.clear();
+        self.probe_at = now + PENDING_RETRY_DELAY;
+        self.expires_at = self.probe_at + REQUEST_TIMEOUT;
+    }
 }
 
 impl Replica {
@@ -52,6 +113,7 @@ impl Replica {
         &mut self,
         id: RequestId,
         changes: Vec<Change>,
+        options: ChangeOptions,
     ) -> Result<(), RequestError> {
         if !(1..=MAX_CHANGES).contains(&changes.len()) {
             return Err(RequestError::ItemCount(changes.len()));
@@ -59,16 +121,25 @@ impl Replica {
         if self.membership_requests.requests.len() >= MAX_REQUESTS {
             return Err(RequestError::Overloaded);
         }
-        self.find_new_confirmers(&changes)?;
+        self.find_new_confirmers(&changes, options)?;
+        // The retry of a pending request replaces it, and is pending too.
+        let requests = &mut self.membership_requests.requests;
+        let mut earlier = requests.values().filter(|other| other.changes == changes);
+        let enrolment = earlier.find_map(|other| other.enrolment.clone());
+        requests.retain(|_, other| !other.is_answered || other.changes != changes);
         let view = self.view.read(ViewKind::Latest);
         let request = PendingChange {
             changes,
+            options,
             shown_heads: view.map_or(Vec::new(), |view| view.compute_heads()),
             expires_at: self.now() + REQUEST_TIMEOUT,
             probe_at: self.now(),
             probes: Vec::new(),
             has_majority: false,
-            has_enrolled: false,
+            required_count: None,
+            enrolment,
+            is_answered: false,
+            connected_confirmers: BTreeSet::new(),
             ready_confirmers: BTreeSet::new(),
         };
         self.membership_requests.requests.insert(id, request);
@@ -103,6 +174,7 @@ impl Replica {
                         .into_iter()
                         .for_each(|probe| self.handle_probe(None, probe));
                 }
+                Ok(Some(_)) if request.is_answered => {}
                 Ok(Some(first)) => {
                     self.reply_when_durable(
                         id,
@@ -113,8 +185,40 @@ impl Replica {
                         },
                     );
                 }
-                Err(error) => self.reply(id, Err(error)),
+                Err(error) => self.handle_failed_attempt(id, request, error),
             }
+        }
+    }
+
+    /// Refuses `request`, unless it has added readers and can still succeed.
+    fn handle_failed_attempt(
+        &mut self,
+        id: RequestId,
+        mut request: PendingChange,
+        error: RequestError,
+    ) {
+        let is_transient = matches!(
+            error,
+            RequestError::NoQuorum | RequestError::NotCaughtUp { .. } | RequestError::CatchingUp
+        );
+        let was_answered = std::mem::replace(&mut request.is_answered, true);
+        let answer = match request.enrolment.clone().filter(|_| is_transient) {
+            Some(Enrolment { name, entry, .. }) => {
+                request.schedule_retry(self.now());
+                self.wake_at(request.probe_at);
+                self.membership_requests.requests.insert(id, request);
+                RequestError::PromotionPending {
+                    name,
+                    enrolment: entry,
+                }
+            }
+            None if was_answered => {
+                return tracing::warn!("a pending membership change is dropped: {error}");
+            }
+            None => error,
+        };
+        if !was_answered {
+            self.reply(id, Err(answer));
         }
     }
 
@@ -143,7 +247,10 @@ impl Replica {
                     .insert(id, (probe, now + PROBE_LIFETIME));
             }
         });
-        if is_ready {
+        // The probe reaches no non-member, so the peers of such a candidate report that it is connected.
+        let is_connected = (self.peers.iter())
+            .any(|(_, peer)| probe.candidate == Some(peer.key) && peer.access != Access::Member);
+        if is_ready || is_connected {
             self.answer_probe(probe);
         }
         self.wake_at(now);
@@ -161,16 +268,27 @@ impl Replica {
             return;
         }
         let is_from_confirmer = self.is_confirmer_key(&reply.signer);
+        let sources = (self.peers.iter())
+            .filter(|(link, peer)| self.peers.is_upward(*link) || self.is_confirmer_key(&peer.key));
+        let reported_count = sources.map(|(_, peer)| peer.checkpoint_count()).max();
+        let checkpoint_count = self.get_checkpoint_count();
         let mut requests = self.membership_requests.requests.values_mut();
         let Some(request) = requests.find(|request| request.probes.contains(&reply.probe)) else {
             return;
         };
         match reply.probe.candidate {
-            None if is_from_confirmer && !request.has_majority => request.has_majority = true,
+            None if is_from_confirmer && !request.has_majority => {
+                request.required_count = request.required_count.or(reported_count);
+                if request.required_count > Some(checkpoint_count) {
+                    return;
+                }
+                request.has_majority = true;
+            }
             Some(key) if key == reply.signer && request.ready_confirmers.insert(key) => {
-                // The round trip through the majority must be the last step before the append.
-                request.has_majority = false;
-                request.probes.retain(|probe| probe.candidate.is_some());
+                request.discard_majority();
+            }
+            Some(key) if key != reply.signer && request.connected_confirmers.insert(key) => {
+                request.discard_majority();
             }
             _ => return,
         }
@@ -191,28 +309,46 @@ impl Replica {
         &mut self,
         request: &mut PendingChange,
     ) -> Result<Option<EntryId>, RequestError> {
+        if let Some((enrolment, chain)) = request.enrolment.as_ref().zip(self.storage.chain())
+            && enrolment.is_superseded(chain.membership(), &request.changes)
+        {
+            return Err(RequestError::Superseded);
+        }
         let is_expired = self.is_due(request.expires_at);
         if !is_expired && !self.is_due(request.probe_at) {
             return Ok(None);
         }
-        let mut awaited = self.find_new_confirmers(&request.changes)?;
+        let (membership, mut awaited) =
+            self.find_new_confirmers(&request.changes, request.options)?;
         awaited.retain(|member| !request.ready_confirmers.contains(&member.key));
-        let candidates: Vec<_> = match (request.has_majority, awaited.first()) {
+        let is_enrolled = |member: &Member| {
+            request.enrolment.is_some() || !membership.get_roles(&member.key).is_empty()
+        };
+        // Readers are added only once nothing else can refuse the request.
+        let blocking = (awaited.iter()).find(|member| {
+            is_enrolled(member) || !request.connected_confirmers.contains(&member.key)
+        });
+        let is_lagging = request.required_count > Some(self.get_checkpoint_count());
+        let candidates: Vec<_> = match (request.has_majority, blocking) {
+            (false, _) if is_expired && is_lagging => return Err(RequestError::CatchingUp),
             (false, _) if is_expired => return Err(RequestError::NoQuorum),
             (false, _) => vec![None],
-            (true, None) => {
+            (true, None) if awaited.is_empty() => {
+                let changes = omit_redundant_changes(&membership, &request.changes);
                 return self
-                    .write_membership_entry(&request.changes, &request.shown_heads)
+                    .write_membership_entry(&changes, &request.shown_heads)
                     .map(Some);
             }
             (true, Some(member)) if is_expired => {
-                return Err(RequestError::NotCaughtUp {
-                    name: member.name.clone(),
+                let name = member.name.clone();
+                return Err(match is_enrolled(member) {
+                    true => RequestError::NotCaughtUp { name },
+                    false => RequestError::NotConnected { name },
                 });
             }
-            (true, Some(_)) => {
-                if !std::mem::replace(&mut request.has_enrolled, true) {
-                    self.enrol_candidates(&awaited)?;
+            (true, _) => {
+                if blocking.is_none() {
+                    request.enrolment = Some(self.enrol_candidates(membership, &awaited)?);
                 }
                 awaited.iter().map(|member| Some(member.key)).collect()
             }
@@ -227,8 +363,12 @@ impl Replica {
         Ok(None)
     }
 
-    /// Checks that this node may make `changes`, and returns the members that they make confirmers.
-    fn find_new_confirmers(&self, changes: &[Change]) -> Result<Vec<Member>, RequestError> {
+    /// Checks that this node may make `changes`, and returns the members and those that become confirmers.
+    fn find_new_confirmers(
+        &self,
+        changes: &[Change],
+        options: ChangeOptions,
+    ) -> Result<(Membership, Vec<Member>), RequestError> {
         let chain = self.storage.chain().filter(|_| self.readiness.has_view());
         let chain = chain.ok_or(RequestError::CatchingUp)?;
         if !self.get_own_roles().contains(Role::Admin) {
@@ -237,36 +377,37 @@ impl Replica {
         let next = chain
             .membership()
             .apply(changes, chain.checkpoint_count() + 1)?;
+        options.check_changes(chain.membership(), changes)?;
         let confirmers = next
             .members()
             .filter(|member| member.roles.contains(Role::Confirmer));
-        Ok(confirmers
-            .filter(|member| !self.is_confirmer_key(&member.key))
-            .cloned()
-            .collect())
+        let new_confirmers = confirmers.filter(|member| !self.is_confirmer_key(&member.key));
+        Ok((
+            chain.membership().clone(),
+            new_confirmers.cloned().collect(),
+        ))
     }
 
-    /// Adds as readers the candidates that are no members, since only a member can catch up.
-    fn enrol_candidates(&mut self, candidates: &[Member]) -> Result<(), RequestError> {
-        let Some(membership) = self.storage.chain().map(|chain| chain.membership()) else {
-            return Ok(());
-        };
-        let unknown = candidates
-            .iter()
-            .filter(|member| membership.get_roles(&member.key).is_empty());
+    /// Adds `candidates`, which are not in `membership`, as readers, since only a member can catch up.
+    fn enrol_candidates(
+        &mut self,
+        membership: Membership,
+        candidates: &[Member],
+    ) -> Result<Enrolment, RequestError> {
         let roles = Roles::from([Role::Reader]);
-        let changes: Vec<_> = unknown
-            .map(|member| {
-                Change::Put(Member {
-                    roles,
-                    ..member.clone()
-                })
+        let build_change = |member: &Member| {
+            Change::Put(Member {
+                roles,
+                ..member.clone()
             })
-            .collect();
-        if !changes.is_empty() {
-            self.write_membership_entry(&changes, &[])?;
-        }
-        Ok(())
+        };
+        let changes: Vec<_> = candidates.iter().map(build_change).collect();
+        let next = membership.apply(&changes, self.get_checkpoint_count() + 1)?;
+        Ok(Enrolment {
+            entry: self.write_membership_entry(&changes, &[])?,
+            name: candidates[0].name.clone(),
+            memberships: [membership, next],
+        })
     }
 
     /// Appends an entry that depends on every held entry, and on `shown_heads`.

@@ -303,7 +303,9 @@ impl Replica {
                 let reply = self.write_operations(&operations, precheck, idempotency)?;
                 self.reply_when_durable(id, reply);
             }
-            Request::ChangeMembership(changes) => self.start_membership_request(id, changes)?,
+            Request::ChangeMembership(changes, options) => {
+                self.start_membership_request(id, changes, options)?
+            }
             Request::WaiveLogs(logs) => {
                 let reply = self.write_waiver(&logs)?;
                 self.reply_when_durable(id, reply);

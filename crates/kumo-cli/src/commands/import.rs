@@ -15,7 +15,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use self::stock::import_stock;
-use super::member::{describe_change, send_change};
+use super::member::{ChangeFlags, describe_change, send_change};
 use super::write::read_input;
 use crate::client::{Client, ConnectionArguments};
 use crate::output::print_result;
@@ -67,7 +67,7 @@ pub async fn import_file(
     is_json: bool,
 ) -> Result<()> {
     let (source, items) = match &command {
-        ImportCommand::Members(source) => {
+        ImportCommand::Members { source, .. } => {
             let mut seen_rows = HashMap::new();
             (
                 source,
@@ -101,7 +101,7 @@ pub async fn import_file(
     }
     let client = Client::from_arguments(connection)?;
     let (result, text) = match command {
-        ImportCommand::Members(_) => import_members(&client, &items).await?,
+        ImportCommand::Members { flags, .. } => import_members(&client, &items, &flags).await?,
         ImportCommand::Stock { repeat, .. } => import_stock(&client, &items, repeat).await?,
     };
     Ok(print_result(is_json, &result, &text)?)
@@ -191,10 +191,15 @@ fn convert_stock(row: &Row, decimal_separator: Option<char>) -> Result<Option<Va
     Ok(Some(operation))
 }
 
-async fn import_members(client: &Client, items: &Items) -> Result<(Value, String)> {
+async fn import_members(
+    client: &Client,
+    items: &Items,
+    flags: &ChangeFlags,
+) -> Result<(Value, String)> {
     let members: Vec<&Value> = items.iter().map(|(_, member)| member).collect();
     let request = client
         .build_request(Method::POST, "/v1/members")
+        .query(flags)
         .json(&members);
     let mut response = send_change(client, request).await.map_err(|error| {
         // The node's message quotes the name of the member that it refused.

@@ -21,8 +21,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub enum MemberCommand {
     /// Add a member, or replace the roles of an existing one.
     ///
-    /// To add a confirmer, add it with another role first, start it, and repeat the command with
-    /// --role confirmer once it has caught up.
+    /// A new confirmer must be running, with a member as its peer. It gets the role once it has caught up.
     Add {
         /// The public key that `kumo init --database` printed.
         key: PublicKey,
@@ -32,6 +31,8 @@ pub enum MemberCommand {
         /// admin, confirmer, writer or reader. Repeat it for several.
         #[arg(long = "role", value_name = "ROLE", required = true, num_args = 1.., value_delimiter = ',')]
         roles: Vec<Role>,
+        #[command(flatten)]
+        flags: ChangeFlags,
     },
     /// Remove a member. Its later writes are rejected, and it can no longer download.
     Remove {
@@ -40,6 +41,17 @@ pub enum MemberCommand {
     },
     /// List the members.
     List(ListArguments<NoFilter>),
+}
+
+/// The changes that need the operator's explicit consent, as the query of `POST /v1/members`.
+#[derive(Debug, clap::Args, serde::Serialize)]
+pub struct ChangeFlags {
+    /// Let a removed key become a member again.
+    #[arg(long)]
+    readmit: bool,
+    /// Let a confirmer lose that role, if its new roles lack it.
+    #[arg(long)]
+    demote: bool,
 }
 
 pub async fn run_member_command(
@@ -51,11 +63,17 @@ pub async fn run_member_command(
         MemberCommand::List(arguments) => {
             return print_list(client, &MEMBERS, arguments, is_json).await;
         }
-        MemberCommand::Add { key, name, roles } => {
+        MemberCommand::Add {
+            key,
+            name,
+            roles,
+            flags,
+        } => {
             let body = json!({"name": name, "public_key": key, "roles": roles});
             (
                 client
                     .build_request(Method::POST, "/v1/members")
+                    .query(&flags)
                     .json(&body),
                 format!("Adding {name}"),
             )
@@ -81,7 +99,7 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
     let deadline = Instant::now() + CATCH_UP_TIMEOUT;
     loop {
         let attempt = request.try_clone().expect("the body is not a stream");
-        match client.fetch_json(attempt).await {
+        match client.fetch_json::<Value>(attempt).await {
             Err(error)
                 if Instant::now() < deadline
                     && error
@@ -90,6 +108,7 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
             {
                 tokio::time::sleep(RETRY_INTERVAL).await
             }
+            Ok(response) if response["message"].is_string() && Instant::now() < deadline => {}
             result => return result,
         }
     }
@@ -99,6 +118,9 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
 pub fn describe_change(description: &str, response: &Value) -> String {
     if response["status"] == "confirmed" {
         return format!("{description} is confirmed.");
+    }
+    if let Some(message) = response["message"].as_str() {
+        return format!("{description} is pending: {message}.");
     }
     let id = format_cell(&response["id"]);
     format!(

@@ -47,7 +47,12 @@ impl From<RequestError> for ApiError {
             RequestError::LogNotMissing(_) => (StatusCode::CONFLICT, "log_not_missing"),
             RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
-            RequestError::NotCaughtUp { .. } => (StatusCode::CONFLICT, "not_caught_up"),
+            RequestError::NotCaughtUp { .. }
+            | RequestError::NotConnected { .. }
+            | RequestError::PromotionPending { .. } => (StatusCode::CONFLICT, "not_caught_up"),
+            RequestError::Superseded => (StatusCode::UNPROCESSABLE_ENTITY, "superseded"),
+            RequestError::RemovedKey { .. } => (StatusCode::BAD_REQUEST, "removed_key"),
+            RequestError::ConfirmerDemotion { .. } => (StatusCode::BAD_REQUEST, "demotion"),
             RequestError::Change(ChangeError::NotFound(_)) => return Self::not_found(error),
             RequestError::Change(ChangeError::LastOfRole(role)) => {
                 return Self::new(StatusCode::BAD_REQUEST, format!("last_{role}"), &error);

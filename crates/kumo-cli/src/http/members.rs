@@ -6,6 +6,7 @@ use axum::http::StatusCode;
 use kumo_chain::{Change, MAX_CHANGES, Member, Role};
 use kumo_ledger::query::Page;
 use kumo_log::{EntryId, PublicKey};
+use kumo_node::{ChangeOptions, NodeError, RequestError};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -53,6 +54,31 @@ pub struct ChangeQuery {
     _wait: Option<Wait>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct PutQuery {
+    /// Accepted as for a write. A change always waits for confirmation, up to `timeout_ms` (8,000 by default).
+    #[param(inline)]
+    #[serde(rename = "wait")]
+    _wait: Option<Wait>,
+    /// Whether a removed key may become a member again. The default is false.
+    readmit: Option<bool>,
+    /// Whether a confirmer's new roles may lack `confirmer`. The default is true.
+    demote: Option<bool>,
+}
+
+/// The receipt of a change that has not taken effect yet.
+#[derive(Serialize, ToSchema)]
+struct PendingReceipt {
+    #[serde(flatten)]
+    #[schema(inline)]
+    receipt: Receipt,
+    /// Present while a new confirmer catches up. The receipt is then that of the entry which made it a reader.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<String>,
+}
+
 /// Lists the members by name.
 #[utoipa::path(get, path = "/v1/members", params(ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<MemberItem>))))]
@@ -90,12 +116,12 @@ pub async fn list_members(State(state): State<ApiState>, parameters: Parameters)
 ///
 /// An array is one entry, which applies whole or not at all. It needs an admin's node and a reachable
 /// majority of confirmers. A 409 means that a new confirmer has not caught up yet: retry.
-#[utoipa::path(post, path = "/v1/members", params(ChangeQuery), request_body = inline(MemberRequest),
+#[utoipa::path(post, path = "/v1/members", params(PutQuery), request_body = inline(MemberRequest),
     responses((status = 200, description = "The change is confirmed", body = inline(WithLengths<Receipt>)),
-        (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<Receipt>))))]
+        (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<PendingReceipt>))))]
 pub async fn post_members(
     State(state): State<ApiState>,
-    parameters: Parameters<ChangeQuery>,
+    parameters: Parameters<PutQuery>,
     body: Body,
 ) -> ApiResult {
     let body = state.bodies.read_body(body, MAX_JSON_BYTES).await?;
@@ -138,7 +164,11 @@ pub async fn post_members(
         .into_iter()
         .map(convert_item)
         .collect::<ApiResult<_>>()?;
-    apply_changes(&state, changes, &parameters.read).await
+    let options = ChangeOptions {
+        allows_readmission: parameters.route.readmit.unwrap_or(false),
+        allows_demotion: parameters.route.demote.unwrap_or(true),
+    };
+    apply_changes_with(&state, changes, options, &parameters.read).await
 }
 
 /// Removes a member.
@@ -154,8 +184,38 @@ pub async fn delete_member(
 }
 
 pub async fn apply_changes(state: &ApiState, changes: Vec<Change>, query: &ReadQuery) -> ApiResult {
-    let id = state.node.change_membership(changes).await?;
-    respond_when_confirmed(state, id, query).await
+    apply_changes_with(state, changes, ChangeOptions::default(), query).await
+}
+
+async fn apply_changes_with(
+    state: &ApiState,
+    changes: Vec<Change>,
+    options: ChangeOptions,
+    query: &ReadQuery,
+) -> ApiResult {
+    match state.node.change_membership_with(changes, options).await {
+        Err(NodeError::Request(error @ RequestError::PromotionPending { enrolment, .. })) => {
+            let reader = wait_for_saved_entry(&state.node, enrolment, None).await?;
+            let receipt = read_own_receipt(&reader, enrolment)?;
+            respond_as_pending(
+                receipt.into(),
+                Lengths::from(&reader),
+                Some(error.to_string()),
+            )
+        }
+        result => respond_when_confirmed(state, result?, query).await,
+    }
+}
+
+fn respond_as_pending(
+    mut receipt: Receipt,
+    lengths: Lengths,
+    message: Option<String>,
+) -> ApiResult {
+    receipt.status = ReceiptStatus::Pending;
+    let mut response = lengths.respond(PendingReceipt { receipt, message })?;
+    *response.status_mut() = StatusCode::ACCEPTED;
+    Ok(response)
 }
 
 /// Responds with the receipt of the saved admin entry `id` once it is confirmed, or as `pending` on timeout.
@@ -168,11 +228,7 @@ pub async fn respond_when_confirmed(state: &ApiState, id: EntryId, query: &ReadQ
     let reader = wait_for_saved_entry(&state.node, id, Some(timeout)).await?;
     let (receipt, lengths) = (read_own_receipt(&reader, id)?, Lengths::from(&reader));
     if !receipt.is_confirmed {
-        let mut receipt = Receipt::from(receipt);
-        receipt.status = ReceiptStatus::Pending;
-        let mut response = lengths.respond(receipt)?;
-        *response.status_mut() = StatusCode::ACCEPTED;
-        return Ok(response);
+        return respond_as_pending(receipt.into(), lengths, None);
     }
     if let Some(reason) = receipt.outcome.reason() {
         let message = format!(

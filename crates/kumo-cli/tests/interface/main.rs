@@ -8,6 +8,7 @@ mod events;
 mod formats;
 mod invitations;
 mod lost_disks;
+mod member_guards;
 mod members;
 mod mock_peer;
 mod names;

@@ -20,7 +20,7 @@ use super::core_thread::Core;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
-use crate::directory::{create_private_directory, sync_directory};
+use crate::directory::sync_directory;
 use crate::marker::{open_marker, record_key_use};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
@@ -36,7 +36,7 @@ pub(crate) fn start_runtime(
     let mut locks = vec![directory.lock()?];
     let data_path = directory.data_path();
     let transport_config = build_transport_config(identity, settings, &data_path)?;
-    create_private_directory(&data_path)?;
+    directory.prepare_data_path()?;
     sync_directory(directory.path())?;
 
     let (marker, marker_lock) = open_marker(

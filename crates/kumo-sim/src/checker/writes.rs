@@ -212,7 +212,7 @@ fn check_reply(
             "{write_id:?} was saved from {first} on, but its entry {offset} is {id}"
         ),
         WriteState::Refused(error) => {
-            let is_change = matches!(write.request, Request::ChangeMembership(_));
+            let is_change = matches!(write.request, Request::ChangeMembership(..));
             ensure!(
                 !is_change,
                 Availability,

@@ -68,7 +68,8 @@ impl Cluster {
             key: Keypair::from_seed(self.random.random()).public_key(),
             roles: [Role::Reader].into(),
         }));
-        self.submit_write(node, Request::ChangeMembership(changes), 1)
+        let options = kumo_replica::ChangeOptions::UNRESTRICTED;
+        self.submit_write(node, Request::ChangeMembership(changes, options), 1)
     }
 
     /// The change that gives `node` exactly `roles`, or removes it if there are none.
@@ -188,7 +189,7 @@ impl Cluster {
         tracing::info!("{write:?} is answered: {reply:?}");
         let is_change = matches!(
             self.checker.ledger.get(write).request,
-            Request::ChangeMembership(_)
+            Request::ChangeMembership(..)
         );
         let has_quorum = || {
             self.get_status(node)
@@ -224,6 +225,7 @@ impl Cluster {
                     "{write:?} is answered with {reply:?}"
                 ));
             }
+            (Err(RequestError::PromotionPending { .. }), _) => WriteState::Unknown,
             (Err(error), previous) => {
                 let is_excused = match error {
                     RequestError::Storage(_) => {
