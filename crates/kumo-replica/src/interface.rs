@@ -6,7 +6,7 @@ use bytes::Bytes;
 use kumo_chain::{Change, ChangeError, Genesis};
 use kumo_log::{DatabaseId, EntryId, Hash, Keypair, LogId, PublicKey};
 use kumo_store::{StoreError, SyncJob, SyncResult};
-use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet};
+use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet, ObservedKeys};
 use kumo_view::{Reason, ViewError};
 
 use crate::{ChangeOptions, ExportCursor, Replica, Status};
@@ -68,6 +68,8 @@ pub enum Input {
         /// The sum of their lengths.
         byte_count: usize,
     },
+    /// The keys that the transport observes have changed.
+    KeysObserved(ObservedKeys),
     /// The outstanding [`Output::Sync`] finished.
     Synced(SyncResult),
     /// The view engine published a view.

@@ -6,6 +6,7 @@ use kumo_chain::{ChainState, Genesis, Roles};
 use kumo_log::{LogWriter, PublicKey};
 use kumo_store::{BootMarker, Storage, StoreError};
 use kumo_sync::replication::{EntryExchange, Peers, ProbeRouter, Subscriptions, Transmit};
+use kumo_sync::topology::ObservedKeys;
 use kumo_view::ViewHandle;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -34,6 +35,7 @@ pub struct Replica {
     pub(crate) view: ViewHandle,
 
     pub(crate) peers: Peers,
+    pub(crate) observed_keys: ObservedKeys,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) exchange: EntryExchange,
     pub(crate) probes: ProbeRouter,
@@ -104,7 +106,7 @@ impl Replica {
             storage,
             marker,
             view,
-            peers: Peers::default(),
+            peers: Peers::default(), observed_keys: ObservedKeys::default(),
             subscriptions: Subscriptions::default(),
             exchange: EntryExchange::default(),
             probes: ProbeRouter::default(),
@@ -155,6 +157,7 @@ impl Replica {
             Input::LinkDown { link } => self.remove_link(link),
             Input::Message { link, bytes } => self.handle_message(link, &bytes),
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),
+            Input::KeysObserved(keys) => self.observed_keys = keys,
             Input::Synced(result) => self.finish_sync(result),
             Input::ViewPublished => {}
             Input::JobFinished(result) => (result.0)(self),

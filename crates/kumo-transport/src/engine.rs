@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use kumo_log::{DecodeError, PublicKey, codec};
 use kumo_sync::topology::{
-    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, SiteId, Topology,
+    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId, Topology,
 };
 use tokio::{
     net::TcpListener,
@@ -96,6 +96,7 @@ pub(crate) struct Engine {
     started_at: Instant,
     topology: Topology,
     gossip: Gossip,
+    reported_keys: ObservedKeys,
     connector: Connector,
     dials: Dials,
     resources: Resources,
@@ -132,7 +133,7 @@ impl Engine {
             started_at: Instant::now(),
             gossip: Gossip::open(&config, &mut topology),
             topology,
-            dials: Dials::default(),
+            dials: Dials::default(), reported_keys: ObservedKeys::default(),
             resources: Resources {
                 inputs: connector.inputs.clone(),
                 partial_messages: Arc::default(),
@@ -452,6 +453,10 @@ impl Engine {
         let now = self.get_time();
         while let Some(action) = self.topology.poll_action(now) {
             self.perform_action(action);
+        }
+        if *self.topology.non_members() != self.reported_keys.non_members {
+            self.reported_keys.non_members = self.topology.non_members().clone();
+            (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
         }
         for (link, message) in self.gossip.handle_timeout(now, self.topology.members()) {
             self.send_command(link, Command::Send(Channel::Gossip, message));

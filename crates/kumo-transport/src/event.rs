@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
-use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use kumo_sync::topology::{Lane, LinkId, LinkKind, ObservedKeys};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 /// A report from the transport. A link's events lie between its `LinkUp` and its `LinkDown`.
@@ -44,6 +44,8 @@ pub enum Event {
         /// Drop this once the message is processed.
         permit: Permit,
     },
+    /// The observed keys have changed.
+    KeysObserved(ObservedKeys),
     /// One bulk message has left the link's send queue.
     BulkDrained {
         /// The link.

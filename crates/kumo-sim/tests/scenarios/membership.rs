@@ -257,20 +257,19 @@ fn a_lagging_device_learns_that_a_key_from_an_earlier_update_was_removed() -> Te
 #[test]
 fn a_pending_promotion_completes_unless_the_member_is_removed_first() -> TestResult {
     for is_removed in [false, true] {
-        let mut cluster = start_with_candidates(1, 2)?;
-        confirm_roles(&mut cluster, 0, &[(1, &[])])?;
+        let mut cluster = start_with_candidates(1, 1)?;
         cluster.stall_bulk_lane(0);
-        let changes = build_changes(&cluster, &[(1, CONFIRMER_ROLES)]);
+        let changes = build_changes(&cluster, &[(2, CONFIRMER_ROLES)]);
         let change = cluster.change_membership(0, changes)?;
         assert_eq!(wait_for_reply(&mut cluster, change)?, WriteState::Unknown);
-        assert!(cluster.is_member(1));
+        assert!(cluster.is_member(2));
         if is_removed {
-            confirm_roles(&mut cluster, 0, &[(1, &[])])?;
+            confirm_roles(&mut cluster, 0, &[(2, &[])])?;
         }
         cluster.heal_network();
         run_seconds(&mut cluster, 20)?;
         let is_confirmer = cluster.chain().confirmers().keys.len() == 2;
-        assert_eq!([cluster.is_member(1), is_confirmer], [!is_removed; 2]);
+        assert_eq!([cluster.is_member(2), is_confirmer], [!is_removed; 2]);
         finish_scenario(&mut cluster)?;
     }
     Ok(())

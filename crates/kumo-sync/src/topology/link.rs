@@ -45,6 +45,15 @@ pub struct MemberSet {
     pub is_bootstrapping: bool,
 }
 
+/// What the transport knows about keys, besides the links that are up.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ObservedKeys {
+    /// The connected keys that are not known as members.
+    pub non_members: BTreeSet<PublicKey>,
+    /// The keys, this node's included, that two processes use at once.
+    pub cloned: BTreeSet<PublicKey>,
+}
+
 /// Where a node accepts connections, as `HOST:PORT`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Address(Arc<str>);

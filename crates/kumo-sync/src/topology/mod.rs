@@ -16,11 +16,11 @@ mod route;
 mod search;
 mod targets;
 
-use std::{borrow::Cow, collections::VecDeque, time::Duration};
+use std::{borrow::Cow, collections::{BTreeSet, VecDeque}, time::Duration};
 
 use kumo_log::PublicKey;
 
-pub use link::{Address, Lane, LinkId, LinkKind, MemberSet};
+pub use link::{Address, Lane, LinkId, LinkKind, MemberSet, ObservedKeys};
 pub use link_table::{MAX_UNKNOWN_INBOUND_LINKS, UNKNOWN_LINK_LIFETIME};
 pub use route::{Group, MAX_PATH_LENGTH, SiteId, Status};
 pub use targets::AddressSource;
@@ -72,6 +72,7 @@ pub struct Topology {
     route: Route,
     upstream: Option<LinkId>,
     links: LinkTable,
+    non_members: BTreeSet<PublicKey>,
     targets: Targets,
     /// The hubs' addresses, most preferred first. `None` after a change to `targets`.
     hubs: Option<Vec<Address>>,
@@ -96,7 +97,7 @@ impl Topology {
             node,
             members,
             upstream: None,
-            links: LinkTable::default(),
+            links: LinkTable::default(), non_members: BTreeSet::new(),
             targets: Targets::new(key),
             hubs: None,
             dialer: Dialer::default(),
@@ -149,6 +150,11 @@ impl Topology {
     /// The current members and confirmers.
     pub fn members(&self) -> &MemberSet {
         &self.members
+    }
+
+    /// The connected keys that are not known as members.
+    pub fn non_members(&self) -> &BTreeSet<PublicKey> {
+        &self.non_members
     }
 
     /// The group that this node is connected to.
@@ -269,6 +275,8 @@ impl Topology {
             self.select_route(now);
             self.delegate_search(now);
             self.update_links(now);
+            let keys = self.links.by_peer.keys().copied();
+            self.non_members = keys.filter(|key| !self.members.members.contains(key)).collect();
             self.update_dials(now);
             let hold_times = self
                 .links
