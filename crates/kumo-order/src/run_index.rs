@@ -16,6 +16,8 @@ pub(crate) struct RunRef {
     pub batch: Arc<StoredBatch>,
     pub run_index: u32,
     pub byte_count: u32,
+    /// The checkpoint count of its first entry, or an upper bound of that.
+    pub checkpoint_count: u64,
 }
 
 #[derive(Clone)]

@@ -350,5 +350,6 @@ fn build_unsigned_run(header: LogHeader, slice: Slice) -> RunRef {
         ),
         run_index: 0,
         byte_count: 0,
+        checkpoint_count: 0,
     }
 }

@@ -1,11 +1,13 @@
 //! Verifying and storing the unconfirmed entries that peers send.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use kumo_log::{
-    DatabaseId, DecodeError, Head, RunError,
+    DatabaseId, DecodeError, Head, LogId, RunError,
     batch::{Batch, RunInfo, read_directory},
 };
-use kumo_order::RunStatus;
+use kumo_order::{Graph, RunStatus};
 use kumo_store::StoreError;
 use kumo_sync::{replication::Access, topology::LinkId};
 
@@ -16,6 +18,18 @@ pub(crate) struct EntryIntake {
     quotas: Quotas,
     /// Whether the exchange may still track entries that have been confirmed.
     pub has_stale_sessions: bool,
+    /// The logs with entries that may be relayed only after further checkpoints.
+    blocked_logs: BTreeSet<LogId>,
+}
+
+impl EntryIntake {
+    fn record_if_blocked(&mut self, graph: Option<&Graph>, log: LogId) {
+        if graph
+            .is_some_and(|graph| graph.get_relayable_length(&log) < graph.get_stored_length(&log))
+        {
+            self.blocked_logs.insert(log);
+        }
+    }
 }
 
 /// Why a batch was not stored.
@@ -128,6 +142,8 @@ impl Replica {
             self.counters.received_entry_count += indexes.end - indexes.start;
             self.exchange
                 .record_stored(self.now(), &self.peers, log, source);
+            self.entry_intake
+                .record_if_blocked(self.storage.graph(), log);
         }
         insertion
             .forks
@@ -148,6 +164,8 @@ impl Replica {
         for (log, _) in self.storage.take_reattached_ranges() {
             self.exchange
                 .record_stored(self.now(), &self.peers, log, None);
+            self.entry_intake
+                .record_if_blocked(self.storage.graph(), log);
             self.handle_graph_change();
         }
         let Some(mut logs) = StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths)
@@ -155,6 +173,14 @@ impl Replica {
             return;
         };
         if std::mem::take(&mut self.entry_intake.has_stale_sessions) {
+            for log in std::mem::take(&mut self.entry_intake.blocked_logs) {
+                (self.exchange).record_stored(self.time.monotonic, &self.peers, log, None);
+            }
+            if logs.graph.counts().staged > 0 {
+                for (log, ..) in logs.graph.iter_logs() {
+                    self.entry_intake.record_if_blocked(Some(logs.graph), log);
+                }
+            }
             // A subscriber's lengths are kept until its checkpoints are sent, to omit what it stores.
             let links = self.peers.iter().map(|(link, _)| link);
             for link in links.filter(|link| !self.subscriptions.has_subscriber(*link)) {

@@ -35,7 +35,7 @@ impl LocalLogs for StoredLogs<'_> {
     fn get_available(&self, log: &LogId) -> Range<u64> {
         let limit = self.durable_lengths.get(log).copied().unwrap_or(u64::MAX);
         let start = self.graph.chain().get_log_length(log);
-        start..self.graph.get_stored_length(log).min(limit).max(start)
+        start..self.graph.get_relayable_length(log).min(limit).max(start)
     }
 
     fn get_anchored_length(&self, log: &LogId) -> u64 {

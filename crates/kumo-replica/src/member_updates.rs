@@ -5,6 +5,9 @@
 //! The members that are linked to the confirmer come first. They usually include the rest of the device's
 //! site, so only the relay that keeps its link receives the whole list, at 32 bytes per member.
 //!
+//! A device that is told to download a snapshot also gets an update at that snapshot's checkpoint count,
+//! without which it passes no chunk on.
+//!
 //! An update decides which peers are served, and nothing else: entries are judged by the chain.
 
 use std::{
@@ -16,7 +19,7 @@ use kumo_chain::{ChainState, ConfirmerSet, verify_epoch_proofs};
 use kumo_log::PublicKey;
 use kumo_sync::{
     replication::Access,
-    snapshot::{MemberUpdate, SnapshotMessage, send_message},
+    snapshot::{MemberUpdate, SharedSnapshot, SnapshotMessage, send_message},
     topology::{LinkId, MemberSet},
 };
 
@@ -41,20 +44,51 @@ struct Recipient {
     full_update_at: Duration,
 }
 
+/// The point in the chain whose members a node checks its peers against.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct MembershipVersion {
+    epoch: u64,
+    checkpoint_count: u64,
+}
+
+impl MembershipVersion {
+    /// Whether every removal before `snapshot` is known. A confirmer vouches for no later epoch than its own.
+    pub fn covers(self, snapshot: &SharedSnapshot) -> bool {
+        let manifest = &snapshot.manifest;
+        manifest.checkpoint_count <= self.checkpoint_count && manifest.epoch <= self.epoch
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct MemberUpdates {
     /// The sum of the updates and the confirmers that they prove, until the chain has caught up with them.
     received: Option<(MemberUpdate, ConfirmerSet)>,
     /// For each link that has had a status, unless it needs no further update.
     recipients: BTreeMap<LinkId, Option<Recipient>>,
-    /// When each link delivered its first update.
+    /// The checkpoint count of the last update on each link.
+    sent_counts: BTreeMap<LinkId, u64>,
+    /// When each link delivered its first update that added a member.
     receipt_times: BTreeMap<LinkId, Duration>,
 }
 
 impl MemberUpdates {
     pub fn remove_link(&mut self, link: LinkId) {
         self.recipients.remove(&link);
+        self.sent_counts.remove(&link);
         self.receipt_times.remove(&link);
+    }
+
+    /// The version of the members that [`Self::get_access`] uses.
+    pub fn get_version(&self, chain: Option<&ChainState>) -> MembershipVersion {
+        let (epoch, checkpoint_count) = match (&self.received, chain) {
+            (Some((update, confirmers)), _) => (confirmers.epoch, update.checkpoint_count),
+            (None, Some(chain)) => (chain.confirmers().epoch, chain.checkpoint_count()),
+            (None, None) => return MembershipVersion::default(),
+        };
+        MembershipVersion {
+            epoch,
+            checkpoint_count,
+        }
     }
 
     /// The earliest time at which to download a snapshot from the peer of `link`.
@@ -117,18 +151,16 @@ impl Replica {
             if peer.access == Access::Member
                 && peer.status.is_some_and(|status| !status.needs_genesis)
             {
-                let recipient = self
-                    .member_updates
-                    .recipients
-                    .entry(link)
-                    .or_insert_with(|| {
-                        Some(Recipient {
-                            sent_access: BTreeMap::new(),
-                            update_at: now,
-                            full_update_at: now + FULL_UPDATE_DELAY,
-                        })
-                    });
-                pending.extend(recipient.take().map(|recipient| (link, recipient)));
+                let create_recipient = || Recipient {
+                    sent_access: BTreeMap::new(),
+                    update_at: now,
+                    full_update_at: now + FULL_UPDATE_DELAY,
+                };
+                let is_required = self.is_update_required(link, &peer.key);
+                let recipient = self.member_updates.recipients.entry(link);
+                let recipient = recipient.or_insert_with(|| Some(create_recipient())).take();
+                let recipient = recipient.or_else(|| is_required.then(create_recipient));
+                pending.extend(recipient.map(|recipient| (link, recipient)));
             }
         }
         for (link, recipient) in pending {
@@ -140,11 +172,18 @@ impl Replica {
         }
     }
 
+    /// Whether the device on `link` was told to download a snapshot that is newer than its last update.
+    fn is_update_required(&self, link: LinkId, key: &PublicKey) -> bool {
+        let sent_count = self.member_updates.sent_counts.get(&link).unwrap_or(&0);
+        self.snapshots.get_recommended_count(link) > *sent_count && !self.is_confirmer_key(key)
+    }
+
     /// Sends what is due on `link`. Returns `recipient` if more may follow.
     fn send_member_update(&mut self, link: LinkId, mut recipient: Recipient) -> Option<Recipient> {
         let (chain, peer) = (self.storage.chain()?, self.peers.get(link)?);
-        if peer.checkpoint_count() >= chain.last_effect_count() || self.is_confirmer_key(&peer.key)
-        {
+        let is_required = self.is_update_required(link, &peer.key);
+        let has_members = peer.checkpoint_count() >= chain.last_effect_count();
+        if (has_members && !is_required) || self.is_confirmer_key(&peer.key) {
             return None;
         }
         let (membership, is_full) = (chain.membership(), self.now() >= recipient.full_update_at);
@@ -167,19 +206,24 @@ impl Replica {
                 .is_empty()
         };
         let (mut added, mut removed) = (BTreeSet::new(), BTreeSet::new());
+        let mut is_due = is_required;
         for key in keys {
             let access = Access::of(Some(membership), &key);
             let previous = recipient.sent_access.insert(key, access);
-            match access {
+            is_due |= match access {
+                Access::Removed => removed.insert(key) && previous != Some(access),
                 _ if previous == Some(access) => false,
                 Access::Member if previous.is_some() || !was_member(&key) => added.insert(key),
-                Access::Removed => removed.insert(key),
                 _ => false,
             };
         }
-        if !added.is_empty() || !removed.is_empty() {
+        if is_due {
+            let snapshot_count = self.snapshots.get_newest_count();
+            let checkpoint_count =
+                snapshot_count.clamp(chain.last_effect_count(), chain.checkpoint_count());
+            (self.member_updates.sent_counts).insert(link, checkpoint_count);
             let update = MemberUpdate {
-                checkpoint_count: chain.last_effect_count(),
+                checkpoint_count,
                 epoch_proofs: self.collect_epoch_proofs(chain)?,
                 added,
                 removed,
@@ -191,7 +235,7 @@ impl Replica {
         (!is_full).then_some(recipient)
     }
 
-    /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and no newer one is known.
+    /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and no later epoch is known.
     pub(crate) fn handle_member_update(
         &mut self,
         link: LinkId,
@@ -202,12 +246,14 @@ impl Replica {
             return;
         };
         let updates = &mut self.member_updates;
-        updates
-            .receipt_times
-            .entry(link)
-            .or_insert(self.time.monotonic);
+        if !update.added.is_empty() {
+            updates
+                .receipt_times
+                .entry(link)
+                .or_insert(self.time.monotonic);
+        }
         let known = match &updates.received {
-            Some((known, confirmers)) => (confirmers.epoch, known.checkpoint_count),
+            Some((_, confirmers)) => (confirmers.epoch, chain.checkpoint_count() + 1),
             None => (chain.confirmers().epoch, chain.checkpoint_count() + 1),
         };
         if (update.epoch_proofs.len() as u64, update.checkpoint_count) < known {
@@ -223,10 +269,13 @@ impl Replica {
             Ok(confirmers) => {
                 // A former confirmer's key may be stolen, so what an earlier epoch said is dropped.
                 let earlier = updates.received.take();
-                if let Some((earlier, _)) = earlier.filter(|(earlier, set)| {
+                if let Some((mut earlier, _)) = earlier.filter(|(earlier, set)| {
                     set.epoch == confirmers.epoch
                         && earlier.added.len() + earlier.removed.len() < MAX_UPDATED_KEYS
                 }) {
+                    if earlier.checkpoint_count > update.checkpoint_count {
+                        std::mem::swap(&mut earlier, &mut update);
+                    }
                     update
                         .removed
                         .extend(earlier.removed.difference(&update.added));

@@ -250,7 +250,8 @@ impl Replica {
         // The probe reaches no non-member, so the peers of such a candidate report that it is connected.
         let is_connected = probe.candidate.is_some_and(|key| {
             self.observed_keys.non_members.contains(&key)
-                || (self.peers.iter()).any(|(_, peer)| peer.key == key && peer.access != Access::Member)
+                || (self.peers.iter())
+                    .any(|(_, peer)| peer.key == key && peer.access != Access::Member)
         });
         if is_ready || is_connected {
             self.answer_probe(probe);

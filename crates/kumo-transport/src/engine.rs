@@ -15,7 +15,8 @@ use std::{
 use bytes::Bytes;
 use kumo_log::{DecodeError, PublicKey, codec};
 use kumo_sync::topology::{
-    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId, Topology,
+    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId,
+    Topology,
 };
 use tokio::{
     net::TcpListener,
@@ -133,7 +134,8 @@ impl Engine {
             started_at: Instant::now(),
             gossip: Gossip::open(&config, &mut topology),
             topology,
-            dials: Dials::default(), reported_keys: ObservedKeys::default(),
+            dials: Dials::default(),
+            reported_keys: ObservedKeys::default(),
             resources: Resources {
                 inputs: connector.inputs.clone(),
                 partial_messages: Arc::default(),

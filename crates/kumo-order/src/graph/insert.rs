@@ -7,7 +7,7 @@ use kumo_log::{
     batch::{Batch, RunInfo},
 };
 
-use super::Graph;
+use super::{Graph, transfer::get_first_checkpoint_count};
 use crate::{
     BatchId, LoadError,
     run_index::RunRef,
@@ -57,17 +57,19 @@ impl Graph {
             .iter()
             .map(|run| (RunInfo::from(run), run.slice.entries.byte_count() as u32))
             .collect();
-        let insertion = self.store_runs(id, BatchContent::Memory(Arc::new(batch)), &runs)?;
+        let insertion = self.store_runs(id, BatchContent::Memory(Arc::new(batch)), &runs, None)?;
         self.hold_ready_entries()?;
         Ok(insertion)
     }
 
-    /// Stores and stages the runs of a batch, given with their sizes.
+    /// Stores and stages the runs of a batch, given with their sizes. `max_checkpoint_count` bounds those of
+    /// all entries, and saves reading them.
     pub(super) fn store_runs(
         &mut self,
         id: BatchId,
         content: BatchContent,
         runs: &[(RunInfo, u32)],
+        max_checkpoint_count: Option<u64>,
     ) -> Result<Insertion, LoadError> {
         assert!(!self.has_batch(id), "{id:?} is in use");
         let entry_count = runs.iter().map(|(run, _)| run.end - run.start).sum();
@@ -80,6 +82,10 @@ impl Graph {
                     batch: batch.clone(),
                     run_index,
                     byte_count: *byte_count,
+                    checkpoint_count: match max_checkpoint_count {
+                        Some(count) if count <= self.chain().checkpoint_count() => count,
+                        _ => get_first_checkpoint_count(&batch.load_run(run_index)?),
+                    },
                 };
                 self.store_run(run, stored, &mut insertion)
             });

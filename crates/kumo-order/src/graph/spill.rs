@@ -70,7 +70,7 @@ impl SpillPlan {
                 log_runs.extend(run.trim_front(index));
                 index = run.slice.end();
             }
-            merge_runs(&log_runs, &mut runs);
+            merge_runs(&log_runs, 0..0, &mut runs);
         }
         let count_entries =
             |runs: &[Run]| -> usize { runs.iter().map(|run| run.slice.entries.len()).sum() };
@@ -164,6 +164,7 @@ impl Graph {
                 batch: batch.clone(),
                 run_index,
                 byte_count: *byte_count,
+                checkpoint_count: tail.get_run(run.end - 1).1.checkpoint_count,
             };
             self.update_log(tail.slot, |tail| {
                 tail.runs.remove_range(run.start + 1..=run.end);

@@ -145,7 +145,9 @@ impl Graph {
         let continues_held_entries = summary.runs.iter().all(is_held_before);
         let cache = self.cache.clone();
         let content = BatchContent::Spilled { loader, cache };
-        let insertion = self.store_runs(id, content, &summary.runs)?;
+        let max_checkpoint_count =
+            (summary.dependencies.as_ref()).map(|dependencies| dependencies.checkpoint_count);
+        let insertion = self.store_runs(id, content, &summary.runs, max_checkpoint_count)?;
         if let Some(dependencies) = &summary.dependencies
             && continues_held_entries
             && self.can_hold_block(summary, dependencies, &insertion)

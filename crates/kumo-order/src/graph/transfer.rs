@@ -14,7 +14,7 @@ use kumo_log::{
 };
 
 use super::Graph;
-use crate::{BatchId, LoadError, LogSlot, stored_batch::StoredBatch};
+use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail, stored_batch::StoredBatch};
 
 /// The most entries in a run that is merged from several, so that a cut transfer keeps its progress.
 const MAX_MERGED_RUN_ENTRIES: usize = 1024;
@@ -50,9 +50,30 @@ struct RequestedRun {
 type RequestQueue = BinaryHeap<Reverse<(BatchId, LogId, LogSlot, u64, u64)>>;
 
 impl Graph {
+    /// The length up to which `log` may be sent to peers. It ends before the first run that follows a
+    /// checkpoint which this node lacks, since that checkpoint may have removed the receiver.
+    pub fn get_relayable_length(&self, log: &LogId) -> u64 {
+        match self.state.find_tail(log) {
+            Some(tail) => self.compute_relayable_length(tail),
+            None => self.chain().get_log_length(log),
+        }
+    }
+
+    fn compute_relayable_length(&self, tail: &LogTail) -> u64 {
+        let (held, stored) = (tail.lengths.held, tail.lengths.stored);
+        let checkpoint_count = self.chain().checkpoint_count();
+        // Checkpoint counts ascend along a log, so the last run usually decides.
+        if held == stored || tail.get_run(stored - 1).1.checkpoint_count <= checkpoint_count {
+            return stored;
+        }
+        let runs = tail.iter_runs_from(held);
+        let relayable = runs.take_while(|(_, run)| run.checkpoint_count <= checkpoint_count);
+        relayable.last().map_or(held, |(end, _)| end)
+    }
+
     /// Encodes the earliest-arrived runs of `pending`, and removes them from it.
     ///
-    /// Entries that are confirmed or not stored are removed too. No run is added once the entries have
+    /// Entries that are confirmed or not relayable are removed too. No run is added once the entries have
     /// `max_bytes`, but a somewhat larger batch that is mostly requested is returned as it is.
     /// A much larger one is divided by the timestamps of its runs. A run cannot be
     /// trimmed at its end, so it may exceed its range.
@@ -104,7 +125,8 @@ impl Graph {
             let is_divided = runs.len() > 1 && requested_bytes > max_reused_bytes;
             let is_reused = !is_divided
                 && batch.entry_count >= MIN_REUSED_BATCH_ENTRIES
-                && requested_count * 4 >= batch.entry_count * 3;
+                && requested_count * 4 >= batch.entry_count * 3
+                && self.is_wholly_relayable();
             if is_reused && !selection.is_empty() {
                 break;
             }
@@ -131,7 +153,14 @@ impl Graph {
         Ok((selection, None))
     }
 
-    /// Restricts `pending` to unconfirmed stored entries, and queues it.
+    /// A batch that is sent as it arrived includes runs that were not requested.
+    fn is_wholly_relayable(&self) -> bool {
+        let is_relayable =
+            |tail: &LogTail| self.compute_relayable_length(tail) == tail.lengths.stored;
+        self.counts.staged == 0 || self.iter_active_tails().all(is_relayable)
+    }
+
+    /// Restricts `pending` to unconfirmed relayable entries, and queues it.
     fn build_request_queue(&self, pending: &mut BTreeMap<LogId, Range<u64>>) -> RequestQueue {
         let mut requests = Vec::with_capacity(pending.len());
         pending.retain(|log, indexes| {
@@ -139,7 +168,7 @@ impl Graph {
                 return false;
             };
             let start = indexes.start.max(tail.lengths.confirmed);
-            let end = indexes.end.min(tail.lengths.stored);
+            let end = indexes.end.min(self.compute_relayable_length(tail));
             if start < end {
                 let batch_id = tail.get_run(start).1.batch.id;
                 requests.push(Reverse((batch_id, *log, tail.slot, start, end)));
@@ -184,9 +213,10 @@ impl Graph {
             return Ok(transfer.bytes.clone());
         }
         let mut runs = Vec::with_capacity(selection.len());
+        let stable_counts = self.chain().last_effect_count()..self.chain().checkpoint_count() + 1;
         for (slot, indexes) in selection.values() {
             let log_runs = self.state.get_tail(*slot).load_runs(indexes.clone())?;
-            merge_runs(&log_runs, &mut runs);
+            merge_runs(&log_runs, stable_counts.clone(), &mut runs);
         }
         let (bytes, _) = Batch::encode(runs).into_parts();
         if bytes.len() <= MAX_RECENT_TRANSFER_BYTES {
@@ -229,16 +259,29 @@ fn sort_by_time(
 }
 
 /// Appends consecutive `runs` of one log to `output`, joined under as few signatures as limits allow.
-pub(super) fn merge_runs(mut runs: &[Run], output: &mut Vec<Run>) {
+///
+/// A run is relayed whole, so it must not span a membership change. Runs with different checkpoint counts
+/// are therefore joined only within `stable_counts`, over which the members are known to be the same.
+pub(super) fn merge_runs(mut runs: &[Run], stable_counts: Range<u64>, output: &mut Vec<Run>) {
     while !runs.is_empty() {
         let (mut entry_count, mut byte_count) = (0, 0);
+        let first_count = get_first_checkpoint_count(&runs[0]);
         let fits = |run: &&Run| {
+            let counts = [first_count, get_first_checkpoint_count(run)];
+            let has_same_members =
+                counts[0] == counts[1] || counts.iter().all(|count| stable_counts.contains(count));
             entry_count += run.slice.entries.len();
             byte_count += run.slice.entries.byte_count();
-            entry_count <= MAX_MERGED_RUN_ENTRIES && byte_count <= MAX_MERGED_RUN_BYTES
+            has_same_members
+                && entry_count <= MAX_MERGED_RUN_ENTRIES
+                && byte_count <= MAX_MERGED_RUN_BYTES
         };
         let run_count = runs.iter().take_while(fits).count().max(1);
         output.push(Run::concatenate(&runs[..run_count]));
         runs = &runs[run_count..];
     }
+}
+
+pub(super) fn get_first_checkpoint_count(run: &Run) -> u64 {
+    run.slice.entries.get(0).checkpoint_count
 }

@@ -6,6 +6,7 @@
 mod building;
 mod candidates;
 mod certification;
+mod disclosure;
 mod installation;
 mod outcomes;
 mod pruning;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
 use kumo_sync::{
-    replication::LogRange,
+    replication::{Access, LogRange},
     snapshot::{SnapshotMessage, send_message},
     topology::LinkId,
 };
@@ -241,12 +241,12 @@ impl Replica {
         );
     }
 
-    /// Drops the reply if the link's queue holds many already.
+    /// Drops the reply if the peer is no member, or the link's queue holds many already.
     fn send_outcome_reply(&mut self, link: LinkId, reply: SnapshotMessage) {
         if self
             .peers
             .get(link)
-            .is_some_and(|peer| peer.has_reply_capacity())
+            .is_some_and(|peer| peer.access == Access::Member && peer.has_reply_capacity())
         {
             send_message(&mut self.peers, link, reply);
         }
@@ -267,11 +267,26 @@ impl Replica {
             && self.is_confirmer_key(signer)
             && signer.verify(Domain::Outcomes, &self.config.database, outcomes, signature)
         {
-            match return_path.pop() {
-                Some(link) => self.send_outcome_reply(LinkId(link), reply),
+            match return_path.pop().map(LinkId) {
+                Some(link) if self.can_forward_outcomes(link, outcomes) => {
+                    self.send_outcome_reply(link, reply)
+                }
+                Some(_) => {}
                 None => self.import_outcomes(outcomes),
             }
         }
+    }
+
+    /// Whether this node knows the members at the position of every encoded outcome.
+    fn can_forward_outcomes(&self, link: LinkId, mut input: &[u8]) -> bool {
+        let chain = self.storage.chain();
+        let version = self.member_updates.get_version(chain);
+        let known_length = (self.snapshots.iter_disclosable(link, version))
+            .map(|snapshot| snapshot.manifest.confirmed_length)
+            .fold(chain.map_or(0, ChainState::confirmed_length), u64::max);
+        std::iter::from_fn(|| decode_outcomes(&mut input).ok())
+            .flat_map(|(_, outcomes)| outcomes)
+            .all(|outcome| outcome.position < known_length)
     }
 
     fn import_outcomes(&mut self, mut input: &[u8]) {

@@ -86,10 +86,9 @@ impl Replica {
                 .snapshots
                 .downloads
                 .handle_refusal(self.time.monotonic, link),
-            SnapshotMessage::ChunkRequest(hashes) if is_member => self
-                .snapshots
-                .uploads
-                .handle_request(self.time.monotonic, link, hashes),
+            SnapshotMessage::ChunkRequest(hashes) if is_member => {
+                self.handle_chunk_request(link, hashes)
+            }
             SnapshotMessage::Members(update) => self.handle_member_update(link, key, update),
             SnapshotMessage::Signature(signature) => self.handle_manifest_signature(key, signature),
             SnapshotMessage::OutcomeRequest {
@@ -260,9 +259,14 @@ impl Replica {
         let available = available
             .filter(|snapshot| get_count(snapshot) <= checkpoint_count)
             .cloned();
-        let jump_target = snapshots.get_jump_target(checkpoint_count).cloned();
+        let version = self.member_updates.get_version(self.storage.chain());
+        let is_covered = |snapshot: &&SharedSnapshot| version.covers(snapshot);
+        let jump_target = snapshots
+            .get_jump_target(checkpoint_count)
+            .filter(is_covered)
+            .cloned();
         let inventory = Inventory {
-            newest: snapshots.newest.as_ref(),
+            newest: snapshots.newest.as_ref().filter(is_covered),
             available: available.as_ref(),
             jump_target: jump_target.as_ref(),
         };
@@ -287,5 +291,7 @@ impl Replica {
                 .flat_map(|snapshot| snapshot.manifest.iter_chunks());
             snapshots.stored_chunks.contains(hash) || chunks.any(|other| other == hash)
         });
+        // A relay forwards the snapshot that it was just offered only once it has the members at it.
+        self.send_member_updates();
     }
 }

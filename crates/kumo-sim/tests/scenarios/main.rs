@@ -12,6 +12,7 @@ mod lost_majority;
 mod membership;
 mod ordering;
 mod regressions;
+mod removed_members;
 mod replication;
 mod restart;
 mod snapshots;

@@ -57,13 +57,13 @@ pub enum SnapshotMessage {
 /// Differences between the current members and those in the receiver's last checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberUpdate {
-    /// The checkpoint count from which the members are these.
+    /// A checkpoint count at which the members are these.
     pub checkpoint_count: u64,
     /// One proof for each earlier epoch. They show that the sender is a confirmer.
     pub epoch_proofs: Vec<EpochProof>,
     /// The keys that have become members.
     pub added: BTreeSet<PublicKey>,
-    /// The keys that have been removed.
+    /// Every key that has been removed.
     pub removed: BTreeSet<PublicKey>,
 }
 

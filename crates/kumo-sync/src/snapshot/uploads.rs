@@ -29,7 +29,7 @@ pub struct ReplayLimits {
     pub streaming_margin_bytes: u64,
 }
 
-/// The snapshots that a node can offer.
+/// The snapshots that a node can offer. None is newer than the membership that it checks its peers against.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Inventory<'a> {
     /// The newest certified snapshot that it knows of.
@@ -79,6 +79,11 @@ impl Uploads {
             .get(&link)
             .and_then(|upload| upload.offer.as_ref());
         offer.is_some_and(|(_, supply)| matches!(supply, Supply::Recommended | Supply::Forwarded))
+    }
+
+    /// The snapshot that the peer of `link` was last offered.
+    pub fn get_offer(&self, link: LinkId) -> Option<&(SharedSnapshot, Supply)> {
+        self.links.get(&link)?.offer.as_ref()
     }
 
     /// The snapshots that peers may be downloading.

@@ -16,7 +16,11 @@ mod route;
 mod search;
 mod targets;
 
-use std::{borrow::Cow, collections::{BTreeSet, VecDeque}, time::Duration};
+use std::{
+    borrow::Cow,
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use kumo_log::PublicKey;
 
@@ -97,7 +101,8 @@ impl Topology {
             node,
             members,
             upstream: None,
-            links: LinkTable::default(), non_members: BTreeSet::new(),
+            links: LinkTable::default(),
+            non_members: BTreeSet::new(),
             targets: Targets::new(key),
             hubs: None,
             dialer: Dialer::default(),
@@ -152,7 +157,7 @@ impl Topology {
         &self.members
     }
 
-    /// The connected keys that are not known as members.
+    /// On a member, the connected keys that are not known as members.
     pub fn non_members(&self) -> &BTreeSet<PublicKey> {
         &self.non_members
     }
@@ -275,8 +280,10 @@ impl Topology {
             self.select_route(now);
             self.delegate_search(now);
             self.update_links(now);
-            let keys = self.links.by_peer.keys().copied();
-            self.non_members = keys.filter(|key| !self.members.members.contains(key)).collect();
+            let (keys, members) = (self.links.by_peer.keys().copied(), &self.members.members);
+            self.non_members = keys
+                .filter(|key| members.contains(&self.node.key) && !members.contains(key))
+                .collect();
             self.update_dials(now);
             let hold_times = self
                 .links

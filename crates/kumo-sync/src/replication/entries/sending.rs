@@ -6,7 +6,7 @@ use kumo_log::LogId;
 
 use super::{EntryExchange, LocalLogs, session::Session};
 use crate::{
-    replication::{LogRange, Message, Peer, Peers},
+    replication::{Access, LogRange, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
 };
 
@@ -243,7 +243,7 @@ fn is_downward(peers: &Peers, link: LinkId) -> bool {
             .is_some_and(|peer| peer.kind != LinkKind::Mesh)
 }
 
-/// Announces the backlog when sharing begins, and abandons the transfer when it ends.
+/// Announces the backlog when sharing begins, and abandons the transfer when it ends or the peer is no member.
 fn update_sharing(
     session: &mut Session,
     peer: &Peer,
@@ -251,7 +251,7 @@ fn update_sharing(
     is_downward: bool,
     local: &impl LocalLogs,
 ) {
-    if is_sharing == session.is_sharing {
+    if is_sharing == session.is_sharing && peer.access == Access::Member {
         return;
     }
     session.is_sharing = is_sharing;

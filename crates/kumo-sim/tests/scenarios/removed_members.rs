@@ -1,0 +1,73 @@
+//! A node that has not learned of a removal passes nothing newer on to the removed member.
+
+use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
+use kumo_sim::{Cluster, NodeId, Violation};
+
+use crate::snapshots::{count_jumps, create_config, write_history};
+use crate::support::*;
+
+const TABLET: NodeId = 4;
+
+/// Removes the tablet while it and `lagging` are isolated, and confirms `checkpoint_count` checkpoints.
+fn remove_tablet_behind(lagging: NodeId, checkpoint_count: u64) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(create_config(2))?;
+    cluster.isolate_nodes(&[lagging, TABLET]);
+    run_seconds(&mut cluster, 10)?;
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+    write_history(&mut cluster, checkpoint_count)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_lagging_hub_or_relay_forwards_no_snapshot_to_a_removed_member() -> TestResult {
+    for lagging in [2, 3] {
+        let mut cluster = remove_tablet_behind(lagging, 40)?;
+        let checkpoint_count = get_status(&cluster, TABLET).checkpoint_count;
+        cluster.heal_network();
+        for other in (0..TABLET).filter(|other| *other != lagging) {
+            cluster.block_direction(other, TABLET);
+        }
+        run_seconds(&mut cluster, 20)?;
+        assert_eq!(count_jumps(&cluster, lagging), 1);
+        assert_eq!(
+            get_status(&cluster, TABLET).checkpoint_count,
+            checkpoint_count
+        );
+        let file_system = cluster.get_storage(TABLET).unwrap().file_system();
+        assert!(
+            file_system
+                .list_directory("snapshot")
+                .unwrap_or_default()
+                .is_empty()
+        );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lagging_node_relays_no_entry_that_follows_a_checkpoint_which_it_lacks() -> TestResult {
+    let mut cluster = remove_tablet_behind(3, 1)?;
+    let (keypair, database) = (cluster.get_keypair(0).clone(), *cluster.chain().database());
+    let mut writer = LogWriter::new(keypair, database, Default::default());
+    for node in [3, 0] {
+        let mut builder = EntriesBuilder::default();
+        builder.push(&EntryFields {
+            timestamp_ms: 0,
+            checkpoint_count: get_status(&cluster, node).checkpoint_count,
+            heads: &[],
+            payload: Payload::Empty,
+        });
+        let batch = Batch::encode(writer.append(&builder.finish()));
+        cluster.import_batch(3, &batch)?.unwrap();
+    }
+    run_seconds(&mut cluster, 5)?;
+    let get_stored_length = |node| {
+        let graph = cluster.get_storage(node).unwrap().graph().unwrap();
+        graph.get_stored_length(&writer.head().log)
+    };
+    assert_eq!([3, TABLET].map(get_stored_length), [2, 1]);
+    finish_scenario(&mut cluster)?;
+    assert_eq!(cluster.chain().get_log_length(&writer.head().log), 2);
+    Ok(())
+}
