@@ -33,7 +33,12 @@ const STOCK_SCHEMA: Schema = Schema {
 #[derive(Debug, clap::Subcommand)]
 pub enum ImportCommand {
     /// Add members from a CSV file with the columns name, public_key and roles.
-    Members(SourceArguments),
+    Members {
+        #[command(flatten)]
+        source: SourceArguments,
+        #[command(flatten)]
+        flags: ChangeFlags,
+    },
     /// Receive opening stock from a CSV file with the columns site, item, quantity, and optionally lot and note.
     Stock {
         #[command(flatten)]

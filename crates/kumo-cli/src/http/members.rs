@@ -9,12 +9,12 @@ use kumo_log::{EntryId, PublicKey};
 use kumo_node::{ChangeOptions, NodeError, RequestError};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
-use unicode_normalization::UnicodeNormalization;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
+use super::names::resolve_member_name;
 use super::operations::{Receipt, ReceiptStatus, Wait, read_own_receipt, wait_for_saved_entry};
 use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
@@ -136,7 +136,7 @@ pub async fn post_members(
         )));
     }
     let convert_item = |item: MemberItem| {
-        let name: String = item.name.nfc().collect();
+        let name = resolve_member_name(&state.node, &item.name);
         let find_key = || {
             Some(
                 state
@@ -180,6 +180,7 @@ pub async fn delete_member(
     PathParameter(name): PathParameter,
     parameters: Parameters<ChangeQuery>,
 ) -> ApiResult {
+    let name = resolve_member_name(&state.node, &name);
     apply_changes(&state, vec![Change::Remove(name)], &parameters.read).await
 }
 
