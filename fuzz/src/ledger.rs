@@ -76,23 +76,23 @@ fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
     )
 }
 
-/// Every list is readable, and each stock row's `reserved` is the sum of its reservations.
+/// Every list is readable, and each stock row's `reserved` is the part of its reservations on hand.
 fn check_rows(replay: &Replay<'_>) {
     query::list_tasks(replay, None, None, ALL).unwrap();
     query::list_handoffs(replay, ALL).unwrap();
     query::list_losses(replay, None, Some("rice"), ALL).unwrap();
     query::list_values(replay, "", ALL).unwrap();
     query::list_conflicts(replay, None, Some("north"), ALL).unwrap();
+    query::list_conflict_groups(replay, None, None, ALL).unwrap();
+    query::list_early_receipts(replay, ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {
         let key = (&row.site, &row.item, &row.lot);
         let of_row =
             reservations.extract_if(.., |other| (&other.site, &other.item, &other.lot) == key);
-        assert_eq!(
-            of_row.map(|reservation| reservation.quantity).sum::<u64>(),
-            row.reserved
-        );
-        assert!(row.quantity > 0 && row.reserved <= row.quantity);
+        let reserved: u64 = of_row.map(|reservation| reservation.quantity).sum();
+        assert_eq!(reserved.min(row.quantity), row.reserved);
+        assert!(row.quantity > 0 || row.needs_recount);
     }
-    assert_eq!(reservations, []);
+    assert!(reservations.iter().all(|row| row.shortfall == row.quantity));
 }

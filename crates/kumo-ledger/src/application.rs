@@ -1,12 +1,14 @@
 //! The ledger as an [`Application`] of the view engine.
 
-use kumo_log::field::write_integer;
 use kumo_view::{Application, Context, KeyList, Outcome, Reason, Rows, Transaction, ViewError};
 
-use crate::operation::{Malformed, Operation, visit_operations, write_entry_id};
+use crate::operation::{
+    Malformed, Operation, count_operations, list_resolved_ids, visit_encoded_operations,
+    visit_operations,
+};
+use crate::reason;
 use crate::rows::Table;
-use crate::rules::{Executor, declare_keys, draw_from_reservation};
-use crate::{reason, tag};
+use crate::rules::{Executor, check_reserved_withdrawal, declare_keys};
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -18,84 +20,120 @@ impl Application for Ledger {
     }
 
     fn rules_version(&self) -> u32 {
-        1
+        2
     }
 
     fn reasons(&self) -> &'static [Reason] {
         reason::ALL
     }
 
-    fn declare_keys(&self, operation: &[u8], keys: &mut KeyList) {
-        // `apply` stops at malformed bytes no later than this does, so it has every slot it uses.
-        let _ = visit_operations::<false, Malformed>(operation, |operation| {
+    fn declare_keys(&self, bytes: &[u8], keys: &mut KeyList) {
+        let mut declared_count = 0;
+        let result = visit_operations::<false, Malformed>(bytes, |operation, _| {
             declare_keys(operation, keys);
+            declared_count += 1;
             Ok(())
         });
+        if result.is_err() {
+            declare_version_1_keys(bytes, declared_count, keys);
+        }
     }
 
     fn apply(
         &self,
-        operation: &[u8],
+        bytes: &[u8],
         context: &Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> Outcome {
-        let mut executor = Executor {
-            context,
-            transaction,
-            next_slot: 0,
-        };
+        let mut executor = Executor::new(context, transaction);
+        let is_version_2 = context.rules_version() >= 2;
+        if is_version_2 && let ids @ [_, ..] = &list_resolved_ids(bytes)[..] {
+            return (executor.visit_resolution(bytes, ids, |executor, _, _, step| step(executor)))
+                .into();
+        }
         let mut is_escrowed = true;
-        let verdict = visit_operations::<true, Reason>(operation, |operation| {
-            is_escrowed &=
-                matches!(operation, Operation::Issue(issue) if issue.reservation.is_some());
-            executor.execute(operation)
-        });
+        let verdict = visit_encoded_operations::<true, Reason>(
+            bytes,
+            is_version_2,
+            |operation, observed, _| {
+                is_escrowed &=
+                    matches!(operation, Operation::Issue(issue) if issue.reservation.is_some());
+                executor.execute(operation, observed)
+            },
+        );
         if is_escrowed && verdict.is_ok() {
             executor.transaction.mark_escrowed();
         }
         verdict.into()
     }
 
-    /// Records in each `stock.count` the balance and the last count that the writer sees, after the
-    /// earlier operations of its batch.
+    fn record_rejection(
+        &self,
+        bytes: &[u8],
+        reason: Reason,
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> bool {
+        if context.rules_version() < 2 || count_operations(bytes).is_none() {
+            return true;
+        }
+        // The conflict that such an entry closes is either closed already or still open.
+        if contains_operation(bytes, |operation| {
+            matches!(
+                operation,
+                Operation::ResolveConflict(_) | Operation::CorrectConflict(_)
+            )
+        }) {
+            return false;
+        }
+        // A revoked writer's entry affects the rows only once a member corrects it.
+        if reason != Reason::WRITER_REVOKED {
+            let mut executor = Executor::new(context, transaction);
+            // This changes no quantity on hand, so no check fails.
+            let _ = visit_operations::<false, Reason>(bytes, |operation, observed| {
+                executor.record_rejection(operation, observed, reason)
+            });
+        }
+        true
+    }
+
+    /// Records in each operation what the writer sees, after the earlier operations of its batch.
     fn prepare(
         &self,
         bytes: &[u8],
         context: &Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> Option<Vec<u8>> {
-        if !contains_operation(bytes, |operation| matches!(operation, Operation::Count(_))) {
-            return None;
-        }
-        let mut executor = Executor {
-            context,
-            transaction,
-            next_slot: 0,
-        };
-        let (mut prepared, mut copied_length) = (Vec::new(), 0);
+        let mut executor = Executor::new(context, transaction);
+        let is_version_2 = context.rules_version() >= 2;
+        let has_resolution = !list_resolved_ids(bytes).is_empty();
+        let (mut prepared, mut copied_length) = (Vec::with_capacity(2 * bytes.len()), 0);
         let mut keys = KeyList::default();
-        let result = visit_operations::<true, Reason>(bytes, |operation| {
-            // A rejected operation may be saved, and applied by a later merge, so preparation goes on.
-            let _verdict = match operation {
-                Operation::Count(count) if count.observation.is_none() => {
-                    let observation = executor.observe_stock()?;
-                    let offset = bytes.len() - count.remaining_bytes;
-                    prepared.extend_from_slice(&bytes[copied_length..offset]);
-                    copied_length = offset;
-                    write_integer(&mut prepared, tag::BALANCE, observation.quantity);
-                    if let Some(id) = observation.count_id {
-                        write_entry_id(&mut prepared, id);
-                    }
-                    executor.count_stock(count, observation)
+        let result = visit_encoded_operations::<true, Reason>(
+            bytes,
+            is_version_2,
+            |operation, observed, range| {
+                prepared.extend_from_slice(&bytes[copied_length..range.end]);
+                copied_length = range.end;
+                let start = prepared.len() - range.len();
+                if observed.is_empty() {
+                    executor.write_observations(operation, has_resolution, &mut prepared)?;
                 }
-                _ => executor.execute(operation),
-            };
-            declare_keys(operation, &mut keys);
-            executor.next_slot = keys.len();
-            Ok(())
-        });
+                let is_in_batch = range.start > 0;
+                if is_in_batch {
+                    // A rejected operation may be saved, and applied by a later merge, so preparation goes on.
+                    let _ = visit_operations::<false, Reason>(
+                        &prepared[start..],
+                        |operation, observed| executor.execute_outlined(operation, observed),
+                    );
+                    declare_keys(operation, &mut keys);
+                    executor.next_slot = keys.len();
+                }
+                Ok(())
+            },
+        );
         prepared.extend_from_slice(&bytes[copied_length..]);
-        result.ok().map(|()| prepared)
+        (result.is_ok() && prepared.len() > bytes.len()).then_some(prepared)
     }
 
     fn is_guaranteed(
@@ -105,7 +143,7 @@ impl Application for Ledger {
         confirmed: &dyn Rows,
     ) -> Result<bool, ViewError> {
         let mut read_result = Ok(());
-        let verdict = visit_operations::<false, Reason>(operation, |operation| {
+        let verdict = visit_operations::<false, Reason>(operation, |operation, observed| {
             let withdrawal = operation.withdrawal().ok_or(reason::NOT_FOUND)?;
             let name = withdrawal.reservation.ok_or(reason::NOT_FOUND)?;
             let row = confirmed.get(&Table::Reservation.encode_key(&[name]));
@@ -113,7 +151,8 @@ impl Application for Ledger {
                 read_result = Err(error);
                 None
             });
-            draw_from_reservation(row.as_deref(), withdrawal, &context.writer.name).map(drop)
+            let writer = context.writer.name.as_bytes();
+            check_reserved_withdrawal(row.as_deref(), withdrawal, observed, writer).map(drop)
         });
         read_result.map(|()| verdict.is_ok())
     }
@@ -127,10 +166,33 @@ impl Application for Ledger {
     }
 }
 
+/// Returns the oldest version of the rules under which a client's `operation` is well formed.
+pub fn get_required_rules_version(operation: &[u8]) -> u32 {
+    let is_version_1 =
+        visit_encoded_operations::<false, Malformed>(operation, false, |_, _, _| Ok(())).is_ok();
+    match is_version_1 || count_operations(operation).is_none() {
+        true => 1,
+        false => 2,
+    }
+}
+
+/// Rules version 1 executes an operation before it rejects the fields that follow, which version 2 reads
+/// first. So it may need the slots of one operation after the first `declared_count`.
+#[cold]
+fn declare_version_1_keys(bytes: &[u8], mut declared_count: usize, keys: &mut KeyList) {
+    let _ = visit_encoded_operations::<false, Malformed>(bytes, false, |operation, _, _| {
+        match declared_count {
+            0 => declare_keys(operation, keys),
+            _ => declared_count -= 1,
+        }
+        Ok(())
+    });
+}
+
 /// Whether the operation in `bytes`, or any operation of a batch, matches `predicate`.
 pub(crate) fn contains_operation(bytes: &[u8], predicate: impl Fn(&Operation<'_>) -> bool) -> bool {
     let mut is_found = false;
-    let result = visit_operations::<false, Malformed>(bytes, |operation| {
+    let result = visit_operations::<false, Malformed>(bytes, |operation, _| {
         is_found |= predicate(operation);
         Ok(())
     });

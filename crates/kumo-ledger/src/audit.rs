@@ -1,15 +1,19 @@
 //! What the ledger derives from history instead of from rows.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use kumo_view::{Application, KeyList};
+use kumo_view::{Application, Conflict, Context, KeyList, Reason, Slot};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::Ledger;
+use crate::application::contains_operation;
 use crate::json::normalize_name;
-use crate::operation::{Malformed, Operation, visit_operations};
-use crate::rows::StockKey;
+use crate::operation::{Count, Operation, Transfer, Withdrawal, list_resolved_ids};
+use crate::overlay::RowOverlay;
+use crate::rows::{Balance, Handoff, Table, decode_key};
+use crate::rules::{Executor, declare_keys};
 
 /// One change of an item's stock at a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -29,149 +33,180 @@ pub struct Movement {
     pub balance: i64,
 }
 
-/// A handoff of the card's item from or to its site.
-struct OpenHandoff {
-    from: Vec<u8>,
-    to: Vec<u8>,
-    lot: Vec<u8>,
-    quantity: u64,
-}
-
 /// Follows one item at one site through history, with running balances.
+///
+/// What a count or a correction changes depends on the rows, so the card runs the rules again on the
+/// entries that concern its item, and on all handoffs, whose names the items share.
 pub struct StockCard {
-    site: Vec<u8>,
-    item: Vec<u8>,
-    lot_balances: BTreeMap<Vec<u8>, i64>,
-    handoffs: BTreeMap<Vec<u8>, OpenHandoff>,
-    movements: Vec<Movement>,
+    site: String,
+    item: String,
+    lot_balances: BTreeMap<String, i64>,
+    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl StockCard {
     /// Starts the card at the beginning of history.
     pub fn new(site: &str, item: &str) -> Self {
         Self {
-            site: normalize_name(site).as_bytes().to_vec(),
-            item: normalize_name(item).as_bytes().to_vec(),
+            site: normalize_name(site).into_owned(),
+            item: normalize_name(item).into_owned(),
             lot_balances: BTreeMap::new(),
-            handoffs: BTreeMap::new(),
-            movements: Vec::new(),
+            rows: BTreeMap::new(),
         }
     }
 
-    /// Returns the movements of the next operation of the order that the view applied.
-    pub fn record_operation(&mut self, operation: &[u8]) -> Vec<Movement> {
-        // An applied operation is well formed.
-        let _ = visit_operations::<false, Malformed>(operation, |operation| {
-            self.record_part(operation);
+    /// Whether the card needs the entry with `operation`.
+    pub fn is_relevant(&self, operation: &[u8]) -> bool {
+        contains_operation(operation, |operation| match operation {
+            Operation::Receive(stock, _)
+            | Operation::Adjust(stock, _)
+            | Operation::Issue(Withdrawal { stock, .. })
+            | Operation::Move(Transfer {
+                source: Withdrawal { stock, .. },
+                ..
+            })
+            | Operation::Count(Count { stock, .. })
+            | Operation::Reserve { stock, .. } => stock.item == self.item.as_bytes(),
+            Operation::CreateTask { .. }
+            | Operation::ChangeTask(..)
+            | Operation::Mutate(_)
+            | Operation::Transact(..) => false,
+            _ => true,
+        })
+    }
+
+    /// Returns the movements of the next relevant entry of the order, which the view applied.
+    pub fn record_operation(&mut self, context: &Context<'_>, bytes: &[u8]) -> Vec<Movement> {
+        let prefix = Table::Stock.encode_key(&[self.site.as_bytes(), self.item.as_bytes(), b""]);
+        let writes = RefCell::new(Vec::new());
+        let record_write = |key: &[u8], value: Option<&[u8]>| {
+            if key.starts_with(&prefix)
+                && let Ok([_, _, lot]) = decode_key(key)
+            {
+                let balance = value.and_then(|value| Balance::decode(value).ok());
+                writes
+                    .borrow_mut()
+                    .push((lot, balance.unwrap_or_default().quantity as i64));
+            }
+        };
+        let mut overlay = self.begin_entry(bytes);
+        overlay.write_listener = Some(&record_write);
+        let mut executor = Executor::new(context, &mut overlay);
+        executor.is_known_applied = true;
+        let resolved_ids = match context.rules_version() {
+            ..2 => Vec::new(),
+            _ => list_resolved_ids(bytes),
+        };
+        let (mut movements, mut keys) = (Vec::new(), KeyList::default());
+        // An applied entry is well formed.
+        let _ = executor.visit_resolution(bytes, &resolved_ids, |executor, operation, _, step| {
+            let other_site = self.find_other_site(executor, operation);
+            // An operation on rows that the card does not keep may fail.
+            let _ = step(executor);
+            declare_keys(operation, &mut keys);
+            executor.next_slot = keys.len();
+            self.push_movements(operation, other_site, writes.take(), &mut movements);
             Ok(())
         });
-        std::mem::take(&mut self.movements)
+        self.end_entry(overlay);
+        movements
     }
 
-    fn record_part(&mut self, operation: &Operation<'_>) {
-        match operation {
-            Operation::Receive(stock, quantity) => {
-                self.record_change("stock.receive", *stock, None, *quantity as i64)
+    /// Records the next relevant entry of the order, which its writer saw applied and the view rejected.
+    pub fn record_rejection(&mut self, context: &Context<'_>, operation: &[u8], reason: Reason) {
+        let mut overlay = self.begin_entry(operation);
+        if Ledger.record_rejection(operation, reason, context, &mut overlay) {
+            let mut value = Vec::new();
+            Conflict::new(context, operation, reason).write_value(&mut value);
+            overlay
+                .rows
+                .insert(Conflict::encode_key(context.id).to_vec(), Some(value));
+        }
+        self.end_entry(overlay);
+    }
+
+    fn begin_entry<'a>(&mut self, operation: &[u8]) -> RowOverlay<'a> {
+        let mut overlay = RowOverlay::default();
+        overlay.rows = std::mem::take(&mut self.rows);
+        overlay.begin_entry(operation);
+        overlay
+    }
+
+    /// Keeps the rows that later relevant entries need.
+    fn end_entry(&mut self, overlay: RowOverlay<'_>) {
+        self.rows = overlay.rows;
+        for key in overlay.keys {
+            let is_table = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
+            let is_other_item = is_table(&[Table::Stock, Table::Loss, Table::LastCount])
+                && decode_key(&key).is_ok_and(|[_, item, _]| item != self.item);
+            if is_other_item
+                || is_table(&[Table::Task, Table::Value])
+                || self.rows.get(&key) == Some(&None)
+            {
+                self.rows.remove(&key);
             }
-            Operation::Issue(issue) => {
-                self.record_change("stock.issue", issue.stock, None, -(issue.quantity as i64))
-            }
-            Operation::Adjust(stock, delta) => {
-                self.record_change("stock.adjust", *stock, None, *delta)
-            }
-            Operation::Count(count) => {
-                let observed = count
-                    .observation
-                    .map_or(count.counted, |observation| observation.quantity);
-                self.record_change(
-                    "stock.count",
-                    count.stock,
-                    None,
-                    count.counted as i64 - observed as i64,
-                );
-            }
-            Operation::Move(transfer) => {
-                let (source, quantity) = (transfer.source.stock, transfer.source.quantity as i64);
-                self.record_change("stock.move", source, Some(transfer.to), -quantity);
-                self.record_change(
-                    "stock.move",
-                    transfer.destination(),
-                    Some(source.site),
-                    quantity,
-                );
-            }
-            Operation::OfferHandoff(name, transfer) => {
-                let (source, quantity) = (transfer.source.stock, transfer.source.quantity);
-                self.record_change(
-                    "handoff.offer",
-                    source,
-                    Some(transfer.to),
-                    -(quantity as i64),
-                );
-                if self.has_stock(source) || self.has_stock(transfer.destination()) {
-                    let [from, to, lot] =
-                        [source.site, transfer.to, source.lot].map(<[u8]>::to_vec);
-                    self.handoffs.insert(
-                        name.to_vec(),
-                        OpenHandoff {
-                            from,
-                            to,
-                            lot,
-                            quantity,
-                        },
-                    );
-                }
-            }
-            Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
-                let Some(handoff) = self.handoffs.remove(*name) else {
-                    return;
-                };
-                let (kind, site, other_site, quantity) = match operation {
-                    Operation::AcceptHandoff(_, quantity) => {
-                        ("handoff.accept", &handoff.to, &handoff.from, *quantity)
-                    }
-                    _ => ("handoff.cancel", &handoff.from, &handoff.to, None),
-                };
-                let stock = StockKey {
-                    site,
-                    item: &self.item.clone(),
-                    lot: &handoff.lot,
-                };
-                let quantity = quantity.unwrap_or(handoff.quantity);
-                self.record_change(kind, stock, Some(other_site), quantity as i64);
-            }
-            _ => {}
         }
     }
 
-    fn has_stock(&self, stock: StockKey<'_>) -> bool {
-        stock.item == self.item && stock.site == self.site
+    fn find_other_site(
+        &self,
+        executor: &mut Executor<'_>,
+        operation: &Operation<'_>,
+    ) -> Option<String> {
+        let route = match operation {
+            Operation::Move(transfer) | Operation::OfferHandoff(_, transfer) => transfer.route(),
+            Operation::AcceptHandoff(_, acceptance) if acceptance.route.is_some() => {
+                acceptance.route?
+            }
+            Operation::AcceptHandoff(..) | Operation::CancelHandoff(_) => {
+                let row = executor
+                    .transaction
+                    .get(Slot::declared(executor.next_slot))?;
+                Handoff::decode(row).ok()?.route
+            }
+            _ => return None,
+        };
+        let site = match route.to == self.site.as_bytes() {
+            true => route.source.site,
+            false => route.to,
+        };
+        (route.source.item == self.item.as_bytes())
+            .then(|| String::from_utf8_lossy(site).into_owned())
     }
 
-    fn record_change(
+    /// Appends a movement for each of `writes` that changes a lot's quantity. A count or an acceptance has
+    /// one even if it changes nothing.
+    fn push_movements(
         &mut self,
-        operation_type: &'static str,
-        stock: StockKey<'_>,
-        other_site: Option<&[u8]>,
-        change: i64,
+        operation: &Operation<'_>,
+        other_site: Option<String>,
+        writes: Vec<(String, i64)>,
+        movements: &mut Vec<Movement>,
     ) {
-        if !self.has_stock(stock) {
-            return;
+        let mut needs_movement = matches!(
+            operation,
+            Operation::Count(_) | Operation::AcceptHandoff(..)
+        );
+        let write_count = writes.len();
+        for (index, (lot, lot_balance)) in writes.into_iter().enumerate() {
+            let change = lot_balance
+                - self
+                    .lot_balances
+                    .insert(lot.clone(), lot_balance)
+                    .unwrap_or(0);
+            if change != 0 || needs_movement && index + 1 == write_count {
+                needs_movement = false;
+                movements.push(Movement {
+                    operation_type: operation.type_name(),
+                    lot,
+                    other_site: other_site.clone(),
+                    change,
+                    lot_balance,
+                    balance: (self.lot_balances.values())
+                        .fold(0, |sum, balance| balance.saturating_add(sum)),
+                });
+            }
         }
-        let decode_name = |name| String::from_utf8_lossy(name).into_owned();
-        let lot_balance = self.lot_balances.entry(stock.lot.to_vec()).or_default();
-        *lot_balance += change;
-        self.movements.push(Movement {
-            operation_type,
-            lot: decode_name(stock.lot),
-            other_site: other_site.map(decode_name),
-            change,
-            lot_balance: *lot_balance,
-            balance: self
-                .lot_balances
-                .values()
-                .fold(0, |sum, balance| balance.saturating_add(sum)),
-        });
     }
 }
 

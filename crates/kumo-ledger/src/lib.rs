@@ -15,17 +15,20 @@
 
 mod application;
 pub mod audit;
+mod goods;
 mod json;
 mod limits;
 pub mod names;
+mod observed;
 mod operation;
+mod overlay;
 pub mod query;
 pub mod reason;
 mod rows;
 mod rules;
 mod tag;
 
-pub use application::Ledger;
+pub use application::{Ledger, get_required_rules_version};
 pub use json::{
     ParseError, build_operation_schema, format_operation, parse_operation, parse_operation_into,
     parse_recorded_operation, write_operation_json,

@@ -13,5 +13,5 @@ pub const MAX_VALUE_DEPTH: usize = 64;
 /// The most operations in a batch, and the most conditions or mutations in a transaction.
 pub const MAX_LIST_LENGTH: usize = 1000;
 /// The largest encoded operation that a client may write. It leaves room in an entry for the heads,
-/// and for what `stock.count` records.
+/// and for what the writer's node records.
 pub const MAX_OPERATION_BYTES: usize = kumo_log::MAX_ENTRY_BYTES - (128 << 10);

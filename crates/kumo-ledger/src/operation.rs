@@ -3,12 +3,15 @@
 //! A stolen key can sign any bytes, so decoding checks everything that JSON parsing checks, except
 //! NFC: that depends on the Unicode version, and all nodes must agree on every outcome.
 
+use std::ops::Range;
+
 use kumo_log::codec::{decode_zigzag, read_bytes, read_varint};
 use kumo_log::{DecodeError, EntryId, LogId};
 use kumo_view::Reason;
 
 use crate::json::value::is_valid_value;
-use crate::rows::StockKey;
+use crate::observed::Observed;
+use crate::rows::{Route, StockKey};
 use crate::{MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, tag};
 
 /// The bytes are not an operation.
@@ -48,47 +51,56 @@ pub(crate) enum Operation<'a> {
     },
     ChangeTask(&'a [u8], TaskChange<'a>),
     OfferHandoff(&'a [u8], Transfer<'a>),
-    AcceptHandoff(&'a [u8], Option<u64>),
+    AcceptHandoff(&'a [u8], Acceptance<'a>),
     CancelHandoff(&'a [u8]),
     Mutate(Mutation<'a>),
     Transact(Vec<Condition<'a>>, Vec<Mutation<'a>>),
     ResolveConflict(EntryId),
+    CorrectConflict(EntryId),
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Withdrawal<'a> {
     pub stock: StockKey<'a>,
     pub quantity: u64,
     pub reservation: Option<&'a [u8]>,
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Transfer<'a> {
     pub source: Withdrawal<'a>,
     pub to: &'a [u8],
 }
 
 impl<'a> Transfer<'a> {
-    pub fn destination(&self) -> StockKey<'a> {
-        StockKey {
-            site: self.to,
-            ..self.source.stock
+    #[inline(always)]
+    pub fn route(&self) -> Route<'a> {
+        Route {
+            source: self.source.stock,
+            to: self.to,
         }
     }
+
+    #[inline(always)]
+    pub fn destination(&self) -> StockKey<'a> {
+        self.route().destination()
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Acceptance<'a> {
+    /// What the waybill says. An acceptance with a route has a quantity.
+    pub route: Option<Route<'a>>,
+    pub quantity: Option<u64>,
 }
 
 pub(crate) struct Count<'a> {
     pub stock: StockKey<'a>,
     pub counted: u64,
-    /// `None` until the writer's node has prepared the operation.
-    pub observation: Option<Observation>,
-    /// The number of bytes that follow the field `counted`, where the observation is inserted.
-    pub remaining_bytes: usize,
-}
-
-/// What the writer of a count saw.
-#[derive(Clone, Copy)]
-pub(crate) struct Observation {
-    pub quantity: u64,
-    pub count_id: Option<EntryId>,
+    /// The balance that the writer saw. `None` until the client or the writer's node has set it.
+    pub observed_quantity: Option<u64>,
+    /// The last count that the writer saw.
+    pub observed_count_id: Option<EntryId>,
 }
 
 #[derive(Clone, Copy)]
@@ -116,9 +128,9 @@ pub(crate) enum ValueChange<'a> {
     Add(i64),
 }
 
-impl Operation<'_> {
+impl<'a> Operation<'a> {
     /// The stock that the operation takes out of a site, if it can name a reservation.
-    pub fn withdrawal(&self) -> Option<&Withdrawal<'_>> {
+    pub fn withdrawal(&self) -> Option<&Withdrawal<'a>> {
         match self {
             Self::Issue(withdrawal) => Some(withdrawal),
             Self::Move(transfer) | Self::OfferHandoff(_, transfer) => Some(&transfer.source),
@@ -126,20 +138,38 @@ impl Operation<'_> {
         }
     }
 
-    pub fn names_site(&self, site: &[u8]) -> bool {
+    /// Whether the operation accepts or cancels a handoff.
+    #[inline(always)]
+    pub fn is_handoff_end(&self) -> bool {
+        matches!(self, Self::AcceptHandoff(..) | Self::CancelHandoff(_))
+    }
+
+    /// The operation's `type` in JSON.
+    pub fn type_name(&self) -> &'static str {
         match self {
-            Self::Receive(stock, _)
-            | Self::Adjust(stock, _)
-            | Self::Issue(Withdrawal { stock, .. })
-            | Self::Count(Count { stock, .. })
-            | Self::Reserve { stock, .. } => stock.site == site,
-            Self::Move(transfer) | Self::OfferHandoff(_, transfer) => {
-                transfer.source.stock.site == site || transfer.to == site
-            }
-            Self::CreateTask {
-                site: task_site, ..
-            } => *task_site == site,
-            _ => false,
+            Self::Receive(..) => "stock.receive",
+            Self::Issue(_) => "stock.issue",
+            Self::Move(_) => "stock.move",
+            Self::Adjust(..) => "stock.adjust",
+            Self::Count(_) => "stock.count",
+            Self::Reserve { .. } => "stock.reserve",
+            Self::ReleaseReservation(_) => "stock.release",
+            Self::CreateTask { .. } => "task.create",
+            Self::ChangeTask(_, TaskChange::Claim) => "task.claim",
+            Self::ChangeTask(_, TaskChange::Release) => "task.release",
+            Self::ChangeTask(_, TaskChange::Complete) => "task.complete",
+            Self::ChangeTask(_, TaskChange::HandOff(_)) => "task.handoff",
+            Self::OfferHandoff(..) => "handoff.offer",
+            Self::AcceptHandoff(..) => "handoff.accept",
+            Self::CancelHandoff(_) => "handoff.cancel",
+            Self::Mutate(Mutation {
+                change: ValueChange::Delete,
+                ..
+            }) => "kv.delete",
+            Self::Mutate(_) => "kv.put",
+            Self::Transact(..) => "kv.transact",
+            Self::ResolveConflict(_) => "conflict.resolve",
+            Self::CorrectConflict(_) => "conflict.correct",
         }
     }
 }
@@ -150,7 +180,20 @@ impl Operation<'_> {
 #[inline(always)]
 pub(crate) fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
     bytes: &'a [u8],
-    mut visit: impl FnMut(&Operation<'a>) -> Result<(), E>,
+    mut visit: impl FnMut(&Operation<'a>, &Observed<'a>) -> Result<(), E>,
+) -> Result<(), E> {
+    visit_encoded_operations::<CHECK_TEXT, E>(bytes, true, |operation, observed, _| {
+        visit(operation, observed)
+    })
+}
+
+/// Like [`visit_operations`]. Without `is_version_2`, what rules version 2 added is malformed. `visit` also
+/// gets the range of `bytes` that holds the operation, without its note and operator.
+#[inline(always)]
+pub(crate) fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
+    bytes: &'a [u8],
+    is_version_2: bool,
+    mut visit: impl FnMut(&Operation<'a>, &Observed<'a>, Range<usize>) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut reader = FieldReader::<CHECK_TEXT> { input: bytes };
     let mut count = 1;
@@ -159,13 +202,50 @@ pub(crate) fn visit_operations<'a, const CHECK_TEXT: bool, E: From<Malformed>>(
         count = reader.read_integer(tag::LIST_LENGTH, 1, MAX_LIST_LENGTH as u64)?;
     }
     for _ in 0..count {
-        let operation = reader.read_operation()?;
+        let start = bytes.len() - reader.input.len();
+        let operation = reader.read_operation(is_version_2)?;
+        let observed = match is_version_2 && Observed::is_next(reader.input) {
+            true => &Observed::read(&mut reader, operation.is_handoff_end())?,
+            false => Observed::EMPTY,
+        };
+        let end = bytes.len() - reader.input.len();
         reader.skip_annotations()?;
-        visit(&operation)?;
+        visit(&operation, observed, start..end)?;
     }
     match reader.input {
         [] => Ok(()),
         _ => Err(Malformed.into()),
+    }
+}
+
+/// Returns the number of operations in `bytes`, or `None` if they are malformed.
+pub(crate) fn count_operations(bytes: &[u8]) -> Option<usize> {
+    let mut count = 0;
+    let result = visit_operations::<true, Malformed>(bytes, |_, _| {
+        count += 1;
+        Ok(())
+    });
+    result.ok().map(|()| count)
+}
+
+/// Returns the ids of the `conflict.resolve` operations in `bytes`, if they are a batch.
+#[inline(always)]
+pub(crate) fn list_resolved_ids(bytes: &[u8]) -> Vec<EntryId> {
+    #[inline(never)]
+    fn scan_batch(bytes: &[u8]) -> Vec<EntryId> {
+        let mut ids = Vec::new();
+        // Execution rejects a malformed batch.
+        let _ = visit_operations::<false, Malformed>(bytes, |operation, _| {
+            if let Operation::ResolveConflict(id) = operation {
+                ids.push(*id);
+            }
+            Ok(())
+        });
+        ids
+    }
+    match bytes.first() {
+        Some(&tag::BATCH) => scan_batch(bytes),
+        _ => Vec::new(),
     }
 }
 
@@ -176,7 +256,7 @@ pub(crate) struct FieldReader<'a, const CHECK_TEXT: bool> {
 
 impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     #[inline(always)]
-    fn read_operation(&mut self) -> Result<Operation<'a>, Malformed> {
+    fn read_operation(&mut self, is_version_2: bool) -> Result<Operation<'a>, Malformed> {
         let type_tag = *self.input.first().ok_or(Malformed)?;
         self.read_flag(type_tag)?;
         Ok(match type_tag {
@@ -215,7 +295,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
             }
             tag::HANDOFF_ACCEPT => {
                 let handoff = self.read_name(tag::HANDOFF)?;
-                Operation::AcceptHandoff(handoff, self.read_optional_amount(tag::QUANTITY)?)
+                Operation::AcceptHandoff(handoff, self.read_acceptance(is_version_2)?)
             }
             tag::HANDOFF_CANCEL => Operation::CancelHandoff(self.read_name(tag::HANDOFF)?),
             tag::KV_PUT | tag::KV_DELETE => Operation::Mutate(Mutation {
@@ -230,6 +310,9 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
                 self.read_list(Self::read_mutation)?,
             ),
             tag::CONFLICT_RESOLVE => Operation::ResolveConflict(self.read_entry_id()?),
+            tag::CONFLICT_CORRECT if is_version_2 => {
+                Operation::CorrectConflict(self.read_entry_id()?)
+            }
             _ => return Err(Malformed),
         })
     }
@@ -243,7 +326,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
-    fn read_stock_key(&mut self) -> Result<StockKey<'a>, Malformed> {
+    pub fn read_stock_key(&mut self) -> Result<StockKey<'a>, Malformed> {
         Ok(StockKey {
             site: self.read_name(tag::SITE)?,
             item: self.read_name(tag::ITEM)?,
@@ -272,21 +355,31 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
         Ok(Transfer { source, to })
     }
 
+    fn read_acceptance(&mut self, is_version_2: bool) -> Result<Acceptance<'a>, Malformed> {
+        let mut route = None;
+        if is_version_2 && let Some(from) = self.read_optional_name(tag::SITE)? {
+            let destination = self.read_stock_key()?;
+            route = Some(Route {
+                source: destination.with_site(from),
+                to: destination.site,
+            });
+        }
+        match self.read_optional_amount(tag::QUANTITY)? {
+            None if route.is_some() => Err(Malformed),
+            quantity => Ok(Acceptance { route, quantity }),
+        }
+    }
+
     fn read_count(&mut self) -> Result<Count<'a>, Malformed> {
         let stock = self.read_stock_key()?;
         let counted = self.read_integer(tag::BALANCE, 0, MAX_QUANTITY)?;
-        let remaining_bytes = self.input.len();
-        let mut observation = None;
-        if let Some(quantity) = self.read_optional_amount(tag::BALANCE)? {
-            let count_id = self.has_next(tag::ENTRY_LOG).then(|| self.read_entry_id());
-            let count_id = count_id.transpose()?;
-            observation = Some(Observation { quantity, count_id });
-        }
+        let observed_quantity = self.read_optional_amount(tag::BALANCE)?;
+        let has_count_id = observed_quantity.is_some() && self.has_next(tag::ENTRY_LOG);
         Ok(Count {
             stock,
             counted,
-            observation,
-            remaining_bytes,
+            observed_quantity,
+            observed_count_id: has_count_id.then(|| self.read_entry_id()).transpose()?,
         })
     }
 
@@ -338,7 +431,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
-    fn read_optional_name(&mut self, tag: u8) -> Result<Option<&'a [u8]>, Malformed> {
+    pub fn read_optional_name(&mut self, tag: u8) -> Result<Option<&'a [u8]>, Malformed> {
         self.has_next(tag).then(|| self.read_name(tag)).transpose()
     }
 
@@ -362,7 +455,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     }
 
     #[inline(always)]
-    fn read_quantity(&mut self) -> Result<u64, Malformed> {
+    pub fn read_quantity(&mut self) -> Result<u64, Malformed> {
         self.read_integer(tag::QUANTITY, 1, MAX_QUANTITY)
     }
 

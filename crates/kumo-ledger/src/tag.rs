@@ -23,6 +23,7 @@ pub const KV_DELETE: u8 = 0x11;
 pub const KV_TRANSACT: u8 = 0x12;
 pub const CONFLICT_RESOLVE: u8 = 0x13;
 pub const BATCH: u8 = 0x14;
+pub const CONFLICT_CORRECT: u8 = 0x15;
 
 // Integers. Signed ones are zigzag-encoded.
 pub const QUANTITY: u8 = 0x30;
@@ -33,6 +34,8 @@ pub const LIST_LENGTH: u8 = 0x33;
 pub const ENTRY_INDEX: u8 = 0x34;
 /// `"absent": true` or `"delete": true`; the value is 0.
 pub const NO_VALUE: u8 = 0x35;
+/// The tags up to 0x3c are those of each [`Fact`](crate::observed::Fact).
+pub const FIRST_OBSERVATION: u8 = 0x36;
 
 // Byte strings.
 pub const SITE: u8 = 0x40;

@@ -23,6 +23,16 @@ impl Application for DivergentLedger {
         Ledger.declare_keys(operation, keys);
     }
 
+    fn record_rejection(
+        &self,
+        operation: &[u8],
+        reason: Reason,
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> bool {
+        Ledger.record_rejection(operation, reason, context, transaction)
+    }
+
     fn apply(
         &self,
         operation: &[u8],

@@ -44,6 +44,21 @@ pub trait Application: Send + Sync + 'static {
         transaction: &mut dyn Transaction,
     ) -> Outcome;
 
+    /// Runs after the view has rejected, for `reason`, an operation that its writer saw applied. Returns
+    /// whether the entry is a [`Conflict`](crate::Conflict).
+    ///
+    /// The writes of [`apply`](Self::apply) have been discarded. Those to `transaction` are kept, and
+    /// must be as deterministic.
+    fn record_rejection(
+        &self,
+        _operation: &[u8],
+        _reason: Reason,
+        _context: &Context<'_>,
+        _transaction: &mut dyn Transaction,
+    ) -> bool {
+        true
+    }
+
     /// Runs once on the writer's node, before the operation is signed. Returns other bytes for it if
     /// it must record something that the writer sees. Writes to `transaction` are discarded.
     fn prepare(
@@ -132,6 +147,11 @@ impl Slot {
     #[inline]
     pub const fn declared(index: usize) -> Self {
         Self(index)
+    }
+
+    /// The slot's index in its transaction, for an implementation of [`Transaction`].
+    pub const fn index(self) -> usize {
+        self.0
     }
 }
 

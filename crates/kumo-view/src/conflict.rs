@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use kumo_log::{DecodeError, EntryId, LogId, codec};
 
-use crate::{FIRST_RESERVED_KEY_BYTE, OutcomeCode, Rows, ViewError};
+use crate::{Context, FIRST_RESERVED_KEY_BYTE, OutcomeCode, Reason, Rows, ViewError};
 
 const CONFLICT_PREFIX: u8 = FIRST_RESERVED_KEY_BYTE;
 const KEY_BYTES: usize = 25;
@@ -23,6 +23,16 @@ pub struct Conflict<'a> {
 }
 
 impl<'a> Conflict<'a> {
+    /// The conflict of the entry `context`, whose `operation` is rejected for `reason`.
+    pub fn new(context: &Context<'a>, operation: &'a [u8], reason: Reason) -> Self {
+        Self {
+            id: context.id,
+            outcome: OutcomeCode::from_reason(reason),
+            writer: &context.writer.name,
+            operation,
+        }
+    }
+
     /// The key of the row for entry `id`. An application resolves the conflict by deleting it.
     #[inline]
     pub fn encode_key(id: EntryId) -> [u8; KEY_BYTES] {
@@ -61,14 +71,15 @@ impl<'a> Conflict<'a> {
     }
 
     /// Appends the row's value to `output`.
-    pub(crate) fn write_value(&self, output: &mut Vec<u8>) {
+    pub fn write_value(&self, output: &mut Vec<u8>) {
         output.push(self.outcome.0);
         codec::write_varint(output, self.writer.len() as u64);
         output.extend_from_slice(self.writer.as_bytes());
         output.extend_from_slice(self.operation);
     }
 
-    fn decode(mut key: &[u8], mut value: &'a [u8]) -> Result<Self, DecodeError> {
+    /// Decodes a row.
+    pub fn decode(mut key: &[u8], mut value: &'a [u8]) -> Result<Self, DecodeError> {
         codec::read_byte(&mut key)?;
         let log = LogId(codec::read_array(&mut key)?);
         let index = u64::from_be_bytes(codec::read_array(&mut key)?);

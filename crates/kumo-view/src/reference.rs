@@ -8,8 +8,8 @@ use std::{
 use kumo_log::{Entry, EntryId, Payload};
 
 use crate::{
-    AdditiveHash, Application, Conflict, Context, Digest, KeyList, Outcome, OutcomeCode, Reason,
-    RowVisitor, Rows, Slot, Transaction, ViewError, Writer, application::is_application_key,
+    AdditiveHash, Application, Conflict, Context, Digest, KeyList, Outcome, Reason, RowVisitor,
+    Rows, Slot, Transaction, ViewError, Writer, application::is_application_key,
 };
 
 /// The rows that result from applying entries one by one.
@@ -69,28 +69,29 @@ impl<'a> Replay<'a> {
             true => Outcome::Rejected(Reason::MALFORMED),
             false => outcome,
         };
-        match outcome {
-            Outcome::Applied => {
-                for (key, value) in transaction.writes {
-                    match value {
-                        Some(value) => self.rows.insert(key, value),
-                        None => self.rows.remove(&key),
-                    };
-                }
+        let mut conflict = None;
+        if let Outcome::Rejected(reason) = outcome {
+            if !writer_applied {
+                return outcome;
             }
-            Outcome::Rejected(reason) if writer_applied => {
-                let conflict = Conflict {
-                    id: context.id,
-                    outcome: OutcomeCode::from_reason(reason),
-                    writer: &context.writer.name,
-                    operation,
+            transaction = self.begin_transaction(operation);
+            if (self.application).record_rejection(operation, reason, context, &mut transaction) {
+                conflict = Some(Conflict::new(context, operation, reason));
+            }
+        }
+        if !transaction.is_malformed {
+            for (key, value) in transaction.writes {
+                match value {
+                    Some(value) => self.rows.insert(key, value),
+                    None => self.rows.remove(&key),
                 };
-                let mut value = Vec::new();
-                conflict.write_value(&mut value);
-                let key = Conflict::encode_key(context.id);
-                self.rows.insert(key.to_vec(), value);
             }
-            Outcome::Rejected(_) => {}
+        }
+        if let Some(conflict) = conflict {
+            let mut value = Vec::new();
+            conflict.write_value(&mut value);
+            let key = Conflict::encode_key(context.id);
+            self.rows.insert(key.to_vec(), value);
         }
         outcome
     }

@@ -4,7 +4,7 @@ use axum::extract::State;
 use kumo_ledger::audit::{CompetitorFilter, Movement, StockCard};
 use kumo_ledger::query::Page;
 use kumo_log::{EntryId, Payload};
-use kumo_view::{ViewError, ViewReader};
+use kumo_view::{CheckpointSource, Context, ViewError, ViewReader, Writer};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
@@ -74,7 +74,8 @@ pub async fn list_card_lines(
         move |reader| {
             filter_by_names([&Some(route.site), &Some(route.item)], |[site, item]| {
                 let card = StockCard::new(site.unwrap_or_default(), item.unwrap_or_default());
-                read_card(reader, card, skipped_count, page.limit())
+                let raise_position = find_raise_position(&state, reader)?;
+                read_card(reader, card, raise_position, skipped_count, page.limit())
             })
             .map_err(|error| explain_history_error(&state.node, error))
         },
@@ -82,9 +83,25 @@ pub async fn list_card_lines(
     .await
 }
 
+/// Returns the first position that version 2 of the rules applies to.
+fn find_raise_position(state: &ApiState, reader: &ViewReader) -> Result<u64, ViewError> {
+    let chain = reader.chain();
+    let is_raised = |&count: &u64| chain.membership().get_rules_version_at(count) >= 2;
+    Ok(match (0..=chain.checkpoint_count()).find(is_raised) {
+        None => u64::MAX,
+        Some(0) => 0,
+        Some(count) => {
+            CheckpointSource::load_checkpoint(state.node.history(), count - 1)?
+                .0
+                .confirmed_length
+        }
+    })
+}
+
 fn read_card(
     reader: &ViewReader,
     mut card: StockCard,
+    raise_position: u64,
     skipped_count: u64,
     limit: usize,
 ) -> Result<Page<CardLine>, ViewError> {
@@ -92,11 +109,34 @@ fn read_card(
     while position < reader.length() {
         let items = reader.read_history(position, STEP_ENTRY_COUNT as usize)?;
         position += items.len() as u64;
-        for item in items.iter().filter(|item| item.outcome.is_applied()) {
-            let Some(operation) = get_operation(item) else {
+        for item in &items {
+            let Some(operation) = get_operation(item).filter(|bytes| card.is_relevant(bytes))
+            else {
                 continue;
             };
-            for movement in card.record_operation(operation) {
+            let writer = &Writer {
+                key: item.writer,
+                name: get_writer_name(reader, &item.writer),
+                // The view has checked the writer's roles.
+                is_admin: true,
+                is_revoked: false,
+                rules_version: if item.position < raise_position { 1 } else { 2 },
+            };
+            let context = Context {
+                id: item.id,
+                writer,
+            };
+            if let Some(reason) = item.outcome.reason() {
+                if let Payload::Operation {
+                    writer_applied: true,
+                    ..
+                } = item.entry().payload
+                {
+                    card.record_rejection(&context, operation, reason);
+                }
+                continue;
+            }
+            for movement in card.record_operation(&context, operation) {
                 if lines.len() == limit {
                     return Ok(Page {
                         items: lines,

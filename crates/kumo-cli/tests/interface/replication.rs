@@ -57,7 +57,8 @@ fn contested_pallet_becomes_a_conflict_on_both_nodes() {
         (&json!("confirmed"), &json!("insufficient_stock"))
     );
     device.wait_for_same_view(&hub);
-    let conflict = json!({"id": id, "writer": "truck", "operation": build_issue("north", "pallet", 1), "reason": "insufficient_stock"});
+    let goods = json!({"type": "stock.issue", "from": "north", "to": null, "item": "pallet", "lot": "", "quantity": 1});
+    let conflict = json!({"id": id, "writer": "truck", "operation": build_issue("north", "pallet", 1), "reason": "insufficient_stock", "goods": [goods], "tasks": []});
     for node in [&hub, &device] {
         assert_eq!(
             node.get_items("/v1/conflicts?writer=truck&site=north"),

@@ -3,7 +3,8 @@
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::schema::{Field, Kind, OPERATION_TYPES, Presence};
+use super::schema::{FACT_FIELDS, Field, Kind, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, Presence};
+use crate::observed::Observed;
 use crate::operation::{FieldReader, Malformed, visit_operations};
 
 type Reader<'a> = FieldReader<'a, false>;
@@ -13,7 +14,7 @@ type Reader<'a> = FieldReader<'a, false>;
 /// Bytes that are not an operation become `{"type": "malformed", "bytes": HEX}`.
 pub fn write_operation_json(operation: &[u8], output: &mut Vec<u8>) {
     let start = output.len();
-    let result = visit_operations::<true, Malformed>(operation, |_| Ok(()))
+    let result = visit_operations::<true, Malformed>(operation, |_, _| Ok(()))
         .and_then(|()| write_operation(&mut Reader { input: operation }, output));
     if result.is_err() {
         output.truncate(start);
@@ -47,10 +48,28 @@ fn write_operation(reader: &mut Reader<'_>, output: &mut Vec<u8>) -> Result<(), 
 fn write_fields(
     reader: &mut Reader<'_>,
     fields: &[Field],
+    separator: u8,
+    output: &mut Vec<u8>,
+) -> Result<(), Malformed> {
+    write_members(reader, fields, separator, output)?;
+    output.push(b'}');
+    Ok(())
+}
+
+fn write_members(
+    reader: &mut Reader<'_>,
+    fields: &[Field],
     mut separator: u8,
     output: &mut Vec<u8>,
 ) -> Result<(), Malformed> {
     for field in fields {
+        if let Kind::Observations = field.kind {
+            if Observed::is_next(reader.input) {
+                write_members(reader, &FACT_FIELDS, separator, output)?;
+                write_members(reader, &OBSERVED_HANDOFF_FIELDS, separator, output)?;
+            }
+            continue;
+        }
         let is_present = reader.has_next(field.tag);
         if !is_present && field.presence != Presence::Recorded {
             continue;
@@ -63,7 +82,6 @@ fn write_fields(
             false => output.extend_from_slice(b"null"),
         }
     }
-    output.push(b'}');
     Ok(())
 }
 
@@ -82,6 +100,7 @@ fn write_field(
         Kind::Value => reader
             .read_string(field.tag)
             .map(|value| output.extend_from_slice(value)),
+        Kind::Observations => Err(Malformed),
         Kind::Flag => write_json(output, reader.read_flag(field.tag)?),
         Kind::EntryId => write_json(output, reader.read_entry_id()?.to_string()),
         Kind::Objects(_) | Kind::Operations => {

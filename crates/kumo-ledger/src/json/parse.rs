@@ -11,7 +11,9 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use super::normalize_name;
-use super::schema::{Field, Kind, MAX_INTEGER, OPERATION_TYPES, Presence};
+use super::schema::{
+    FACT_FIELDS, Field, Kind, MAX_INTEGER, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, Presence,
+};
 use super::value::{compact_value, parse_integer, parse_string};
 use crate::operation::write_entry_id;
 use crate::{
@@ -19,7 +21,9 @@ use crate::{
 };
 
 /// No object of the schema has more members, so more than these need not be kept.
-const MAX_MEMBER_COUNT: usize = 12;
+const MAX_MEMBER_COUNT: usize = MAX_FIELD_COUNT + FACT_FIELDS.len() + OBSERVED_HANDOFF_FIELDS.len();
+/// No list of fields in the schema is longer.
+const MAX_FIELD_COUNT: usize = 12;
 /// Error messages quote at most this many characters of the input.
 const MAX_QUOTED_CHARACTERS: usize = 48;
 
@@ -139,18 +143,59 @@ impl Encoder<'_> {
             })
             .map_err(|error| error.add_parent("type"))?;
         write_integer(self.output, operation_type.tag, 0);
-        self.encode_fields(members, operation_type.fields)
+        if operation_type.tag == tag::HANDOFF_ACCEPT {
+            check_waybill_content(&members)?;
+        }
+        let observations = self.encode_observations(&mut members, operation_type.tag)?;
+        self.encode_fields(members, operation_type.fields, &observations)
+    }
+
+    /// Removes the members that a node records, and returns their bytes. A client may send back an operation
+    /// from history or a conflict; its node then records them again.
+    fn encode_observations(
+        &self,
+        members: &mut Members<'_>,
+        type_tag: u8,
+    ) -> Result<Vec<u8>, ParseError> {
+        let mut bytes = Vec::new();
+        if !members
+            .0
+            .iter()
+            .any(|(name, _)| name.starts_with("observed_"))
+        {
+            return Ok(bytes);
+        }
+        let handoff_fields = match type_tag {
+            tag::HANDOFF_ACCEPT | tag::HANDOFF_CANCEL => &OBSERVED_HANDOFF_FIELDS[..],
+            _ => &[],
+        };
+        let mut encoder = Encoder {
+            output: &mut bytes,
+            is_recorded: true,
+        };
+        for field in FACT_FIELDS.iter().chain(handoff_fields) {
+            if let Some(json) = members.take(field.name).filter(|_| self.is_recorded) {
+                (encoder.encode_field(field, json))
+                    .map_err(|error| error.add_parent(field.name))?;
+            }
+        }
+        Ok(bytes)
     }
 
     fn encode_fields(
         &mut self,
         mut members: Members<'_>,
         fields: &[Field],
+        observations: &[u8],
     ) -> Result<(), ParseError> {
-        let mut values = [None; MAX_MEMBER_COUNT];
+        let mut values = [None; MAX_FIELD_COUNT];
         for (field, value) in fields.iter().zip(&mut values) {
             *value = match field.presence {
-                Presence::Recorded if !self.is_recorded => None,
+                Presence::Recorded
+                    if !self.is_recorded || matches!(field.kind, Kind::Observations) =>
+                {
+                    None
+                }
                 Presence::Recorded => members.take(field.name).filter(|json| *json != "null"),
                 _ => members.take(field.name),
             };
@@ -177,6 +222,9 @@ impl Encoder<'_> {
             )));
         }
         for (field, value) in fields.iter().zip(values) {
+            if let Kind::Observations = field.kind {
+                self.output.extend_from_slice(observations);
+            }
             let result = match value {
                 Some(json) => self.encode_field(field, json),
                 None if field.presence == Presence::Required => Err(ParseError::new("is missing")),
@@ -223,6 +271,7 @@ impl Encoder<'_> {
                     value => write_bytes(self.output, field.tag, value.as_bytes()),
                 }
             }
+            Kind::Observations => {}
             Kind::Flag if json == "true" => write_integer(self.output, field.tag, 0),
             Kind::Flag => return Err(ParseError::from_mismatch("true", json)),
             Kind::EntryId => match read_string()?.parse() {
@@ -230,7 +279,7 @@ impl Encoder<'_> {
                 Err(_) => return Err(ParseError::from_mismatch("an entry id (LOG:INDEX)", json)),
             },
             Kind::Objects(fields) => self.encode_list(json, 0, |encoder, json| {
-                encoder.encode_fields(Members::parse(json)?, fields)
+                encoder.encode_fields(Members::parse(json)?, fields, &[])
             })?,
             Kind::Operations => self.encode_list(json, 1, |encoder, json| {
                 encoder.encode_operation(json, true)
@@ -280,6 +329,18 @@ impl Encoder<'_> {
     }
 }
 
+/// An acceptance by content needs all of it.
+fn check_waybill_content(members: &Members<'_>) -> Result<(), ParseError> {
+    let has_member = |name: &&str| members.0.iter().any(|member| member.0 == *name);
+    let given = ["from", "to", "item", "lot"].into_iter().find(has_member);
+    let missing = ["from", "to", "item", "quantity"]
+        .into_iter()
+        .find(|name| !has_member(name));
+    given.zip(missing).map_or(Ok(()), |(given, missing)| {
+        Err(ParseError::new(format!("is missing, and required with `{given}`")).add_parent(missing))
+    })
+}
+
 fn report_extra_member(name: &str, fields: &[Field]) -> ParseError {
     ParseError::new(match fields.iter().find(|field| field.name == name) {
         Some(field) if field.presence == Presence::Recorded => {
@@ -292,7 +353,7 @@ fn report_extra_member(name: &str, fields: &[Field]) -> ParseError {
 }
 
 /// The names and unparsed values of an object's members.
-struct Members<'a>(SmallVec<[(Cow<'a, str>, &'a str); MAX_MEMBER_COUNT]>);
+struct Members<'a>(SmallVec<[(Cow<'a, str>, &'a str); MAX_FIELD_COUNT]>);
 
 impl<'a> Members<'a> {
     fn parse(json: &'a str) -> Result<Self, ParseError> {

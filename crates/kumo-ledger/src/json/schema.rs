@@ -1,5 +1,6 @@
 //! The JSON fields of each operation type, in the order of their bytes.
 
+use crate::observed::FACT_NAMES;
 use crate::{MAX_QUANTITY, tag};
 
 pub(super) struct OperationType {
@@ -35,6 +36,8 @@ pub(super) enum Kind {
     Objects(&'static [Field]),
     /// An array of operations.
     Operations,
+    /// Stands for all the members of [`Observed`](crate::observed::Observed).
+    Observations,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,10 +96,14 @@ const DELTA: Field = Field::new(
 );
 const COUNTED: Field = Field::new("counted", tag::BALANCE, Kind::Amount { min: 0 });
 const OBSERVED_QUANTITY: Field =
-    Field::new("observed_quantity", tag::BALANCE, Kind::Amount { min: 0 })
-        .with_presence(Presence::Recorded);
+    Field::new("observed_quantity", tag::BALANCE, Kind::Amount { min: 0 }).into_optional();
 const OBSERVED_COUNT_ID: Field = Field::new("observed_count_id", tag::ENTRY_LOG, Kind::EntryId)
     .with_presence(Presence::Recorded);
+const OBSERVATIONS: Field = Field::new("observed_*", tag::FIRST_OBSERVATION, Kind::Observations)
+    .with_presence(Presence::Recorded);
+const OPTIONAL_FROM: Field = FROM.into_optional();
+const OPTIONAL_TO: Field = TO.into_optional();
+const OPTIONAL_ITEM: Field = ITEM.into_optional();
 const RESERVATION: Field = Field::new_name("reservation", tag::RESERVATION);
 const OPTIONAL_RESERVATION: Field = RESERVATION.into_optional();
 const HOLDER: Field = Field::new_name("holder", tag::MEMBER).into_optional();
@@ -110,6 +117,41 @@ const ID: Field = Field::new("id", tag::ENTRY_LOG, Kind::EntryId);
 const OPERATIONS: Field = Field::new("operations", tag::LIST_LENGTH, Kind::Operations);
 const NOTE: Field = Field::new("note", tag::NOTE, Kind::Text).into_optional();
 const OPERATOR: Field = Field::new_name("operator", tag::OPERATOR).into_optional();
+
+/// What the writer's node may record in any operation.
+pub(super) const FACT_FIELDS: [Field; FACT_NAMES.len()] = {
+    let mut fields = [ACCEPTED; _];
+    let mut index = 0;
+    while index < FACT_NAMES.len() {
+        fields[index].name = FACT_NAMES[index];
+        fields[index].tag = tag::FIRST_OBSERVATION + index as u8;
+        index += 1;
+    }
+    fields
+};
+/// What follows `observed_instance` in an acceptance or a cancellation.
+pub(super) const OBSERVED_HANDOFF_FIELDS: [Field; 5] = [
+    Field {
+        name: "observed_to",
+        ..OPTIONAL_TO
+    },
+    Field {
+        name: "observed_item",
+        ..OPTIONAL_ITEM
+    },
+    Field {
+        name: "observed_lot",
+        ..LOT
+    },
+    Field {
+        name: "observed_quantity",
+        ..ACCEPTED
+    },
+    Field {
+        name: "observed_from",
+        ..OPTIONAL_FROM
+    },
+];
 
 const CONDITION_FIELDS: &[Field] = &[
     KEY,
@@ -139,10 +181,10 @@ const MUTATIONS: Field = Field::new(
     Kind::Objects(MUTATION_FIELDS),
 );
 
-/// Defines a type whose fields are followed by the note and the operator.
+/// Defines a type whose fields are followed by the observations, the note and the operator.
 macro_rules! define_type {
     ($name:literal, $tag:ident: $($field:ident)*) => {
-        OperationType { name: $name, tag: tag::$tag, fields: &[$($field,)* NOTE, OPERATOR] }
+        OperationType { name: $name, tag: tag::$tag, fields: &[$($field,)* OBSERVATIONS, NOTE, OPERATOR] }
     };
 }
 
@@ -160,12 +202,13 @@ pub(super) const OPERATION_TYPES: &[OperationType] = &[
     define_type!("task.complete", TASK_COMPLETE: TASK),
     define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT),
     define_type!("handoff.offer", HANDOFF_OFFER: HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION),
-    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF ACCEPTED),
+    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED),
     define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF),
     define_type!("kv.put", KV_PUT: KEY VALUE),
     define_type!("kv.delete", KV_DELETE: KEY),
     define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),
     define_type!("conflict.resolve", CONFLICT_RESOLVE: ID),
+    define_type!("conflict.correct", CONFLICT_CORRECT: ID),
     // After the list, a note could not be told from that of the last operation.
     OperationType {
         name: "batch",

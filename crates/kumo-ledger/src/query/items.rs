@@ -4,6 +4,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
 /// The stock of one lot at one site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct StockItem {
@@ -13,10 +17,13 @@ pub struct StockItem {
     pub item: String,
     /// The lot, which may be empty.
     pub lot: String,
-    /// The quantity on hand, `reserved` included. Never 0.
+    /// The quantity on hand, `reserved` included. It is 0 only with `needs_recount`.
     pub quantity: u64,
-    /// The sum of the open reservations.
+    /// The sum of the open reservations, at most `quantity`.
     pub reserved: u64,
+    /// Whether `quantity` is in doubt until the lot is counted again. Omitted if false.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub needs_recount: bool,
 }
 
 /// A site that has stock.
@@ -84,6 +91,9 @@ pub struct ReservationItem {
     pub lot: String,
     /// The quantity that is left. Never 0.
     pub quantity: u64,
+    /// How much of `quantity` may be missing, because reserved goods have left the shelf. Omitted if 0.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shortfall: u64,
 }
 
 /// An operation that its writer saw applied and that the view rejects.
@@ -98,6 +108,77 @@ pub struct ConflictItem {
     pub operation: Box<RawValue>,
     /// Why it is rejected.
     pub reason: String,
+    /// The goods of each operation that names some.
+    #[serde(default)]
+    pub goods: Vec<GoodsItem>,
+    /// The task of each operation that names one.
+    #[serde(default)]
+    pub tasks: Vec<ConflictTaskItem>,
+}
+
+/// The goods that one operation of a conflict names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct GoodsItem {
+    /// The type of the operation.
+    #[serde(rename = "type")]
+    pub operation_type: String,
+    /// The site that the goods left, or are reserved at.
+    pub from: Option<String>,
+    /// The site that the goods went to, or were counted at.
+    pub to: Option<String>,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity that was moved, reserved or counted.
+    pub quantity: u64,
+}
+
+/// The task that one operation of a conflict names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ConflictTaskItem {
+    /// The task's name.
+    pub task: String,
+    /// Its title, unless the task is no longer in the view.
+    pub title: Option<String>,
+}
+
+/// Conflicts that share a cause, and are corrected together.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConflictGroupItem {
+    /// The id of `cause`.
+    pub id: String,
+    /// A conflict that no other one of the group explains.
+    pub cause: ConflictItem,
+    /// The number of conflicts in the group.
+    pub conflict_count: u64,
+    /// The member names of their writers.
+    pub writers: Vec<String>,
+    /// The first 20 conflicts, starting with `cause`.
+    pub conflicts: Vec<ConflictItem>,
+    /// What correcting the group does to the stock rows.
+    pub changes: Vec<StockChangeItem>,
+}
+
+/// What a correction does to one stock row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct StockChangeItem {
+    /// The site.
+    pub site: String,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity now.
+    pub quantity_before: u64,
+    /// The quantity after the correction.
+    pub quantity_after: u64,
+    /// The units that left the shelf although the books lacked them.
+    pub shortfall: u64,
+    /// The reserved units that are not on hand after the correction.
+    pub reservation_shortfall: u64,
+    /// Whether the row needs a recount after the correction.
+    pub needs_recount: bool,
 }
 
 /// A key and its value.

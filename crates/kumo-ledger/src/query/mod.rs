@@ -1,23 +1,32 @@
 //! Paginated reads of the ledger's rows. Filters are normalized to NFC, as names are.
 
+mod conflicts;
+mod grouping;
+mod groups;
 mod items;
 mod page;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
 
-use kumo_log::{DecodeError, EntryId};
-use kumo_view::{Conflict, Rows, ViewError};
+use kumo_log::DecodeError;
+use kumo_view::{Rows, ViewError};
 
+pub use self::conflicts::list_conflicts;
+pub use self::groups::{
+    GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT, build_group_operations,
+    list_conflict_groups,
+};
 pub use self::items::{
-    ConflictItem, HandoffItem, LossItem, ReservationItem, SiteItem, StockItem, TaskItem, ValueItem,
+    ConflictGroupItem, ConflictItem, ConflictTaskItem, GoodsItem, HandoffItem, LossItem,
+    ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
 };
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
-use crate::application::contains_operation;
 use crate::json::normalize_name;
-use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
-use crate::{Ledger, format_operation};
+use crate::rows::{
+    Balance, Handoff, Reservation, Shipment, ShipmentState, Table, Task, decode_key,
+};
 
 /// Lists stock by site, item and lot.
 pub fn list_stock(
@@ -31,14 +40,37 @@ pub fn list_stock(
         Table::Stock,
         [site, item],
         request,
-        |[site, item, lot], balance| StockItem {
-            site,
-            item,
-            lot,
-            quantity: balance.quantity,
-            reserved: balance.reserved,
-        },
+        Balance::is_listed,
+        build_stock_item,
     )
+}
+
+/// Lists the stock rows that have `needs_recount`. It scans the other rows that the filters match.
+pub fn list_recounts(
+    rows: &dyn Rows,
+    site: Option<&str>,
+    item: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<StockItem>, QueryError> {
+    list_balances(
+        rows,
+        Table::Stock,
+        [site, item],
+        request,
+        |balance| balance.needs_recount,
+        build_stock_item,
+    )
+}
+
+fn build_stock_item([site, item, lot]: [String; 3], balance: Balance) -> StockItem {
+    StockItem {
+        site,
+        item,
+        lot,
+        quantity: balance.quantity,
+        reserved: balance.reserved.min(balance.quantity),
+        needs_recount: balance.needs_recount,
+    }
 }
 
 /// Lists losses in transit by destination site, item and lot.
@@ -53,6 +85,7 @@ pub fn list_losses(
         Table::Loss,
         [site, item],
         request,
+        Balance::is_listed,
         |[site, item, lot], balance| LossItem {
             site,
             item,
@@ -107,7 +140,10 @@ fn seek_site(
     start: &mut Vec<u8>,
 ) -> Result<Option<String>, ViewError> {
     let mut next_key = None;
-    rows.scan(start, Some(&[table as u8 + 1]), &mut |key, _| {
+    rows.scan(start, Some(&[table as u8 + 1]), &mut |key, value| {
+        if Balance::decode(value).is_ok_and(|balance| !balance.is_listed()) {
+            return ControlFlow::Continue(());
+        }
         next_key = Some(decode_key::<3>(key));
         ControlFlow::Break(())
     })?;
@@ -137,21 +173,41 @@ pub fn filter_handoffs(
     let (site, item) = (site.map(normalize_name), item.map(normalize_name));
     list_rows(rows, &[Table::Handoff as u8], request, |key, value| {
         let row = Handoff::decode(value)?;
-        let has_site = [row.source.site, row.to]
+        let has_site = [row.route.source.site, row.route.to]
             .iter()
             .any(|name| matches_filter(&site, Some(name)));
-        if !has_site || !matches_filter(&item, Some(row.source.item)) {
+        if !has_site || !matches_filter(&item, Some(row.route.source.item)) {
             return Ok(None);
         }
-        let [handoff] = decode_key(key)?;
-        Ok(Some(HandoffItem {
-            handoff,
-            from: decode_text(row.source.site)?,
-            to: decode_text(row.to)?,
-            item: decode_text(row.source.item)?,
-            lot: decode_text(row.source.lot)?,
-            quantity: row.quantity,
-        }))
+        build_handoff_item(key, &row).map(Some)
+    })
+}
+
+/// Lists by name the acceptances by content whose offer is not in the view: the oldest one of each name.
+pub fn list_early_receipts(
+    rows: &dyn Rows,
+    request: PageRequest<'_>,
+) -> Result<Page<HandoffItem>, QueryError> {
+    list_rows(rows, &[Table::Shipments as u8], request, |key, value| {
+        let shipments = Shipment::decode_list(value)?;
+        let receipt = shipments
+            .iter()
+            .find(|shipment| shipment.state == ShipmentState::ReceivedEarly);
+        receipt
+            .map(|receipt| build_handoff_item(key, &receipt.decode_handoff()?))
+            .transpose()
+    })
+}
+
+fn build_handoff_item(key: &[u8], row: &Handoff<'_>) -> Result<HandoffItem, DecodeError> {
+    let [handoff] = decode_key(key)?;
+    Ok(HandoffItem {
+        handoff,
+        from: decode_text(row.route.source.site)?,
+        to: decode_text(row.route.to)?,
+        item: decode_text(row.route.source.item)?,
+        lot: decode_text(row.route.source.lot)?,
+        quantity: row.quantity,
     })
 }
 
@@ -171,7 +227,7 @@ pub fn filter_reservations(
     request: PageRequest<'_>,
 ) -> Result<Page<ReservationItem>, QueryError> {
     let (site, item) = (site.map(normalize_name), item.map(normalize_name));
-    list_rows(rows, &[Table::Reservation as u8], request, |key, value| {
+    let mut page = list_rows(rows, &[Table::Reservation as u8], request, |key, value| {
         let row = Reservation::decode(value)?;
         if !matches_filter(&site, Some(row.stock.site))
             || !matches_filter(&item, Some(row.stock.item))
@@ -186,8 +242,17 @@ pub fn filter_reservations(
             item: decode_text(row.stock.item)?,
             lot: decode_text(row.stock.lot)?,
             quantity: row.quantity,
+            shortfall: 0,
         }))
-    })
+    })?;
+    for row in &mut page.items {
+        let names = [&row.site, &row.item, &row.lot].map(|name| name.as_bytes());
+        if let Some(value) = rows.get(&Table::Stock.encode_key(&names))? {
+            let balance = Balance::decode(&value).map_err(ViewError::from)?;
+            row.shortfall = row.quantity.min(balance.get_reservation_shortfall());
+        }
+    }
+    Ok(page)
 }
 
 /// Lists the keys that start with `prefix`, with their values.
@@ -209,58 +274,21 @@ pub fn get_value(rows: &dyn Rows, key: &str) -> Result<Option<ValueItem>, QueryE
     Ok(item.transpose().map_err(ViewError::from)?)
 }
 
-/// Lists unresolved conflicts by id. `site` matches an operation's `site`, or its sites `from` and
-/// `to`, also inside a batch.
-pub fn list_conflicts(
-    rows: &dyn Rows,
-    writer: Option<&str>,
-    site: Option<&str>,
-    request: PageRequest<'_>,
-) -> Result<Page<ConflictItem>, QueryError> {
-    let (writer, site) = (writer.map(normalize_name), site.map(normalize_name));
-    let parse_cursor = |cursor: &str| {
-        cursor
-            .parse::<EntryId>()
-            .map_err(|_| QueryError::InvalidCursor(cursor.into()))
-    };
-    let mut page = PageBuilder::new(request);
-    Conflict::scan(
-        rows,
-        request.after.map(parse_cursor).transpose()?,
-        |conflict| {
-            let names_site = |site: &str| {
-                contains_operation(conflict.operation, |operation| {
-                    operation.names_site(site.as_bytes())
-                })
-            };
-            if !matches_filter(&writer, Some(conflict.writer.as_bytes()))
-                || !site.as_deref().is_none_or(names_site)
-            {
-                return ControlFlow::Continue(());
-            }
-            let reason = conflict.outcome.decode(&Ledger).reason();
-            let item = ConflictItem {
-                id: conflict.id.to_string(),
-                writer: conflict.writer.to_owned(),
-                operation: format_operation(conflict.operation),
-                reason: reason.map(|reason| reason.to_string()).unwrap_or_default(),
-            };
-            page.push(item, conflict.operation.len(), || conflict.id.to_string())
-        },
-    )?;
-    Ok(page.page)
-}
-
 fn list_balances<T>(
     rows: &dyn Rows,
     table: Table,
     filters: [Option<&str>; 2],
     request: PageRequest<'_>,
+    is_listed: impl Fn(&Balance) -> bool,
     build_item: impl Fn([String; 3], Balance) -> T,
 ) -> Result<Page<T>, QueryError> {
     let [site, item] = filters.map(|filter| filter.map(normalize_name));
-    let decode =
-        |key: &[u8], value: &[u8]| Ok(Some(build_item(decode_key(key)?, Balance::decode(value)?)));
+    let decode = |key: &[u8], value: &[u8]| {
+        let balance = Some(Balance::decode(value)?).filter(&is_listed);
+        balance
+            .map(|balance| Ok(build_item(decode_key(key)?, balance)))
+            .transpose()
+    };
     let prefix = match (&site, &item) {
         (None, None) => vec![table as u8],
         (Some(site), None) => table.encode_key(&[site.as_bytes(), b""]),

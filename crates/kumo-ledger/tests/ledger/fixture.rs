@@ -32,6 +32,7 @@ impl Signed {
 
 pub struct View {
     pub replay: Replay<'static>,
+    pub rules_version: u32,
     entry_count: u64,
 }
 
@@ -39,6 +40,7 @@ impl View {
     pub fn new() -> Self {
         Self {
             replay: Replay::new(&Ledger),
+            rules_version: Ledger.rules_version(),
             entry_count: 0,
         }
     }
@@ -67,7 +69,7 @@ impl View {
                 name: writer.to_owned(),
                 is_admin: writer == "admin",
                 is_revoked: writer == "revoked",
-                rules_version: Ledger.rules_version(),
+                rules_version: self.rules_version,
             },
             bytes: parse_operation(operation.to_string().as_bytes()).unwrap(),
         };
@@ -91,6 +93,8 @@ impl View {
     }
 
     fn apply(&mut self, signed: &Signed, writer_applied: bool) -> &'static str {
+        let mut signed = signed.clone();
+        signed.writer.rules_version = self.rules_version;
         let outcome = self
             .replay
             .apply_operation(&signed.context(), &signed.bytes, writer_applied);

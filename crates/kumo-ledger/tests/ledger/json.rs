@@ -44,8 +44,12 @@ fn errors_name_the_field() {
         ),
         (build_stock("adjust", json!({"delta": 0})), "delta"),
         (
-            build_stock("count", json!({"counted": 1, "observed_quantity": 1})),
-            "observed_quantity",
+            build_stock("count", json!({"counted": 1, "observed_count_id": null})),
+            "observed_count_id",
+        ),
+        (
+            json!({"type": "handoff.accept", "handoff": "h", "from": "a", "to": "b", "item": "c"}),
+            "quantity",
         ),
         (
             build_transfer("stock.move", json!({"quantity": 1, "to": 7})),
@@ -183,7 +187,7 @@ fn names_are_normalized_before_their_length_is_checked_and_text_is_not() {
 fn every_type_of_the_schema_round_trips_with_and_without_optional_fields() {
     let schema = build_operation_schema();
     let types = schema["oneOf"].as_array().unwrap();
-    assert_eq!(types.len(), 20);
+    assert_eq!(types.len(), 21);
     for (schema, has_optional_fields) in types
         .iter()
         .flat_map(|schema| [(schema, false), (schema, true)])
@@ -215,7 +219,7 @@ fn every_type_of_the_schema_round_trips_with_and_without_optional_fields() {
         actual
             .as_object_mut()
             .unwrap()
-            .retain(|name, _| !name.starts_with("observed_"));
+            .retain(|name, _| name != "observed_count_id");
         assert_eq!(actual, operation);
     }
 }

@@ -1,9 +1,15 @@
 //! The ledger through its public API: JSON in, outcomes and query results out.
 
+mod corrections;
+mod counts;
+mod device;
 mod fixture;
+mod instances;
 mod json;
+mod physical;
 mod properties;
 mod queries;
 mod stock;
 mod tasks;
 mod values;
+mod versions;

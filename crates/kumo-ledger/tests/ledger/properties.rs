@@ -53,10 +53,11 @@ fn generate_operation(random: &mut ChaCha8Rng) -> Value {
 }
 
 /// Returns the entries of three writers that each worked alone, shuffled, with some duplicated.
-fn generate_entries(random: &mut ChaCha8Rng) -> Vec<Signed> {
+fn generate_entries(random: &mut ChaCha8Rng, rules_version: u32) -> Vec<Signed> {
     let mut entries = Vec::new();
     for (log_index, writer) in ["ana", "bo", "admin"].into_iter().enumerate() {
         let mut view = View::new();
+        view.rules_version = rules_version;
         for _ in 0..80 {
             let operation = match random.random_range(0..6) {
                 0 => build_batch([(); 3].map(|()| generate_operation(random))),
@@ -154,11 +155,12 @@ impl Audit {
 }
 
 #[test]
-fn stock_is_conserved_and_equals_the_sum_of_history_in_any_order() {
+fn version_1_stock_is_conserved_and_equals_the_sum_of_history_in_any_order() {
     let mut outcomes = BTreeMap::<_, u32>::new();
     for seed in 0..40 {
         let (mut view, mut audit) = (View::new(), Audit::default());
-        for entry in generate_entries(&mut ChaCha8Rng::seed_from_u64(seed)) {
+        view.rules_version = 1;
+        for entry in generate_entries(&mut ChaCha8Rng::seed_from_u64(seed), 1) {
             let outcome = view.merge(&entry);
             if outcome == APPLIED {
                 audit.record_operation(&format_operation(&entry.bytes).get().parse().unwrap());
@@ -184,7 +186,7 @@ fn damaged_operations_are_rejected_or_valid_and_later_writes_proceed() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     let (mut view, mut malformed_count) = (View::new(), 0);
     for mut entry in (0..20)
-        .flat_map(|_| generate_entries(random))
+        .flat_map(|_| generate_entries(random, 2))
         .collect::<Vec<_>>()
     {
         let offset = random.random_range(0..entry.bytes.len());

@@ -6,23 +6,27 @@ use serde_json::{Value, json};
 
 use crate::fixture::{ALL, APPLIED, View, build_batch, build_stock, build_transfer};
 
-fn build_issue(quantity: u64) -> Value {
+pub fn build_receipt(quantity: u64) -> Value {
+    build_stock("receive", json!({"quantity": quantity}))
+}
+
+pub fn build_issue(quantity: u64) -> Value {
     build_stock("issue", json!({"quantity": quantity}))
 }
 
-fn build_reserved_issue(quantity: u64) -> Value {
+pub fn build_reserved_issue(quantity: u64) -> Value {
     build_stock("issue", json!({"quantity": quantity, "reservation": "r"}))
 }
 
-fn build_reservation(quantity: u64) -> Value {
+pub fn build_reservation(quantity: u64) -> Value {
     build_stock("reserve", json!({"quantity": quantity, "reservation": "r"}))
 }
 
-fn build_count(counted: u64) -> Value {
+pub fn build_count(counted: u64) -> Value {
     build_stock("count", json!({"counted": counted}))
 }
 
-fn build_offer(quantity: u64) -> Value {
+pub fn build_offer(quantity: u64) -> Value {
     build_transfer(
         "handoff.offer",
         json!({"handoff": "h", "quantity": quantity}),
@@ -392,7 +396,8 @@ fn conflicts_are_listed_until_resolved() {
         )
     };
     let id = entries[1].id.to_string();
-    let expected = json!([{"id": id, "writer": "bo", "operation": build_batch([build_offer(1)]), "reason": "insufficient_stock"}]);
+    let goods = build_transfer("handoff.offer", json!({"lot": "", "quantity": 1}));
+    let expected = json!([{"id": id, "writer": "bo", "operation": build_batch([build_offer(1)]), "reason": "insufficient_stock", "goods": [goods], "tasks": []}]);
     assert_eq!(list(&view, Some("bo"), None), expected);
     assert_eq!(list(&view, None, Some("south")), expected);
     assert_eq!(list(&view, Some("ana"), Some("north")), json!([]));

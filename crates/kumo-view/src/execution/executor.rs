@@ -141,15 +141,32 @@ impl Executor {
         if !outcome.is_applied() {
             self.roll_back();
             if writer_applied {
-                self.insert_conflict(&Conflict {
-                    id: context.id,
-                    outcome,
-                    writer: &context.writer.name,
-                    operation,
-                });
+                self.record_rejection(context, operation, outcome, base)?;
             }
         }
         Ok(outcome)
+    }
+
+    #[inline(never)]
+    fn record_rejection(
+        &mut self,
+        context: &Context<'_>,
+        operation: &[u8],
+        outcome: OutcomeCode,
+        base: &RowStack,
+    ) -> Result<(), ViewError> {
+        let reason = outcome.decode(self.application()).reason();
+        let reason = reason.expect("the entry is rejected");
+        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let is_conflict =
+            (self.application).record_rejection(operation, reason, context, &mut transaction);
+        if !transaction.finish(Outcome::Applied)?.is_applied() {
+            self.roll_back();
+        }
+        if is_conflict {
+            self.insert_conflict(&Conflict::new(context, operation, reason));
+        }
+        Ok(())
     }
 
     /// Runs [`Application::prepare`] on an operation whose `declared` slots are loaded.

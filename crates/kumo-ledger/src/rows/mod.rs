@@ -3,9 +3,18 @@
 //! A key is a table byte and one or more names separated by 0. Each byte of a name is stored plus 1,
 //! which UTF-8 leaves room for, so names may contain U+0000 and keys sort as their names do.
 
+mod balance;
+mod shipment;
+
 use kumo_log::DecodeError;
 use kumo_log::codec::{read_bytes, read_varint};
 use smallvec::SmallVec;
+
+pub(crate) use self::balance::Balance;
+pub(crate) use self::shipment::{
+    Deliveries, MAX_SHIPMENT_COUNT, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
+    get_base_name,
+};
 
 /// An encoded value, on the stack unless it is long.
 pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
@@ -16,20 +25,26 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 pub(crate) enum Table {
     /// By stock key: the id of the last applied count. It outlives the stock row.
     LastCount = b'c',
+    /// By site: its [`Deliveries`].
+    Deliveries = b'd',
     /// By name: a [`Handoff`].
     Handoff = b'h',
+    /// By site: the number of inflows into its untracked stock rows.
+    InflowCount = b'i',
     /// By key: JSON text.
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].
     Loss = b'l',
     /// By name: an open [`Reservation`].
     Reservation = b'r',
-    /// By stock key: a [`Balance`] above 0.
+    /// By stock key: a [`Balance`] that is above 0 or tracked.
     Stock = b's',
     /// By name: a [`Task`].
     Task = b't',
     /// By name: an empty row for every reservation, open or ended.
     UsedReservationName = b'u',
+    /// By base name of a handoff: a list of [`Shipment`] records.
+    Shipments = b'w',
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;
@@ -115,39 +130,24 @@ impl<'a> StockKey<'a> {
     pub fn names(&self) -> [&'a [u8]; 3] {
         [self.site, self.item, self.lot]
     }
-}
 
-/// `reserved` is part of `quantity`, and equals the sum of the stock's open reservations.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Balance {
-    pub quantity: u64,
-    pub reserved: u64,
-}
-
-impl Balance {
     #[inline(always)]
-    pub fn encode(self, buffer: &mut [u8; 2 * MAX_VARINT_BYTES]) -> &[u8] {
-        let mut length = 0;
-        let mut push = |byte| {
-            buffer[length] = byte;
-            length += 1;
-        };
-        emit_varint(self.quantity, &mut push);
-        if self.reserved > 0 {
-            emit_varint(self.reserved, &mut push);
-        }
-        &buffer[..length]
+    pub fn with_site(self, site: &'a [u8]) -> Self {
+        Self { site, ..self }
     }
+}
 
-    #[inline]
-    pub fn decode(mut value: &[u8]) -> Result<Self, DecodeError> {
-        let quantity = read_varint(&mut value)?;
-        let reserved = if value.is_empty() {
-            0
-        } else {
-            read_varint(&mut value)?
-        };
-        Ok(Self { quantity, reserved })
+/// The stock that a transfer takes, and the site that it goes to.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Route<'a> {
+    pub source: StockKey<'a>,
+    pub to: &'a [u8],
+}
+
+impl<'a> Route<'a> {
+    #[inline(always)]
+    pub fn destination(&self) -> StockKey<'a> {
+        self.source.with_site(self.to)
     }
 }
 
@@ -155,38 +155,48 @@ pub(crate) struct Task<'a> {
     pub site: &'a [u8],
     pub title: &'a [u8],
     pub owner: Option<&'a [u8]>,
+    /// Identifies the entry that created the row, or is 0.
+    pub stamp: u64,
 }
 
 impl<'a> Task<'a> {
     pub fn encode(&self) -> RowBuffer {
-        let owner = self.owner.unwrap_or_default();
-        encode_record(self.owner.is_some().into(), [self.site, self.title, owner])
+        let header = self.stamp << 1 | u64::from(self.owner.is_some());
+        encode_record(
+            header,
+            [self.site, self.title, self.owner.unwrap_or_default()],
+        )
     }
 
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (has_owner, [site, title, owner]) = decode_record(value)?;
-        let owner = (has_owner != 0).then_some(owner);
-        Ok(Self { site, title, owner })
+        let (header, [site, title, owner]) = decode_record(value)?;
+        Ok(Self {
+            site,
+            title,
+            owner: (header & 1 != 0).then_some(owner),
+            stamp: header >> 1,
+        })
     }
 }
 
 pub(crate) struct Handoff<'a> {
-    pub source: StockKey<'a>,
-    pub to: &'a [u8],
+    pub route: Route<'a>,
     pub quantity: u64,
+    /// Identifies the entry that created the row, or is 0.
+    pub stamp: u64,
 }
 
 impl<'a> Handoff<'a> {
     pub fn encode(&self) -> RowBuffer {
-        encode_stock_record(self.quantity, self.source, self.to)
+        encode_stock_record(self.stamp, self.quantity, self.route.source, self.route.to)
     }
 
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (quantity, source, to) = decode_stock_record(value)?;
+        let (stamp, quantity, source, to) = decode_stock_record(value)?;
         Ok(Self {
-            source,
-            to,
+            route: Route { source, to },
             quantity,
+            stamp,
         })
     }
 }
@@ -195,30 +205,54 @@ pub(crate) struct Reservation<'a> {
     pub stock: StockKey<'a>,
     pub holder: &'a [u8],
     pub quantity: u64,
+    /// Identifies the entry that created the row, or is 0.
+    pub stamp: u64,
 }
 
 impl<'a> Reservation<'a> {
     pub fn encode(&self) -> RowBuffer {
-        encode_stock_record(self.quantity, self.stock, self.holder)
+        encode_stock_record(self.stamp, self.quantity, self.stock, self.holder)
     }
 
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
-        let (quantity, stock, holder) = decode_stock_record(value)?;
+        let (stamp, quantity, stock, holder) = decode_stock_record(value)?;
         Ok(Self {
             stock,
             holder,
             quantity,
+            stamp,
         })
     }
 }
 
-fn encode_stock_record(quantity: u64, stock: StockKey<'_>, name: &[u8]) -> RowBuffer {
-    encode_record(quantity, [stock.site, stock.item, stock.lot, name])
+/// A record of rules version 1 starts with a quantity above 0, so the byte 0 announces a stamp.
+fn encode_stock_record(stamp: u64, quantity: u64, stock: StockKey<'_>, name: &[u8]) -> RowBuffer {
+    let mut value = encode_record(quantity, [stock.site, stock.item, stock.lot, name]);
+    if stamp != 0 || quantity == 0 {
+        value.insert_from_slice(0, encode_integer(stamp, &mut [0; _]));
+        value.insert(0, 0);
+    }
+    value
 }
 
-fn decode_stock_record(value: &[u8]) -> Result<(u64, StockKey<'_>, &[u8]), DecodeError> {
+fn decode_stock_record(mut value: &[u8]) -> Result<(u64, u64, StockKey<'_>, &[u8]), DecodeError> {
+    let mut stamp = 0;
+    if let [0, rest @ ..] = value {
+        value = rest;
+        stamp = read_varint(&mut value)?;
+    }
     let (quantity, [site, item, lot, name]) = decode_record(value)?;
-    Ok((quantity, StockKey { site, item, lot }, name))
+    Ok((stamp, quantity, StockKey { site, item, lot }, name))
+}
+
+#[inline]
+pub(crate) fn encode_integer(integer: u64, buffer: &mut [u8; MAX_VARINT_BYTES]) -> &[u8] {
+    let mut length = 0;
+    emit_varint(integer, |byte| {
+        buffer[length] = byte;
+        length += 1;
+    });
+    &buffer[..length]
 }
 
 /// Encodes a varint and `N` strings, each but the last with its length.

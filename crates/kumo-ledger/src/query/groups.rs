@@ -1,0 +1,172 @@
+//! Groups of conflicts, and the operations that close a whole group.
+
+use std::collections::BTreeSet;
+
+use kumo_log::EntryId;
+use kumo_view::{Rows, ViewError};
+use serde_json::{Value, json};
+
+use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
+use super::grouping::{ConflictRecord, read_groups};
+use super::items::{ConflictGroupItem, StockChangeItem};
+use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
+use crate::application::contains_operation;
+use crate::operation::count_operations;
+use crate::overlay::RowOverlay;
+use crate::rows::{Balance, Table, decode_key};
+use crate::rules::apply_correction;
+use crate::{MAX_LIST_LENGTH, ParseError, parse_operation};
+
+/// A group shows at most this many of its conflicts.
+pub const MAX_LISTED_CONFLICT_COUNT: usize = 20;
+
+/// How to close the conflicts of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GroupAction {
+    /// Records the goods that they moved, with `conflict.correct`.
+    Correct,
+    /// Changes no stock, with `conflict.resolve`.
+    Resolve,
+}
+
+/// The operations for a group could not be built.
+#[derive(Debug, thiserror::Error)]
+pub enum GroupError {
+    /// The `note` or the `operator` is invalid.
+    #[error(transparent)]
+    InvalidAnnotation(#[from] ParseError),
+    /// The rows could not be read.
+    #[error(transparent)]
+    View(#[from] ViewError),
+}
+
+/// Lists the groups in which some conflict matches `writer` and `site`, by id. It reads every conflict.
+pub fn list_conflict_groups(
+    rows: &dyn Rows,
+    writer: Option<&str>,
+    site: Option<&str>,
+    request: PageRequest<'_>,
+) -> Result<Page<ConflictGroupItem>, QueryError> {
+    let (filter, after) = (ConflictFilter::new(writer, site), parse_id_cursor(request)?);
+    let mut page = PageBuilder::new(request);
+    for group in read_groups(rows)? {
+        let id = group[0].id;
+        if Some(id) <= after
+            || !group
+                .iter()
+                .any(|record| filter.matches(&record.as_conflict()))
+        {
+            continue;
+        }
+        let (mut conflicts, mut byte_count) = (Vec::new(), 0);
+        for record in group.iter().take(MAX_LISTED_CONFLICT_COUNT) {
+            if byte_count < MAX_PAGE_BYTES {
+                conflicts.push(describe_conflict(rows, &record.as_conflict())?);
+                byte_count += record.operation.len();
+            }
+        }
+        let writers: BTreeSet<_> = group.iter().map(|record| &record.writer).collect();
+        let item = ConflictGroupItem {
+            id: id.to_string(),
+            cause: conflicts[0].clone(),
+            conflict_count: group.len() as u64,
+            writers: writers.into_iter().cloned().collect(),
+            conflicts,
+            changes: preview_correction(rows, &sort_for_correction(group))?,
+        };
+        if page.push(item, byte_count, || id.to_string()).is_break() {
+            break;
+        }
+    }
+    Ok(page.page)
+}
+
+/// Returns the operations, one entry each, that close the group of the conflict `id`. There are none if
+/// `id` is no unresolved conflict.
+pub fn build_group_operations(
+    rows: &dyn Rows,
+    id: EntryId,
+    action: GroupAction,
+    note: Option<&str>,
+    operator: Option<&str>,
+) -> Result<Vec<Vec<u8>>, GroupError> {
+    let mut groups = read_groups(rows)?.into_iter();
+    let group = groups.find(|group| group.iter().any(|record| record.id == id));
+    let operation_type = match action {
+        GroupAction::Correct => "conflict.correct",
+        GroupAction::Resolve => "conflict.resolve",
+    };
+    let (mut batches, mut batch, mut corrected_count) = (Vec::new(), Vec::new(), 0);
+    for record in sort_for_correction(group.unwrap_or_default()) {
+        let operation_count = count_operations(&record.operation).unwrap_or(1);
+        corrected_count += operation_count;
+        if corrected_count > MAX_LIST_LENGTH {
+            batches.push(std::mem::take(&mut batch));
+            corrected_count = operation_count;
+        }
+        batch.push(json!({"type": operation_type, "id": record.id.to_string()}));
+    }
+    batches.extend((!batch.is_empty()).then_some(batch));
+    let encode_batch = |operations: Vec<Value>| {
+        let mut batch = json!({"type": "batch", "operations": operations});
+        for (name, text) in [("note", note), ("operator", operator)] {
+            if let Some(text) = text {
+                batch[name] = text.into();
+            }
+        }
+        Ok(parse_operation(batch.to_string().as_bytes())?)
+    };
+    batches.into_iter().map(encode_batch).collect()
+}
+
+/// Puts offers before acceptances and cancellations. The order matters only for conflicts that left no
+/// shipment record: those of rules version 1, and of revoked writers.
+fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
+    group.sort_by_cached_key(|record| {
+        (
+            contains_operation(&record.operation, |operation| operation.is_handoff_end()),
+            record.id,
+        )
+    });
+    group
+}
+
+fn preview_correction(
+    rows: &dyn Rows,
+    group: &[ConflictRecord],
+) -> Result<Vec<StockChangeItem>, ViewError> {
+    let mut overlay = RowOverlay::new(rows);
+    for record in group {
+        overlay.keys.clear();
+        // The write reports a correction that is rejected.
+        let _ = apply_correction(&record.as_conflict(), &mut overlay);
+    }
+    overlay.failure.map_or(Ok(()), Err)?;
+    let mut changes = Vec::new();
+    for (key, value) in overlay.rows {
+        if key[0] != Table::Stock as u8 {
+            continue;
+        }
+        let decode = |value: Option<Vec<u8>>| {
+            value.map_or(Ok(Balance::default()), |value| Balance::decode(&value))
+        };
+        let (before, after) = (decode(rows.get(&key)?)?, decode(value)?);
+        let shortfall = after
+            .get_unseen_shortfall(0)
+            .saturating_sub(before.get_unseen_shortfall(0));
+        if shortfall > 0 || before.quantity != after.quantity || after.needs_recount {
+            let [site, item, lot] = decode_key(&key)?;
+            changes.push(StockChangeItem {
+                site,
+                item,
+                lot,
+                quantity_before: before.quantity,
+                quantity_after: after.quantity,
+                shortfall,
+                reservation_shortfall: after.get_reservation_shortfall(),
+                needs_recount: after.needs_recount,
+            });
+        }
+    }
+    Ok(changes)
+}

@@ -1,0 +1,208 @@
+//! What a conflict leaves in the rows, and how it is corrected.
+
+use kumo_log::EntryId;
+use kumo_view::{Conflict, KeyList, Reason, Transaction};
+
+use super::{Executor, Mode, Verdict, declare_keys, decode_row, ensure};
+use crate::goods::GoodsMovement;
+use crate::observed::{Fact, Observed};
+use crate::operation::{Operation, count_operations, visit_operations};
+use crate::reason::{CONDITION_FAILED, NOT_FOUND, OVERFLOW};
+use crate::rows::StockKey;
+use crate::{Ledger, MAX_LIST_LENGTH, MAX_QUANTITY};
+
+/// A movement of a conflict that the running batch resolves.
+pub(super) struct ResolvedMovement<'a> {
+    id: EntryId,
+    operation_type: &'static str,
+    movement: GoodsMovement<'a>,
+    observed: Observed<'a>,
+}
+
+/// Lists the movements of the conflicts in `rows`, each given by its id and its row.
+pub(super) fn list_resolved_movements(
+    rows: &[(EntryId, Vec<u8>)],
+) -> Verdict<Vec<ResolvedMovement<'_>>> {
+    let mut movements = Vec::new();
+    for (id, row) in rows {
+        // A batch can repeat no more movements than this, and a malformed conflict has none to repeat.
+        let _ = visit_operations::<true, Reason>(
+            decode_conflict(*id, row)?.operation,
+            |operation, observed| {
+                ensure(movements.len() < MAX_LIST_LENGTH, OVERFLOW)?;
+                let movement = GoodsMovement::from_operation(operation, observed);
+                movements.extend(movement.map(|movement| ResolvedMovement {
+                    id: *id,
+                    operation_type: operation.type_name(),
+                    movement,
+                    observed: *observed,
+                }));
+                Ok(())
+            },
+        );
+    }
+    Ok(movements)
+}
+
+/// Runs the operations of `conflict` that moved goods, as its writer and whatever the books have.
+pub(crate) fn apply_correction(
+    conflict: &Conflict<'_>,
+    transaction: &mut dyn Transaction,
+) -> Verdict {
+    let reason = conflict.outcome.decode(&Ledger).reason();
+    let (Some(reason), Some(_)) = (reason, count_operations(conflict.operation)) else {
+        return Ok(());
+    };
+    visit_operations::<false, Reason>(conflict.operation, |operation, observed| {
+        let has_goods = operation.is_handoff_end()
+            || GoodsMovement::from_operation(operation, observed).is_some();
+        if !has_goods || is_duplicate_receipt(operation, reason) {
+            return Ok(());
+        }
+        let mut keys = KeyList::default();
+        declare_keys(operation, &mut keys);
+        let slots: Vec<_> = keys
+            .iter()
+            .map(|key| transaction.resolve_key(key))
+            .collect();
+        let mut executor = Executor {
+            id: conflict.id,
+            writer: conflict.writer.as_bytes(),
+            is_admin: false,
+            is_version_2: true,
+            is_known_applied: false,
+            mode: Mode::Correction,
+            rejection: Some(reason),
+            transaction,
+            resolved_slots: &slots,
+            next_slot: 0,
+            corrected_count: 0,
+        };
+        if reason == Reason::WRITER_REVOKED {
+            executor.record_rejection(operation, observed, reason)?;
+        }
+        executor.execute_outlined(operation, observed)
+    })
+}
+
+/// A client makes a receipt conditional so that it counts once. A failed condition means that it has.
+fn is_duplicate_receipt(operation: &Operation<'_>, reason: Reason) -> bool {
+    reason == CONDITION_FAILED && matches!(operation, Operation::Receive(..))
+}
+
+fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
+    decode_row(Some(row), |row| {
+        Conflict::decode(&Conflict::encode_key(id), row)
+    })
+}
+
+impl Executor<'_> {
+    /// Records that the goods of a rejected operation have moved. It changes no quantity.
+    pub fn record_rejection(
+        &mut self,
+        operation: &Operation<'_>,
+        observed: &Observed<'_>,
+        reason: Reason,
+    ) -> Verdict {
+        match operation {
+            _ if is_duplicate_receipt(operation, reason) => return Ok(()),
+            Operation::Count(count) => self.record_rejected_count(count, observed)?,
+            Operation::OfferHandoff(name, transfer) => {
+                self.record_rejected_offer(name, transfer)?
+            }
+            _ => {}
+        }
+        let Some(movement) = GoodsMovement::from_operation(operation, observed) else {
+            return Ok(());
+        };
+        for (stock, fact) in [
+            (movement.debited, Fact::SourceCount),
+            (movement.credited, Fact::DestinationCount),
+        ] {
+            if let Some(stock) = stock {
+                self.record_rejected_movement(&stock, observed.get_or_zero(fact))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn resolve_conflict(&mut self) -> Verdict {
+        let slot = self.take_slot();
+        ensure(self.transaction.get(slot).is_some(), NOT_FOUND)?;
+        self.transaction.delete(slot);
+        Ok(())
+    }
+
+    /// A closed conflict is no error, so that corrections of overlapping groups all apply.
+    pub(super) fn correct_conflict(&mut self, id: EntryId) -> Verdict {
+        let slot = self.take_slot();
+        let Some(row) = self.transaction.get(slot).map(<[u8]>::to_vec) else {
+            return Ok(());
+        };
+        self.transaction.delete(slot);
+        let conflict = decode_conflict(id, &row)?;
+        self.corrected_count += count_operations(conflict.operation).unwrap_or(1);
+        ensure(self.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)?;
+        apply_correction(&conflict, self.transaction)
+    }
+
+    /// Runs an operation of a batch in which a client spells out a correction: adjustments that cover what
+    /// the books lack, the conflict's movements again, and `conflict.resolve`. The adjustments count as
+    /// shortfalls and the movements as the conflict's own, so such batches commute as corrections do.
+    pub(super) fn execute_with_resolution(
+        &mut self,
+        operation: &Operation<'_>,
+        observed: &Observed<'_>,
+        originals: &mut Vec<ResolvedMovement<'_>>,
+    ) -> Verdict {
+        let movement = GoodsMovement::from_operation(operation, observed);
+        let index = originals.iter().position(|original| {
+            Some(original.movement) == movement && original.operation_type == operation.type_name()
+        });
+        let Some(original) = index.map(|index| originals.remove(index)) else {
+            if let Operation::Adjust(stock, delta @ 1..) = operation {
+                return self.record_covered_shortfall(
+                    stock,
+                    delta.unsigned_abs(),
+                    observed,
+                    originals,
+                );
+            }
+            return self.execute_outlined(operation, observed);
+        };
+        let mut observed = *observed;
+        for fact in [Fact::SourceCount, Fact::DestinationCount, Fact::Shortfall] {
+            observed.set(fact, original.observed.get_or_zero(fact));
+        }
+        let own_id = std::mem::replace(&mut self.id, original.id);
+        self.mode = Mode::Repetition;
+        let verdict = self.execute_outlined(operation, &observed);
+        (self.id, self.mode) = (own_id, Mode::Normal);
+        verdict
+    }
+
+    /// Runs a positive `stock.adjust`, and records as a shortfall the part that `originals` take out again.
+    fn record_covered_shortfall(
+        &mut self,
+        stock: &StockKey<'_>,
+        quantity: u64,
+        observed: &Observed<'_>,
+        originals: &[ResolvedMovement<'_>],
+    ) -> Verdict {
+        let slot = self.take_slot();
+        let revision = self.read_balance(slot)?.revision;
+        self.credit_stock(slot, stock, quantity, observed)?;
+        let movements = originals.iter().map(|original| original.movement);
+        let debits = movements.filter(|movement| movement.debited == Some(*stock));
+        let shortfall = quantity.min(debits.map(|movement| movement.quantity).sum());
+        if shortfall == 0 {
+            return Ok(());
+        }
+        self.update_balance(stock, |balance| {
+            balance.shortfall = MAX_QUANTITY.min(balance.shortfall + shortfall);
+            // The goods may instead have come from a reservation, or from a movement that the client missed.
+            balance.needs_recount |= balance.reserved > 0
+                || (observed.get(Fact::Revision)).is_some_and(|observed| observed != revision);
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! Short identifiers of counts, and of the tasks, handoffs and reservations that share a name.
+//!
+//! An entry id would add about 18 bytes to each row and operation. `journal/ledger-rules-2.md` has the sizes.
+
+use kumo_log::EntryId;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::rows::Task;
+
+const STAMP_BITS: u32 = 21;
+const UUID_CHECKSUM_BITS: u32 = 5;
+const COUNT_LOG_BITS: u32 = 14;
+const COUNT_NUMBER_BITS: u32 = 35;
+const UUID_DIGIT_COUNT: usize = 32;
+
+/// Returns a value above 0 that differs between the entries of one log, and almost always between logs.
+pub(super) fn compute_stamp(id: EntryId) -> u64 {
+    1 + xxh3_64(&id.log.0).wrapping_add(id.index) % ((1 << STAMP_BITS) - 1)
+}
+
+/// Returns the stamp of the row `name` that entry `id` creates. A name with a UUID identifies its instance
+/// by itself, and gets 0.
+pub(super) fn compute_row_stamp(name: &[u8], id: EntryId) -> u64 {
+    if has_uuid(name) { 0 } else { compute_stamp(id) }
+}
+
+/// Returns the stamp of the count `id` on a row whose last count had `previous_stamp`. The rows of one
+/// stocktake get equal stamps, which compress well.
+pub(super) fn compute_count_stamp(previous_stamp: u64, id: EntryId) -> u64 {
+    let number = (previous_stamp >> COUNT_LOG_BITS) % (1 << COUNT_NUMBER_BITS) + 1;
+    number << COUNT_LOG_BITS | xxh3_64(&id.log.0) >> (u64::BITS - COUNT_LOG_BITS)
+}
+
+/// Returns the task's stamp, or a checksum of its site and title if it has none.
+pub(crate) fn compute_task_instance(name: &[u8], task: &Task<'_>) -> u64 {
+    if task.stamp != 0 {
+        return task.stamp;
+    }
+    let bit_count = match has_uuid(name) {
+        true => UUID_CHECKSUM_BITS,
+        false => STAMP_BITS,
+    };
+    xxh3_64_with_seed(task.title, xxh3_64(task.site)) >> (u64::BITS - bit_count)
+}
+
+/// Whether `name` has 32 hexadecimal digits with only hyphens between them.
+pub(super) fn has_uuid(name: &[u8]) -> bool {
+    let mut digit_count = 0;
+    name.iter().any(|&byte| {
+        let is_digit = byte.is_ascii_hexdigit();
+        digit_count =
+            (digit_count + usize::from(is_digit)) * usize::from(is_digit | (byte == b'-'));
+        digit_count == UUID_DIGIT_COUNT
+    })
+}

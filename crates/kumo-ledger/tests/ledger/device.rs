@@ -1,0 +1,260 @@
+//! Devices that write on their own views, and merge each other's entries.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use kumo_ledger::audit::StockCard;
+use kumo_ledger::query::{
+    self, ConflictGroupItem, ConflictItem, GroupAction, HandoffItem, StockItem,
+};
+use kumo_ledger::{Ledger, format_operation, parse_operation, parse_recorded_operation};
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_view::reference::Replay;
+use kumo_view::{Context, Outcome, Writer};
+use serde_json::json;
+
+use crate::fixture::{ALL, APPLIED};
+
+pub struct Entry {
+    id: EntryId,
+    writer: &'static str,
+    timestamp: i64,
+    /// The length of each log in the writer's view.
+    dependencies: BTreeMap<LogId, usize>,
+    bytes: Vec<u8>,
+}
+
+/// Orders the entries that it holds by causality, then by timestamp, as a node without a hub does.
+#[derive(Clone)]
+pub struct Device {
+    pub name: &'static str,
+    /// The timestamp of the next entry.
+    pub clock: i64,
+    /// The version for the entries after `confirmed`.
+    pub rules_version: u32,
+    pub replay: Replay<'static>,
+    logs: BTreeMap<LogId, Vec<Rc<Entry>>>,
+    /// Each entry with its rules version and outcome.
+    order: Vec<(Rc<Entry>, u32, Outcome)>,
+    confirmed_length: usize,
+}
+
+fn build_writer(name: &str, rules_version: u32) -> Writer {
+    Writer {
+        key: PublicKey::default(),
+        name: name.to_owned(),
+        is_admin: name == "hub",
+        is_revoked: false,
+        rules_version,
+    }
+}
+
+impl Device {
+    /// The device `hub` is an admin.
+    pub fn new(name: &'static str, rules_version: u32) -> Self {
+        Self {
+            name,
+            clock: 0,
+            rules_version,
+            replay: Replay::new(&Ledger),
+            logs: BTreeMap::new(),
+            order: Vec::new(),
+            confirmed_length: 0,
+        }
+    }
+
+    /// Returns another device that holds the same entries.
+    pub fn create_peer(&self, name: &'static str, clock: i64) -> Self {
+        Self {
+            name,
+            clock,
+            ..self.clone()
+        }
+    }
+
+    /// Writes an operation that the view must apply.
+    #[track_caller]
+    pub fn write(&mut self, operation: impl ToString) -> EntryId {
+        self.try_write(operation).unwrap()
+    }
+
+    /// Writes an operation, unless the view rejects it for the returned reason.
+    pub fn try_write(&mut self, operation: impl ToString) -> Result<EntryId, &'static str> {
+        self.write_bytes(&parse_operation(operation.to_string().as_bytes()).unwrap())
+    }
+
+    fn write_bytes(&mut self, bytes: &[u8]) -> Result<EntryId, &'static str> {
+        let mut log = LogId::default();
+        log.0[..self.name.len()].copy_from_slice(self.name.as_bytes());
+        let index = self.logs.get(&log).map_or(0, Vec::len) as u64;
+        let (id, writer) = (
+            EntryId { log, index },
+            &build_writer(self.name, self.rules_version),
+        );
+        let context = Context { id, writer };
+        let bytes = self.replay.prepare_operation(&context, bytes);
+        let json = format_operation(&bytes);
+        assert_eq!(
+            parse_recorded_operation(json.get().as_bytes()).as_ref(),
+            Ok(&bytes)
+        );
+        if let Outcome::Rejected(reason) = self.replay.apply_operation(&context, &bytes, false) {
+            return Err(reason.name());
+        }
+        let entry = Rc::new(Entry {
+            id,
+            writer: self.name,
+            timestamp: self.clock,
+            dependencies: self
+                .logs
+                .iter()
+                .map(|(log, entries)| (*log, entries.len()))
+                .collect(),
+            bytes,
+        });
+        self.logs.entry(log).or_default().push(entry.clone());
+        self.order
+            .push((entry, self.rules_version, Outcome::Applied));
+        Ok(id)
+    }
+
+    /// Fixes the present order. Only one device may confirm.
+    pub fn confirm_order(&mut self) {
+        self.confirmed_length = self.order.len();
+    }
+
+    pub fn pull_entries(&mut self, other: &Self) {
+        for (log, entries) in &other.logs {
+            let own_entries = self.logs.entry(*log).or_default();
+            own_entries.extend(entries.iter().skip(own_entries.len()).cloned());
+        }
+        let source = if other.confirmed_length > self.confirmed_length {
+            other
+        } else {
+            &*self
+        };
+        let confirmed = source.order[..source.confirmed_length].to_vec();
+        (self.replay, self.order) = (Replay::new(&Ledger), Vec::new());
+        let mut lengths: BTreeMap<_, _> = self.logs.keys().map(|log| (*log, 0)).collect();
+        for (entry, rules_version, _) in confirmed {
+            *lengths.get_mut(&entry.id.log).unwrap() += 1;
+            self.apply_entry(entry, rules_version);
+        }
+        self.confirm_order();
+        while let Some(entry) = (self.logs.iter())
+            .filter_map(|(log, entries)| entries.get(lengths[log]))
+            .filter(|entry: &&Rc<Entry>| {
+                entry
+                    .dependencies
+                    .iter()
+                    .all(|(log, length)| lengths[log] >= *length)
+            })
+            .min_by_key(|entry| entry.timestamp)
+        {
+            *lengths.get_mut(&entry.id.log).unwrap() += 1;
+            self.apply_entry(entry.clone(), self.rules_version);
+        }
+    }
+
+    pub fn exchange_entries(&mut self, other: &mut Self) {
+        self.pull_entries(other);
+        other.pull_entries(self);
+        assert!(self.replay.rows() == other.replay.rows());
+    }
+
+    fn apply_entry(&mut self, entry: Rc<Entry>, rules_version: u32) {
+        let (id, writer) = (entry.id, &build_writer(entry.writer, rules_version));
+        let outcome = self
+            .replay
+            .apply_operation(&Context { id, writer }, &entry.bytes, true);
+        self.order.push((entry, rules_version, outcome));
+    }
+
+    /// Returns [`APPLIED`] or the reason.
+    pub fn get_outcome(&self, id: EntryId) -> &'static str {
+        let (_, _, outcome) = self
+            .order
+            .iter()
+            .find(|(entry, ..)| entry.id == id)
+            .unwrap();
+        outcome.reason().map_or(APPLIED, |reason| reason.name())
+    }
+
+    pub fn correct_conflict(&mut self, id: impl ToString) {
+        self.write(json!({"type": "conflict.correct", "id": id.to_string()}));
+    }
+
+    /// Returns the number of entries written.
+    pub fn correct_group(&mut self, id: impl ToString) -> usize {
+        let id = id.to_string().parse().unwrap();
+        let operations =
+            query::build_group_operations(&self.replay, id, GroupAction::Correct, None, None)
+                .unwrap();
+        for bytes in &operations {
+            self.write_bytes(bytes).unwrap();
+        }
+        operations.len()
+    }
+
+    pub fn list_stock(&self) -> Vec<StockItem> {
+        query::list_stock(&self.replay, None, None, ALL)
+            .unwrap()
+            .items
+    }
+
+    /// Formats each stock row as `SITE ITEM QUANTITY`, followed by `?` if it needs a recount.
+    pub fn format_stock(&self) -> Vec<String> {
+        let format_row = |row: StockItem| {
+            let suffix = if row.needs_recount { "?" } else { "" };
+            format!("{} {} {}{suffix}", row.site, row.item, row.quantity)
+        };
+        self.list_stock().into_iter().map(format_row).collect()
+    }
+
+    pub fn list_handoffs(&self) -> Vec<HandoffItem> {
+        query::list_handoffs(&self.replay, ALL).unwrap().items
+    }
+
+    pub fn list_conflicts(&self) -> Vec<ConflictItem> {
+        query::list_conflicts(&self.replay, None, None, ALL)
+            .unwrap()
+            .items
+    }
+
+    pub fn list_groups(&self) -> Vec<ConflictGroupItem> {
+        query::list_conflict_groups(&self.replay, None, None, ALL)
+            .unwrap()
+            .items
+    }
+
+    /// Returns the sum of the changes on the stock card.
+    pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
+        let (mut card, mut balance) = (StockCard::new(site, item), 0);
+        for (entry, rules_version, outcome) in &self.order {
+            let (id, writer) = (entry.id, &build_writer(entry.writer, *rules_version));
+            let context = Context { id, writer };
+            match outcome.reason() {
+                _ if !card.is_relevant(&entry.bytes) => {}
+                Some(reason) => card.record_rejection(&context, &entry.bytes, reason),
+                None => {
+                    let movements = card.record_operation(&context, &entry.bytes);
+                    balance += movements
+                        .iter()
+                        .map(|movement| movement.change)
+                        .sum::<i64>();
+                }
+            }
+        }
+        balance
+    }
+}
+
+/// Runs `scenario` with a hub and a tablet that both show 100 rice at `north`, once for each merge order.
+pub fn run_in_both_orders(scenario: impl Fn(&mut Device, &mut Device)) {
+    for clock in [-1, 1] {
+        let mut hub = Device::new("hub", 2);
+        hub.write(crate::stock::build_receipt(100));
+        let mut tablet = hub.create_peer("tablet", clock);
+        scenario(&mut hub, &mut tablet);
+    }
+}
