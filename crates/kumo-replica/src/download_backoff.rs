@@ -22,6 +22,7 @@ enum State {
     Running,
     Paused {
         cause: String,
+        has_probe_failed: bool,
         probe_at: Duration,
         doubling_count: u32,
     },
@@ -53,10 +54,22 @@ impl DownloadBackoff {
         matches!(self.state, State::Paused { .. })
     }
 
+    /// Whether a probe has confirmed the failure, so that it is not just one oversized write.
+    pub fn is_persistent(&self) -> bool {
+        matches!(
+            self.state,
+            State::Paused {
+                has_probe_failed: true,
+                ..
+            }
+        )
+    }
+
     /// Asks `has_space` about a byte count if a probe is due. Returns when to call again.
     pub fn advance(&mut self, now: Duration, has_space: impl FnOnce(usize) -> bool) -> Duration {
         let State::Paused {
             ref mut probe_at,
+            ref mut has_probe_failed,
             doubling_count,
             ..
         } = self.state
@@ -68,6 +81,7 @@ impl DownloadBackoff {
                 self.state = State::Resumed { doubling_count };
                 return Duration::MAX;
             }
+            *has_probe_failed = true;
             *probe_at = now + MIN_PROBE_DELAY * (1 << doubling_count);
         }
         *probe_at
@@ -98,6 +112,7 @@ impl DownloadBackoff {
         };
         let probe_at = now + MIN_PROBE_DELAY * (1 << doubling_count);
         self.state = State::Paused {
+            has_probe_failed: false,
             cause,
             probe_at,
             doubling_count,

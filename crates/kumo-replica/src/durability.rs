@@ -108,8 +108,9 @@ impl Replica {
         }
     }
 
-    /// Tells replication whether the disk takes downloads.
+    /// Tells replication and the topology whether the disk takes downloads.
     pub(crate) fn advance_download_backoff(&mut self) {
+        let was_persistent = self.download_backoff.is_persistent();
         let deadline = self
             .download_backoff
             .advance(self.time.monotonic, |byte_count| {
@@ -117,6 +118,9 @@ impl Replica {
                     && self.storage.probe_free_space(byte_count).is_ok()
             });
         self.wake_at(deadline);
+        if self.download_backoff.is_persistent() != was_persistent {
+            self.report_members();
+        }
         self.peers
             .set_download_paused(self.download_backoff.is_paused());
     }

@@ -113,6 +113,7 @@ pub fn collect_members(chain: &ChainState) -> MemberSet {
         members: (chain.membership().members().map(|member| member.key)).collect(),
         confirmers: chain.confirmers().keys.iter().copied().collect(),
         is_bootstrapping: false,
+        is_disk_full: false,
     }
 }
 
@@ -134,6 +135,7 @@ impl Replica {
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
         }
+        set.is_disk_full = self.download_backoff.is_persistent();
         set.is_bootstrapping |= !self.readiness.has_view()
             && set.members.contains(&self.key)
             && !set.confirmers.contains(&self.key);

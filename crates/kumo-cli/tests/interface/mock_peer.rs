@@ -39,6 +39,7 @@ impl MockPeer {
             members: [node_key, identity.public_key()].into(),
             confirmers: [node_key].into(),
             is_bootstrapping: false,
+            is_disk_full: false,
         };
         let start = async { Transport::start(config, members, forward_event) };
         let transport = runtime.block_on(start).unwrap();

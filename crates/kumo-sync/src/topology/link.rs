@@ -43,6 +43,8 @@ pub struct MemberSet {
     /// Whether this node is a member that started empty and has not caught up. It can then relay
     /// nothing, and leaves its site's uplink to any node that can.
     pub is_bootstrapping: bool,
+    /// Whether this node's disk refuses writes. It can then relay nothing, so its peers route around it.
+    pub is_disk_full: bool,
 }
 
 /// What the transport knows about keys, besides the links that are up.

@@ -72,6 +72,7 @@ pub enum Action {
 #[derive(Debug)]
 pub struct Topology {
     node: Hop,
+    configured_site: SiteId,
     members: MemberSet,
     route: Route,
     upstream: Option<LinkId>,
@@ -99,6 +100,7 @@ impl Topology {
         Self {
             route: Route::start_group(node.clone()),
             node,
+            configured_site: site,
             members,
             upstream: None,
             links: LinkTable::default(),
@@ -115,7 +117,7 @@ impl Topology {
 
     /// Sets the address at which peers reach this node.
     pub fn set_own_address(&mut self, address: Address) {
-        let (key, site) = (self.node.key, self.node.site);
+        let (key, site) = (self.node.key, self.configured_site);
         self.add_address(&address, AddressSource::Member { key, site });
         self.node.address = Some(address);
     }
@@ -136,6 +138,11 @@ impl Topology {
     pub fn set_members(&mut self, members: MemberSet) {
         if members != self.members {
             self.node.is_bootstrapping = members.is_bootstrapping;
+            // A site whose relay leaves it chooses another one, and needs no newer protocol for that.
+            self.node.site = match members.is_disk_full {
+                true => SiteId::from_name(&self.node.key.to_string()),
+                false => self.configured_site,
+            };
             self.members = members;
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
@@ -376,6 +383,7 @@ impl Topology {
             **key == self.node.key || link.is_some_and(|link| link.received.is_some())
         });
         let group = match mesh.clone().next() {
+            _ if self.members.is_disk_full => Group::Minority(self.node.key),
             Some(smallest) if mesh.count() <= confirmers.len() / 2 => Group::Minority(*smallest),
             _ => Group::Majority,
         };

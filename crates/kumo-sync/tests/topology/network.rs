@@ -91,6 +91,7 @@ impl Network {
         let mut network = Self {
             members: MemberSet {
                 is_bootstrapping: false,
+                is_disk_full: false,
                 members: nodes.iter().map(|node| node.key).collect(),
                 confirmers: nodes[..hub_count].iter().map(|node| node.key).collect(),
             },

@@ -35,6 +35,7 @@ pub fn get_key(index: u8) -> PublicKey {
 pub fn create_members(confirmer_count: u8, member_count: u8) -> MemberSet {
     MemberSet {
         is_bootstrapping: false,
+        is_disk_full: false,
         members: (0..member_count).map(get_key).collect(),
         confirmers: (0..confirmer_count).map(get_key).collect(),
     }

@@ -1,0 +1,44 @@
+//! Routes avoid a node whose disk is full.
+
+use kumo_sync::topology::MemberSet;
+
+use super::*;
+
+fn set_disk_full(network: &mut Network, index: usize, is_disk_full: bool) {
+    let members = MemberSet {
+        is_disk_full,
+        ..network.members.clone()
+    };
+    network.set_own_members(index, members);
+}
+
+/// Whether each device of `devices` has a route to a hub that does not pass through `avoided`.
+fn is_avoided(network: &Network, mut devices: Range<usize>, avoided: usize) -> bool {
+    devices.all(|device| {
+        let hops = std::iter::successors(Some(device), |index| find_upstream(network, *index));
+        let path: Vec<_> = hops.skip(1).take(network.nodes.len()).collect();
+        let is_hub = |index: &usize| {
+            network
+                .members
+                .confirmers
+                .contains(&network.nodes[*index].key)
+        };
+        !path.contains(&avoided) && path.last().is_some_and(is_hub)
+    })
+}
+
+#[test]
+fn a_camp_leaves_a_relay_or_a_hub_whose_disk_is_full() {
+    for seed in list_seeds(16) {
+        for find_node in [find_relay, find_hub] {
+            let mut network = start_settled(seed, 5, 2, 10);
+            let node = find_node(&network, 5..15).unwrap();
+            set_disk_full(&mut network, node, true);
+            network.run_until(20.0, |network| is_avoided(network, 5..25, node));
+            network.run_for(20 * MINUTE);
+            assert!(is_avoided(&network, 5..25, node));
+            set_disk_full(&mut network, node, false);
+            network.run_until(20.0, |network| is_settled(network, 5, 10));
+        }
+    }
+}
