@@ -12,6 +12,13 @@ use crate::{LoadError, TailSnapshot, log_tail::LogTail};
 /// Exceeds the generation of any graph.
 const GENERATION_STEP: u64 = 1 << 32;
 
+impl TailSnapshot {
+    /// Whether this is a result of [`StagedWrites::extend_snapshot`].
+    pub fn has_staged_writes(&self) -> bool {
+        self.generation >= GENERATION_STEP
+    }
+}
+
 /// The logs of one writer whose operations are staged, and what those wait for.
 #[derive(Debug)]
 pub struct StagedWrites {

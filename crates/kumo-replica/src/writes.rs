@@ -123,14 +123,9 @@ impl Replica {
             has_staged_writes,
             ..
         } = &mut self.own_logs;
-        staged_writes.take_if(|writes| {
-            let Head { log, length } = writes.get_previous_end();
-            let length = self
-                .storage
-                .graph()
-                .map_or(0, |graph| graph.get_held_length(&log).min(length));
+        staged_writes.take_if(|_| {
             let view = self.view.read(ViewKind::Latest);
-            !*has_staged_writes && view.is_some_and(|view| view.get_log_length(&log) >= length)
+            !*has_staged_writes && view.is_some_and(|view| !view.has_staged_writes())
         });
         self.view.set_guarantees_suspended(
             staged_writes.is_some() || !self.storage.list_losses().is_empty(),

@@ -129,6 +129,11 @@ impl ViewReader {
         self.compute_heads().len()
     }
 
+    /// Whether the latest view has writes of this node, and lacks something that they depend on.
+    pub fn has_staged_writes(&self) -> bool {
+        self.published.tail.has_staged_writes()
+    }
+
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()
