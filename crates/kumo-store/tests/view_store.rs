@@ -390,3 +390,28 @@ fn compaction_bounds_disk_use_under_overwrites() {
         );
     }
 }
+
+#[test]
+fn compaction_deletes_the_pages_that_a_large_ingestion_replaced() {
+    const ROW_COUNT: u32 = 50_000;
+    const VALUE_BYTES: usize = 320;
+    let directory = tempdir().unwrap();
+    let mut store = DiskViewStore::open(directory.path()).unwrap();
+    for round in 0..3 {
+        let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
+        for key in (0..ROW_COUNT).map(u32::to_be_bytes) {
+            ingestion.write(&key, Some(&[round; VALUE_BYTES])).unwrap();
+        }
+        ingestion.commit().unwrap();
+        while store.compact().unwrap() {}
+        let files = fs::read_dir(directory.path().join("tables")).unwrap();
+        let disk_bytes: u64 = files
+            .map(|file| file.unwrap().metadata().unwrap().len())
+            .sum();
+        let row_bytes = u64::from(ROW_COUNT) * VALUE_BYTES as u64;
+        assert!(
+            disk_bytes < row_bytes * 3 / 2,
+            "{disk_bytes} bytes in round {round}"
+        );
+    }
+}
