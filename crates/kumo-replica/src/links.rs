@@ -159,6 +159,14 @@ impl Replica {
         self.close_idle_unknown_links();
     }
 
+    /// The problems that name the members whose key two processes use.
+    pub(crate) fn describe_clones(&self) -> impl Iterator<Item = String> {
+        self.observed_keys.cloned.iter().map(|key| {
+            let name = self.find_name(key).unwrap_or_else(|| key.to_string());
+            format!("member {name:?} is cloned: two processes use its key and displace each other's links; stop one copy once its writes are confirmed, and enrol it with a new key")
+        })
+    }
+
     /// Whether this node has a route to a confirmer.
     pub(crate) fn is_in_hub_contact(&self) -> bool {
         self.peers.local_status().quorum_distance.is_some() || self.has_confirmer_link()

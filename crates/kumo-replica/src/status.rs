@@ -256,6 +256,7 @@ impl Replica {
             )
         }));
         problems.extend(self.describe_removal());
+        problems.extend(self.describe_clones());
         problems.extend(self.marker.describe_problem());
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.forks.iter_proofs().map(|proof| {

@@ -15,9 +15,10 @@ use std::{
 use bytes::Bytes;
 use kumo_log::{DecodeError, PublicKey, codec};
 use kumo_sync::topology::{
-    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId,
-    Topology,
+    Action, Address, AddressSource, CloneDetector, Lane, LinkId, LinkKind, MemberSet, ObservedKeys,
+    SiteId, Topology,
 };
+use serde::{Deserialize, Serialize};
 use tokio::{
     net::TcpListener,
     sync::{Semaphore, mpsc},
@@ -78,12 +79,22 @@ pub(crate) enum Input {
     },
 }
 
+/// From link protocol version 2 on, this follows the first status of a connection.
+#[derive(Serialize, Deserialize)]
+struct ProcessReport {
+    /// Random, and the same on all connections of the sender's process.
+    nonce: [u8; 8],
+    /// Whether the sender has seen two processes use the receiver's key.
+    is_receiver_cloned: bool,
+}
+
 /// The engine's end of one connection.
 struct Link {
     commands: mpsc::UnboundedSender<Command>,
     peer: PublicKey,
     protocol_version: u8,
     is_outbound: bool,
+    has_sent_status: bool,
     remote_address: SocketAddr,
     round_trip_micros: Arc<AtomicU64>,
     settings: Settings,
@@ -97,6 +108,8 @@ pub(crate) struct Engine {
     started_at: Instant,
     topology: Topology,
     gossip: Gossip,
+    process_nonce: [u8; 8],
+    clones: CloneDetector,
     reported_keys: ObservedKeys,
     connector: Connector,
     dials: Dials,
@@ -135,6 +148,8 @@ impl Engine {
             gossip: Gossip::open(&config, &mut topology),
             topology,
             dials: Dials::default(),
+            process_nonce: rand::random(),
+            clones: CloneDetector::default(),
             reported_keys: ObservedKeys::default(),
             resources: Resources {
                 inputs: connector.inputs.clone(),
@@ -169,7 +184,11 @@ impl Engine {
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
             self.perform_due_actions();
-            let deadlines = [self.topology.next_deadline(), self.gossip.next_deadline()];
+            let deadlines = [
+                self.topology.next_deadline(),
+                self.gossip.next_deadline(),
+                self.clones.next_deadline(),
+            ];
             let deadline = deadlines.into_iter().flatten().min();
             let deadline = deadline.map(|time| self.started_at + time);
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
@@ -303,7 +322,10 @@ impl Engine {
     ) -> Result<(), DecodeError> {
         let lane = match channel {
             Channel::Status => {
-                let status = codec::decode("link status", &bytes)?;
+                let (status, rest) = codec::decode_prefix("link status", &bytes)?;
+                if !rest.is_empty() {
+                    self.handle_process_report(link, codec::decode("process report", rest)?);
+                }
                 self.topology.handle_status(self.get_time(), link, status);
                 self.refresh_link(link);
                 return Ok(());
@@ -327,6 +349,31 @@ impl Engine {
         Ok(())
     }
 
+    fn handle_process_report(&mut self, link: LinkId, report: ProcessReport) {
+        let (now, members) = (self.get_time(), &self.topology.members().members);
+        if let Some(state) = self
+            .links
+            .get(&link)
+            .filter(|state| members.contains(&state.peer))
+        {
+            self.clones.record_process(now, state.peer, report.nonce);
+            if report.is_receiver_cloned {
+                self.clones
+                    .record_clone(now, self.config.keypair.public_key());
+            }
+        }
+    }
+
+    /// The report to append to the status that is about to be sent on `link`.
+    fn take_process_report(&mut self, link: LinkId) -> Option<ProcessReport> {
+        let state = self.links.get_mut(&link)?;
+        let is_first = !std::mem::replace(&mut state.has_sent_status, true);
+        (is_first && state.protocol_version >= 2).then(|| ProcessReport {
+            nonce: self.process_nonce,
+            is_receiver_cloned: self.reported_keys.cloned.contains(&state.peer),
+        })
+    }
+
     fn add_link(&mut self, session: Session, dialed: Option<Address>) {
         let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
         self.next_link.0 += 1;
@@ -342,6 +389,7 @@ impl Engine {
             peer,
             protocol_version: session.find_version(LINK_PROTOCOL).unwrap_or(1),
             is_outbound,
+            has_sent_status: false,
             remote_address: session.socket().remote_address,
             round_trip_micros: Arc::default(),
             settings: self.compute_settings(link, peer, is_outbound),
@@ -456,10 +504,15 @@ impl Engine {
         while let Some(action) = self.topology.poll_action(now) {
             self.perform_action(action);
         }
-        if *self.topology.non_members() != self.reported_keys.non_members {
+        let cloned_keys = self.clones.poll_cloned_keys(now);
+        if *self.topology.non_members() != self.reported_keys.non_members
+            || cloned_keys.clone().ne(&self.reported_keys.cloned)
+        {
+            self.reported_keys.cloned = cloned_keys.clone().copied().collect();
             self.reported_keys.non_members = self.topology.non_members().clone();
             (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
         }
+        drop(cloned_keys);
         for (link, message) in self.gossip.handle_timeout(now, self.topology.members()) {
             self.send_command(link, Command::Send(Channel::Gossip, message));
         }
@@ -472,8 +525,13 @@ impl Engine {
             }
             Action::CancelDial(address) => self.dials.cancel(&address),
             Action::SendStatus(link, status) => {
-                let message = codec::encode(&status).into();
-                self.send_command(link, Command::Send(Channel::Status, message));
+                let mut message = codec::encode(&status);
+                message.extend(
+                    self.take_process_report(link)
+                        .iter()
+                        .flat_map(codec::encode),
+                );
+                self.send_command(link, Command::Send(Channel::Status, message.into()));
             }
             Action::Close(link) => drop(self.links.remove(&link)),
             Action::LinkUp { link, peer, kind } => {

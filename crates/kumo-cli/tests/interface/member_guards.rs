@@ -1,11 +1,11 @@
-//! Membership changes that must not grant access or drop a role by accident, and file modes.
+//! Membership changes that must not grant access or drop a role by accident, clones, and file modes.
 
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_receive};
+use crate::support::{TestNode, build_receive, copy_directory, wait_until};
 
 fn get_key(node: &TestNode) -> &str {
     node.identity["public_key"].as_str().unwrap()
@@ -97,4 +97,22 @@ fn data_is_private_inside_a_readable_directory() {
     fs::set_permissions(&data_path, readable).unwrap();
     node.start(&[]);
     assert_eq!(read_mode(), 0o700);
+}
+
+#[test]
+fn two_copies_of_a_device_are_reported_on_both_and_on_their_hub() {
+    let hub = TestNode::start_founder();
+    let (mut device, mut copy) = (hub.start_member("tablet", &["writer"]), TestNode::create());
+    assert!(device.terminate());
+    copy_directory(&device.data_directory(), &copy.data_directory());
+    copy.token = device.token.clone();
+    for node in [&mut device, &mut copy] {
+        node.start(&["--site", "tablet", "--peer", &hub.listen_address]);
+    }
+    for node in [&hub, &device, &copy] {
+        wait_until("a problem names the clone", || {
+            let text = node.run_text(&["status"], b"");
+            text.contains("member \"tablet\" is cloned")
+        });
+    }
 }

@@ -8,6 +8,7 @@
 //! links, and calls [`Topology::poll_action`] after every input and at
 //! [`Topology::next_deadline`].
 
+mod clones;
 mod dialer;
 mod link;
 mod link_table;
@@ -24,6 +25,7 @@ use std::{
 
 use kumo_log::PublicKey;
 
+pub use clones::CloneDetector;
 pub use link::{Address, Lane, LinkId, LinkKind, MemberSet, ObservedKeys};
 pub use link_table::{MAX_UNKNOWN_INBOUND_LINKS, UNKNOWN_LINK_LIFETIME};
 pub use route::{Group, MAX_PATH_LENGTH, SiteId, Status};
