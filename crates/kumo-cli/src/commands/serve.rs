@@ -17,8 +17,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::http::build_router;
 use crate::http::status::convert_clock_offset;
+use crate::http::{build_router, divide_blocking_pool, serve_connections};
 use crate::output::print_json;
 use crate::process::raise_file_limit;
 
@@ -164,7 +164,7 @@ pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime>
     };
     builder
         .worker_threads(thread_count)
-        .max_blocking_threads(2 * thread_count)
+        .max_blocking_threads(divide_blocking_pool(thread_count))
         .on_thread_park(kumo_node::release_thread_memory)
         .thread_name("kumo-network");
     builder
@@ -206,9 +206,11 @@ pub fn serve_api(
     let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
     let router = build_router(node.clone(), directory.read_api_token()?);
     let node = node.clone();
-    let server = axum::serve(listener, router.into_make_service())
-        .with_graceful_shutdown(async move { drop(node.wait_until_stopped().await) });
-    Ok((address, server.into_future()))
+    let server = async move {
+        serve_connections(listener, router, node.wait_until_stopped()).await;
+        Ok(())
+    };
+    Ok((address, server))
 }
 
 async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {

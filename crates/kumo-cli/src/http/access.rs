@@ -6,12 +6,14 @@ use std::time::Instant;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::Next;
+use axum::response::IntoResponse;
 use subtle::ConstantTimeEq;
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_CONCURRENT_REQUESTS;
+use super::server::ConnectionAuthentication;
 
 /// Passes on only requests that carry the node's token and come from no other web origin.
 ///
@@ -24,13 +26,24 @@ pub async fn admit_request(
 ) -> ApiResult {
     check_origin(request.headers())?;
     check_token(request.headers(), &state.token)?;
+    if let Some(connection) = request.extensions().get::<ConnectionAuthentication>() {
+        connection.record_token();
+    }
     let _permit = state.acquire_permit()?;
     let (start, method, uri) = (
         Instant::now(),
         request.method().clone(),
         request.uri().clone(),
     );
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
+    // A write has taken effect, so its receipts are never replaced by an error.
+    if method.is_safe() {
+        response = state
+            .responses
+            .admit_response(response)
+            .await
+            .into_response();
+    }
     let (status, duration) = (response.status(), start.elapsed());
     state
         .request_metrics

@@ -7,6 +7,7 @@ use kumo_log::{EntryId, Payload};
 use kumo_view::{CheckpointSource, Context, ViewError, ViewReader, Writer};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
@@ -16,7 +17,7 @@ use super::history::explain_history_error;
 use super::limits::MAX_COMPETITOR_DISTANCE;
 use super::names::filter_by_names;
 use super::operations::{ReceiptStatus, read_receipt};
-use super::read::{Cost, List, respond_from_view};
+use super::read::{List, respond_from_scan};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
 
 /// History is searched in steps of this many entries.
@@ -68,14 +69,20 @@ pub async fn list_card_lines(
     Parameters { read, page, route }: Parameters<CardQuery>,
 ) -> ApiResult {
     let skipped_count = page.parse_numeric_cursor()?.unwrap_or(0);
-    respond_from_view(
+    respond_from_scan(
         read.open_view(&state.node).await?,
-        Cost::Heavy,
-        move |reader| {
+        move |reader, cancellation| {
             filter_by_names([&Some(route.site), &Some(route.item)], |[site, item]| {
                 let card = StockCard::new(site.unwrap_or_default(), item.unwrap_or_default());
                 let raise_position = find_raise_position(&state, reader)?;
-                read_card(reader, card, raise_position, skipped_count, page.limit())
+                read_card(
+                    reader,
+                    card,
+                    raise_position,
+                    skipped_count,
+                    page.limit(),
+                    cancellation,
+                )
             })
             .map_err(|error| explain_history_error(&state.node, error))
         },
@@ -104,9 +111,10 @@ fn read_card(
     raise_position: u64,
     skipped_count: u64,
     limit: usize,
+    cancellation: &CancellationToken,
 ) -> Result<Page<CardLine>, ViewError> {
     let (mut lines, mut line_count, mut position) = (Vec::new(), 0, 0);
-    while position < reader.length() {
+    while position < reader.length() && !cancellation.is_cancelled() {
         let items = reader.read_history(position, STEP_ENTRY_COUNT as usize)?;
         position += items.len() as u64;
         for item in &items {
@@ -189,10 +197,9 @@ pub async fn list_competitors(
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let own_key = state.node.public_key();
     let cursor = page.parse_numeric_cursor()?;
-    respond_from_view(
+    respond_from_scan(
         read.open_view(&state.node).await?,
-        Cost::Heavy,
-        move |reader| {
+        move |reader, cancellation| {
             let position = read_receipt(reader, id, own_key)?.position;
             let conflict = reader.read_history(position, 1)?.remove(0);
             let last_seen_header = conflict
@@ -210,6 +217,7 @@ pub async fn list_competitors(
                 &conflict,
                 positions,
                 page.limit(),
+                cancellation,
             )?)
         },
     )
@@ -221,10 +229,11 @@ fn find_competitors(
     conflict: &kumo_view::HistoryItem,
     mut positions: std::ops::Range<u64>,
     limit: usize,
+    cancellation: &CancellationToken,
 ) -> Result<Page<Box<RawValue>>, ViewError> {
     let mut filter = CompetitorFilter::new(get_operation(conflict).unwrap_or_default());
     let mut competitors = Vec::new();
-    while !positions.is_empty() {
+    while !positions.is_empty() && !cancellation.is_cancelled() {
         let start = positions
             .end
             .saturating_sub(STEP_ENTRY_COUNT)

@@ -1,16 +1,20 @@
-//! Reads request bodies within the limits on size, time and memory.
+//! Keeps the bodies of requests and responses within the limits on size, time and memory.
 
 use std::sync::Arc;
 
 use axum::body::{Body, BodyDataStream, HttpBody};
 use axum::http::StatusCode;
+use axum::response::Response;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 
 use super::error::{ApiError, ApiResult};
-use super::limits::{BODY_DISCARD_TIMEOUT, BODY_IDLE_TIMEOUT, MAX_BUFFERED_BODY_BYTES};
+use super::limits::{
+    BODY_DISCARD_TIMEOUT, BODY_IDLE_TIMEOUT, MAX_BUFFERED_BODY_BYTES, MAX_BUFFERED_RESPONSE_BYTES,
+    MAX_SMALL_RESPONSE_BYTES,
+};
 
 /// A body with its share of the memory budget.
 #[derive(Default)]
@@ -91,11 +95,58 @@ impl BodyBudget {
     }
 }
 
+/// The memory that the large responses to all reads share.
+pub struct ResponseBudget(Arc<Semaphore>);
+
+impl Default for ResponseBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_BUFFERED_RESPONSE_BYTES)))
+    }
+}
+
+impl ResponseBudget {
+    /// Counts a large, complete body against the budget until it has been sent. A stream paces itself.
+    pub async fn admit_response(&self, response: Response) -> ApiResult {
+        let byte_count = response.body().size_hint().exact().unwrap_or(0);
+        if byte_count <= MAX_SMALL_RESPONSE_BYTES as u64 {
+            return Ok(response);
+        }
+        let permit_count = byte_count.min(MAX_BUFFERED_RESPONSE_BYTES as u64) as u32;
+        let permit = self.0.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+            let message = format!("the responses that clients have not received yet exceed {MAX_BUFFERED_RESPONSE_BYTES} bytes; retry later, or lower limit");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
+        })?;
+        let (parts, body) = response.into_parts();
+        let bytes = axum::body::to_bytes(body, usize::MAX).await;
+        let buffer = Buffer {
+            bytes: bytes.map_err(ApiError::internal)?.into(),
+            permit: Some(permit),
+        };
+        Ok(Response::from_parts(
+            parts,
+            Bytes::from_owner(buffer).into(),
+        ))
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use axum::response::IntoResponse;
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_large_responses_count_until_they_are_dropped() {
+        let large_bytes = MAX_SMALL_RESPONSE_BYTES + 1;
+        let budget = ResponseBudget(Arc::new(Semaphore::new(large_bytes)));
+        let admit = |byte_count| budget.admit_response(vec![0_u8; byte_count].into_response());
+        let first = admit(large_bytes).await.unwrap();
+        let refused = admit(large_bytes).await.into_response();
+        assert_eq!(refused.status(), StatusCode::TOO_MANY_REQUESTS);
+        assert!(admit(MAX_SMALL_RESPONSE_BYTES).await.is_ok());
+        drop(first);
+        assert!(admit(large_bytes).await.is_ok());
+    }
 
     #[tokio::test]
     async fn budget_is_held_until_the_body_is_dropped() {

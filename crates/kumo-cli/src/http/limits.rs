@@ -30,3 +30,19 @@ pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 pub const BODY_DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// The most bytes in the bodies of all requests in progress. More get a 429.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 256 << 20;
+/// The most bytes in the large responses to reads that clients have not received yet. More get a 429.
+pub const MAX_BUFFERED_RESPONSE_BYTES: usize = 128 << 20;
+/// A response up to this size does not count as large, so that stalled clients cannot block small reads.
+pub const MAX_SMALL_RESPONSE_BYTES: usize = 64 << 10;
+/// A connection is closed once its client has accepted no byte of a response for this long.
+pub const RESPONSE_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection that has never carried the token is closed after this long without a complete request.
+pub const UNAUTHENTICATED_TIMEOUT: Duration = Duration::from_secs(20);
+/// It is also closed once this many newer connections have opened.
+pub const MAX_UNAUTHENTICATED_CONNECTIONS: usize = 2_048;
+/// Any connection is closed after this long between a response and the next complete request.
+pub const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(900);
+/// The most open connections. More wait in the listen queue.
+pub const MAX_CONNECTIONS: usize = 8_192;
+/// The largest request line with its headers. A larger one gets a 431.
+pub const MAX_HEADER_BYTES: usize = 64 << 10;

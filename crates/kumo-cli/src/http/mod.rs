@@ -22,10 +22,12 @@ mod read;
 mod request;
 mod rules;
 mod search;
+mod server;
 mod shortage;
 pub mod status;
 mod storage;
 mod waivers;
+mod work;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -38,10 +40,12 @@ use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::body::BodyBudget;
+use self::body::{BodyBudget, ResponseBudget};
 use self::error::ApiError;
 use self::metrics::RequestMetrics;
 pub use self::read::{Lengths, WithLengths};
+pub use self::server::serve_connections;
+pub use self::work::divide_blocking_pool;
 
 /// The media type of a body with one operation per line.
 pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
@@ -59,6 +63,7 @@ pub struct Shared {
     process_nonce: u32,
     request_permits: Arc<Semaphore>,
     bodies: BodyBudget,
+    responses: ResponseBudget,
     request_metrics: RequestMetrics,
 }
 
@@ -116,6 +121,7 @@ pub fn build_router(node: Node, token: String) -> Router {
         process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()),
         request_permits: Arc::new(Semaphore::new(limits::MAX_CONCURRENT_REQUESTS)),
         bodies: BodyBudget::default(),
+        responses: ResponseBudget::default(),
         request_metrics: RequestMetrics::default(),
     }));
     Router::from(list_routes())

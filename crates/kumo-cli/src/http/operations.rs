@@ -263,7 +263,7 @@ pub async fn post_operations(
         .await?;
     let Parameters { read, route, .. } = parameters?;
     let key = hash_idempotency_key(&headers)?;
-    let parse_cost = Cost::heavy_if(body.len() > MAX_LIGHT_BODY_BYTES);
+    let parse_cost = Cost::for_write(body.len() > MAX_LIGHT_BODY_BYTES);
     // The original counts against the memory budget for as long as the operations are queued.
     let (shared_body, node) = (body.clone(), state.node.clone());
     let (ParsedBody { operations, lines }, idempotency) = parse_cost
@@ -319,7 +319,7 @@ async fn explain_rejection(
     };
     let (node, cost) = (
         node.clone(),
-        Cost::heavy_if(body.len() > MAX_LIGHT_EXPLAINED_BYTES),
+        Cost::for_write(body.len() > MAX_LIGHT_EXPLAINED_BYTES),
     );
     let explain = move || {
         let mut operation = ParsedBody::parse(&body, is_ndjson)?
@@ -350,7 +350,7 @@ async fn respond_with_receipts(
     saved: SavedEntries,
     is_ndjson: bool,
 ) -> ApiResult {
-    let cost = Cost::heavy_if(
+    let cost = Cost::for_write(
         saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
     );
     let mut response = match is_ndjson {

@@ -5,10 +5,12 @@ use axum::response::{IntoResponse, Response};
 use kumo_node::Node;
 use kumo_view::{ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
 use super::request::{ReadQuery, ViewName};
+pub use super::work::Cost;
 
 /// The lengths of the view that a response was read from.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -121,31 +123,17 @@ impl ReadQuery {
     }
 }
 
-/// Where work runs.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Cost {
-    /// On the network thread, which saves two context switches. It must take under a millisecond.
-    Light,
-    /// On the blocking pool, so that it delays neither peers nor other requests.
-    Heavy,
-}
-
-impl Cost {
-    pub fn heavy_if(is_heavy: bool) -> Self {
-        if is_heavy { Self::Heavy } else { Self::Light }
-    }
-
-    pub async fn run<T: Send + 'static>(
-        self,
-        work: impl FnOnce() -> ApiResult<T> + Send + 'static,
-    ) -> ApiResult<T> {
-        match self {
-            Self::Light => work(),
-            Self::Heavy => tokio::task::spawn_blocking(work)
-                .await
-                .map_err(ApiError::internal)?,
-        }
-    }
+/// Answers with the result of a search of the history. Its token is cancelled once the client has disconnected.
+pub async fn respond_from_scan<T: Serialize>(
+    reader: ViewReader,
+    scan: impl FnOnce(&ViewReader, &CancellationToken) -> ApiResult<T> + Send + 'static,
+) -> ApiResult {
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    respond_from_view(reader, Cost::Scan, move |reader| {
+        scan(reader, &cancellation)
+    })
+    .await
 }
 
 /// Answers with the object that `read` computes from `reader`.

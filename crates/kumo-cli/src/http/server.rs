@@ -1,0 +1,177 @@
+//! Accepts connections, within the limits on their number and on the time that a client may stall.
+
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::serve::Listener;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::{Semaphore, watch};
+use tokio::time::timeout;
+use tokio_io_timeout::TimeoutWriter;
+use tokio_util::sync::CancellationToken;
+
+use super::limits::{
+    CONNECTION_IDLE_TIMEOUT, MAX_CONNECTIONS, MAX_HEADER_BYTES, MAX_UNAUTHENTICATED_CONNECTIONS,
+    RESPONSE_IDLE_TIMEOUT, UNAUTHENTICATED_TIMEOUT,
+};
+
+/// A request extension: whether the request's connection has ever carried the token.
+#[derive(Clone)]
+pub struct ConnectionAuthentication(watch::Sender<bool>);
+
+impl ConnectionAuthentication {
+    pub fn record_token(&self) {
+        self.0
+            .send_if_modified(|has_token| !std::mem::replace(has_token, true));
+    }
+
+    /// Restarts [`UNAUTHENTICATED_TIMEOUT`].
+    fn record_request(&self) {
+        self.0.send_if_modified(|has_token| !*has_token);
+    }
+}
+
+/// Answers requests until `shutdown` completes, and then finishes the responses in progress.
+pub async fn serve_connections(mut listener: impl Listener, router: Router, shutdown: impl Future) {
+    let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let mut recent_evictions = VecDeque::<CancellationToken>::new();
+    loop {
+        let accept = async {
+            (
+                permits.clone().acquire_owned().await,
+                listener.accept().await,
+            )
+        };
+        let (permit, (stream, _)) = tokio::select! {
+            accepted = accept => accepted,
+            _ = &mut shutdown => break,
+        };
+        let eviction = CancellationToken::new();
+        recent_evictions.push_back(eviction.clone());
+        if recent_evictions.len() > MAX_UNAUTHENTICATED_CONNECTIONS
+            && let Some(oldest) = recent_evictions.pop_front()
+        {
+            oldest.cancel();
+        }
+        let connection = serve_connection(stream, router.clone(), connections.watcher(), eviction);
+        tokio::spawn(async move {
+            connection.await;
+            drop(permit);
+        });
+    }
+    drop(listener);
+    connections.shutdown().await;
+}
+
+/// `eviction` closes the connection unless it has carried the token.
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + 'static,
+    router: Router,
+    shutdown: Watcher,
+    eviction: CancellationToken,
+) {
+    let (sender, mut has_token) = watch::channel(false);
+    let (authentication, router) = (
+        ConnectionAuthentication(sender),
+        TowerToHyperService::new(router),
+    );
+    let service = service_fn(move |mut request| {
+        authentication.record_request();
+        request.extensions_mut().insert(authentication.clone());
+        router.call(request)
+    });
+    let mut stream = TimeoutWriter::new(stream);
+    stream.set_timeout(Some(RESPONSE_IDLE_TIMEOUT));
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
+        .max_buf_size(MAX_HEADER_BYTES)
+        .serve_connection(TokioIo::new(Box::pin(stream)), service);
+    let wait_for_token = async {
+        let wait = async {
+            while !*has_token.borrow()
+                && matches!(
+                    timeout(UNAUTHENTICATED_TIMEOUT, has_token.changed()).await,
+                    Ok(Ok(()))
+                )
+            {}
+        };
+        eviction.run_until_cancelled(wait).await;
+        *has_token.borrow()
+    };
+    tokio::select! {
+        _ = shutdown.watch(connection) => {}
+        false = wait_for_token => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use axum::{Extension, routing::get};
+    use tokio::{io::AsyncWriteExt, time::Instant};
+
+    use super::*;
+
+    /// The virtual time for which a client that sends `request` and reads nothing stays connected.
+    async fn measure_lifetime(request: &str, is_evicted: bool) -> Duration {
+        let respond = |byte_count| {
+            get(
+                move |Extension(connection): Extension<ConnectionAuthentication>| async move {
+                    connection.record_token();
+                    vec![0_u8; byte_count]
+                },
+            )
+        };
+        let router = Router::new()
+            .route("/small", respond(1))
+            .route("/large", respond(1 << 20));
+        let (mut client, stream) = tokio::io::duplex(4096);
+        client.write_all(request.as_bytes()).await.unwrap();
+        let (start, shutdown, eviction) = (
+            Instant::now(),
+            GracefulShutdown::new(),
+            CancellationToken::new(),
+        );
+        let evict = async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            is_evicted.then(|| eviction.cancel())
+        };
+        tokio::join!(
+            serve_connection(stream, router, shutdown.watcher(), eviction.clone()),
+            evict
+        );
+        start.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_kind_of_stalled_client_is_disconnected() {
+        for (request, is_evicted, expected) in [
+            ("", false, UNAUTHENTICATED_TIMEOUT),
+            ("GET /sm", false, UNAUTHENTICATED_TIMEOUT),
+            ("GET /sm", true, Duration::from_secs(1)),
+            (
+                "GET /other HTTP/1.1\r\n\r\nGET /",
+                false,
+                UNAUTHENTICATED_TIMEOUT,
+            ),
+            ("GET /large HTTP/1.1\r\n\r\n", false, RESPONSE_IDLE_TIMEOUT),
+            ("GET /small HTTP/1.1\r\n\r\n", true, CONNECTION_IDLE_TIMEOUT),
+        ] {
+            assert_eq!(
+                measure_lifetime(request, is_evicted).await,
+                expected,
+                "{request:?}"
+            );
+        }
+    }
+}
