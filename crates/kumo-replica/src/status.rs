@@ -151,7 +151,7 @@ impl Replica {
         }
     }
 
-    fn find_name(&self, key: &PublicKey) -> Option<String> {
+    pub(crate) fn find_name(&self, key: &PublicKey) -> Option<String> {
         Some(
             self.storage
                 .chain()?
