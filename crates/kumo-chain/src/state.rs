@@ -17,6 +17,11 @@ pub const DEFAULT_PLANNED_CONFIRMER_COUNT: u8 = 4;
 /// the record's encoding, which every release must be able to read and hash.
 const PLANNED_COUNT_PREFIX: &[u8] = b"planned";
 
+/// The fewest and the most logs in a piece of an encoded state.
+const PIECE_LOG_COUNTS: std::ops::RangeInclusive<usize> = 512..=8192;
+/// In between, a piece ends after one in this many logs.
+const PIECE_END_DIVISOR: u128 = 512;
+
 /// The first record of a database.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Genesis {
@@ -191,6 +196,34 @@ impl ChainState {
     /// The confirmed length of `log`.
     pub fn get_log_length(&self, log: &LogId) -> u64 {
         self.logs.get(log).map_or(0, |state| state.length)
+    }
+
+    /// Encodes the state as pieces that decode as their concatenation.
+    ///
+    /// The logs are sorted by their last change, and a piece ends at a log that its id selects. Old logs
+    /// rarely change, so a later state has the same pieces for them.
+    pub fn encode_pieces(&self) -> Vec<Vec<u8>> {
+        let mut first_piece = codec::encode(&Self {
+            logs: OrdMap::new(),
+            ..self.clone()
+        });
+        assert_eq!(first_piece.pop(), Some(0), "`logs` is the last field");
+        codec::write_varint(&mut first_piece, self.logs.len() as u64);
+        let mut logs: Vec<_> = self.logs.iter().collect();
+        logs.sort_by_cached_key(|(_, state)| state.checkpoint_index);
+        let mut log_count = 0;
+        let groups = logs.split_inclusive(|(log, _)| {
+            log_count += 1;
+            let is_selected = u128::from_be_bytes(log.0).is_multiple_of(PIECE_END_DIVISOR);
+            let is_end = log_count == *PIECE_LOG_COUNTS.end()
+                || (is_selected && PIECE_LOG_COUNTS.contains(&log_count));
+            if is_end {
+                log_count = 0;
+            }
+            is_end
+        });
+        let pieces = groups.map(|group| group.iter().flat_map(codec::encode).collect());
+        [first_piece].into_iter().chain(pieces).collect()
     }
 
     /// Returns the state after `checkpoint`. The caller checks its certificate and its pack.

@@ -16,6 +16,7 @@ mod merge;
 pub mod reference;
 mod run_index;
 mod segment;
+mod slot_table;
 mod snapshot;
 mod staged_writes;
 mod stored_batch;

@@ -1,6 +1,6 @@
 //! The unconfirmed part of one log.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use kumo_chain::ChainState;
 use kumo_log::{Entries, Hash, LogHeader, LogId, Run, Slice};
@@ -9,13 +9,14 @@ use smallvec::SmallVec;
 use crate::{
     LoadError,
     run_index::{RunIndex, RunRef},
+    slot_table::SlotGuard,
 };
 
 /// The number of other writers whose references end an entry's being a head. With one, a writer
 /// that forks could take the only path from an honest entry to what its writer had seen.
 pub(crate) const COVERING_WRITER_COUNT: usize = 2;
 
-/// A small number for a log, which a graph and its snapshots share. It never changes or is reused.
+/// A small number for a log, which a graph and its snapshots share. It is reused once none of them has the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct LogSlot(pub u32);
 
@@ -40,19 +41,28 @@ pub struct LogLengths {
     pub stored: u64,
 }
 
+/// The last log of one writer that references an entry.
+#[derive(Clone, Copy)]
+pub(crate) struct Referrer {
+    pub slot: LogSlot,
+    /// Whether another log of that writer references the entry too.
+    pub is_repeated: bool,
+}
+
 #[derive(Clone)]
 pub(crate) struct LogTail {
     pub id: LogId,
     pub header: LogHeader,
     pub slot: LogSlot,
+    _slot_guard: Arc<SlotGuard>,
     pub lengths: LogLengths,
     /// The length that checkpoints and the heads of anchors cover. It excludes a last anchor itself.
     pub covered_length: u64,
     pub confirmed_hash: Hash,
     pub stored_hash: Hash,
     pub is_closed: bool,
-    /// Logs of distinct writers that reference the last held entry.
-    pub referrers: SmallVec<[LogSlot; COVERING_WRITER_COUNT + 1]>,
+    /// One for each writer that references the last held entry.
+    pub referrers: SmallVec<[Referrer; COVERING_WRITER_COUNT + 1]>,
     /// How many of `referrers` belong to another writer than this log's.
     pub other_writer_count: usize,
     /// The size of the runs that are not wholly held.
@@ -63,7 +73,12 @@ pub(crate) struct LogTail {
 
 impl LogTail {
     /// A log with no unconfirmed entry.
-    pub fn new(id: LogId, header: LogHeader, slot: LogSlot, chain: &ChainState) -> Self {
+    pub fn new(
+        id: LogId,
+        header: LogHeader,
+        slot_guard: Arc<SlotGuard>,
+        chain: &ChainState,
+    ) -> Self {
         let (length, hash, is_closed) = match chain.logs().get(&id) {
             Some(state) => (state.length, state.hash, state.is_closed),
             None => (0, header.initial_hash(chain.database()), false),
@@ -71,7 +86,8 @@ impl LogTail {
         Self {
             id,
             header,
-            slot,
+            slot: slot_guard.slot,
+            _slot_guard: slot_guard,
             lengths: LogLengths::new_confirmed(length),
             covered_length: length,
             confirmed_hash: hash,

@@ -2,18 +2,18 @@
 
 use std::{ops::Range, sync::Arc};
 
-use hashbrown::HashMap;
+use hashbrown::HashSet;
 use imbl::Vector;
 use kumo_chain::ChainState;
-use kumo_log::{Entry, Hash, Head, LogHeader, LogId, Run, Signature, Slice};
-use parking_lot::RwLock;
+use kumo_log::{Entry, Hash, Head, LogHeader, LogId, PublicKey, Run, Signature, Slice};
 
 use crate::{
     BatchId, LoadError, LogLengths, LogSlot,
     anchor::AnchorTable,
-    log_tail::{COVERING_WRITER_COUNT, LogTail},
+    log_tail::{COVERING_WRITER_COUNT, LogTail, Referrer},
     run_index::{RunIndex, RunRef},
     segment::is_confirmed,
+    slot_table::SlotTable,
     stored_batch::{BatchContent, StoredBatch},
 };
 
@@ -25,9 +25,9 @@ pub struct TailSnapshot {
     /// The first generation whose held entries are all still held or confirmed.
     pub(crate) first_intact_generation: u64,
     pub(crate) anchors: AnchorTable,
-    /// By slot. A slot that another snapshot allocated is `None`.
+    /// By slot. A slot that is free, or whose log only other snapshots have, is `None`.
     logs: Vector<Option<Arc<LogTail>>>,
-    slots: Arc<RwLock<HashMap<LogId, LogSlot>>>,
+    slots: SlotTable,
 }
 
 impl TailSnapshot {
@@ -39,7 +39,7 @@ impl TailSnapshot {
             first_intact_generation: 0,
             anchors: AnchorTable::default(),
             logs: Vector::new(),
-            slots: Arc::default(),
+            slots: SlotTable::default(),
         }
     }
 
@@ -53,7 +53,7 @@ impl TailSnapshot {
         self.generation
     }
 
-    /// The slot of `log`, if it ever had an unconfirmed entry in this graph.
+    /// The slot of `log`, which has one at least while it has an unconfirmed entry.
     pub fn find_slot(&self, log: &LogId) -> Option<LogSlot> {
         self.find_tail(log).map(|tail| tail.slot)
     }
@@ -110,10 +110,25 @@ impl TailSnapshot {
     /// A log's last entry is a head until a checkpoint, an anchor or two other writers cover it. With
     /// `own_log`, that log and the entries that it references are omitted too.
     pub fn compute_heads(&self, own_log: Option<LogId>) -> Vec<Head> {
+        self.compute_writer_heads(None, own_log)
+    }
+
+    /// Like [`Self::compute_heads`], but also omits what the other logs of `writer` cover: an own entry
+    /// that one of them references, and another writer's entry that two do, since one may be forked.
+    pub fn compute_writer_heads(
+        &self,
+        writer: Option<PublicKey>,
+        own_log: Option<LogId>,
+    ) -> Vec<Head> {
         let own_slot = own_log.and_then(|log| self.find_slot(&log));
         self.list_uncovered_logs(own_log, |tail| {
+            let is_covering = |referrer: &Referrer| {
+                Some(referrer.slot) == own_slot
+                    || ((referrer.is_repeated || Some(tail.header.writer) == writer)
+                        && Some(self.get_tail(referrer.slot).header.writer) == writer)
+            };
             tail.other_writer_count < COVERING_WRITER_COUNT
-                && !own_slot.is_some_and(|slot| tail.referrers.contains(&slot))
+                && !tail.referrers.iter().any(is_covering)
         })
     }
 
@@ -143,6 +158,9 @@ impl TailSnapshot {
     #[must_use]
     pub fn with_local(&self, header: LogHeader, slice: &Slice) -> Self {
         let mut next = self.clone();
+        if slice.end() <= self.get_held_length(&slice.log) {
+            return next;
+        }
         let slot = next.allocate_slot(slice.log, header);
         let tail = next.get_tail(slot);
         let held = tail.lengths.held;
@@ -228,7 +246,7 @@ impl TailSnapshot {
     }
 
     /// Whether a dependency on `head` is met.
-    pub(crate) fn is_held(&self, head: Head) -> bool {
+    pub fn is_held(&self, head: Head) -> bool {
         match self.find_tail(&head.log) {
             Some(tail) => tail.is_closed || head.length <= tail.lengths.held,
             None => is_confirmed(&self.chain, head),
@@ -250,12 +268,18 @@ impl TailSnapshot {
         let get_writer = |slot: LogSlot| self.get_tail(slot).header.writer;
         let writer = get_writer(referrer);
         let mut referrers = target.referrers.iter();
-        let known_index = referrers.position(|slot| get_writer(*slot) == writer);
+        let known_index = referrers.position(|known| get_writer(known.slot) == writer);
         let target = self.get_tail_mut(target.slot);
         match known_index {
-            Some(index) => target.referrers[index] = referrer,
+            Some(index) => {
+                let known = &mut target.referrers[index];
+                known.is_repeated |= std::mem::replace(&mut known.slot, referrer) != referrer;
+            }
             None => {
-                target.referrers.push(referrer);
+                target.referrers.push(Referrer {
+                    slot: referrer,
+                    is_repeated: false,
+                });
                 target.other_writer_count += usize::from(writer != target.header.writer);
             }
         }
@@ -283,7 +307,7 @@ impl TailSnapshot {
 
     /// Whether slots mean the same in both snapshots.
     pub(crate) fn is_of_same_graph(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.slots, &other.slots)
+        self.slots.is_same(&other.slots)
     }
 
     /// An upper bound on the index of every slot.
@@ -301,7 +325,7 @@ impl TailSnapshot {
     }
 
     pub(crate) fn find_tail(&self, log: &LogId) -> Option<&LogTail> {
-        let slot = *self.slots.read().get(log)?;
+        let slot = self.slots.find_slot(log)?;
         self.logs.get(slot.index())?.as_deref()
     }
 
@@ -320,16 +344,36 @@ impl TailSnapshot {
         if let Some(slot) = self.find_slot(&log) {
             return slot;
         }
-        let slot = {
-            let mut slots = self.slots.write();
-            let next_slot = LogSlot(slots.len() as u32);
-            *slots.entry(log).or_insert(next_slot)
-        };
+        let guard = self.slots.acquire_slot(log);
+        let slot = guard.slot;
         while self.logs.len() <= slot.index() {
             self.logs.push_back(None);
         }
-        self.logs[slot.index()] = Some(Arc::new(LogTail::new(log, header, slot, &self.chain)));
+        self.logs[slot.index()] = Some(Arc::new(LogTail::new(log, header, guard, &self.chain)));
         slot
+    }
+
+    /// Removes the logs that have no unconfirmed entry, so that no cost grows with their number. The
+    /// cut of an anchor may name them, so they stay while there is one.
+    pub(crate) fn remove_confirmed_logs(&mut self) {
+        if !self.anchors.serials().is_empty() {
+            return;
+        }
+        let (confirmed, active): (Vec<_>, Vec<_>) =
+            (self.iter_tails()).partition(|tail| tail.lengths.stored == tail.lengths.confirmed);
+        // After a waiver, a confirmed entry may reference an unconfirmed one.
+        let referrers = active.iter().flat_map(|tail| &tail.referrers);
+        let referrers: HashSet<_> = referrers.map(|referrer| referrer.slot).collect();
+        let slots = confirmed.iter().map(|tail| tail.slot);
+        for slot in slots
+            .filter(|slot| !referrers.contains(slot))
+            .collect::<Vec<_>>()
+        {
+            self.logs[slot.index()] = None;
+        }
+        while self.logs.back().is_some_and(Option::is_none) {
+            self.logs.pop_back();
+        }
     }
 }
 

@@ -11,7 +11,11 @@ use kumo_order::{Graph, RunStatus};
 use kumo_store::StoreError;
 use kumo_sync::{replication::Access, topology::LinkId};
 
-use crate::{Replica, local_logs::StoredLogs, quotas::Quotas};
+use crate::{
+    Replica,
+    local_logs::StoredLogs,
+    quotas::{QuotaError, Quotas, find_linked_logs},
+};
 
 #[derive(Debug, Default)]
 pub(crate) struct EntryIntake {
@@ -32,6 +36,12 @@ impl EntryIntake {
     }
 }
 
+impl EntryIntake {
+    pub fn describe_problems(&self, graph: Option<&Graph>) -> Vec<String> {
+        graph.map_or(Vec::new(), |graph| self.quotas.describe_problems(graph))
+    }
+}
+
 /// Why a batch was not stored.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum BatchError {
@@ -41,6 +51,8 @@ pub(crate) enum BatchError {
     Run(#[from] RunError),
     #[error(transparent)]
     Store(#[from] StoreError),
+    #[error("entries of log {0} were not imported: {1}; import the bundle again later")]
+    Quota(LogId, QuotaError),
 }
 
 /// Decodes a batch, and verifies all its runs.
@@ -104,21 +116,44 @@ impl Replica {
         source: Option<LinkId>,
     ) -> Result<(), BatchError> {
         let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
-        let selection = self
-            .entry_intake
-            .quotas
-            .select_runs(self.now(), graph, directory);
-        if !selection.contains(&true) {
-            return Ok(());
+        let (now, quotas) = (self.time.monotonic, &self.entry_intake.quotas);
+        let mut selection = quotas.select_runs(now, graph, directory, &BTreeSet::new());
+        let has_many_logs =
+            (selection.refusals.values()).any(|(_, error)| *error == QuotaError::UnconfirmedLogs);
+        if has_many_logs || selection.flags.contains(&true) {
+            let is_verified = verified.is_some();
+            let batch = verified.map_or_else(|| Batch::decode(bytes), Ok)?;
+            if has_many_logs {
+                let linked_logs = find_linked_logs(graph, batch.runs());
+                selection = quotas.select_runs(now, graph, directory, &linked_logs);
+            }
+            if selection.flags.contains(&true) {
+                self.store_runs(batch, &selection.flags, is_verified, source)?;
+            }
         }
-        let is_verified = verified.is_some();
-        let mut batch = verified.map_or_else(|| Batch::decode(bytes), Ok)?;
+        self.entry_intake.quotas.record_refusals(&selection);
+        // A peer is asked again for what was refused, but a bundle is read once.
+        match selection.refusals.values().next() {
+            Some((head, error)) if source.is_none() => Err(BatchError::Quota(head.log, *error)),
+            _ => Ok(()),
+        }
+    }
+
+    /// Stores the runs of `batch` whose flag in `selection` is set.
+    fn store_runs(
+        &mut self,
+        mut batch: Batch,
+        selection: &[bool],
+        is_verified: bool,
+        source: Option<LinkId>,
+    ) -> Result<(), BatchError> {
+        let graph = self.storage.graph().ok_or(StoreError::NoGenesis)?;
         if selection.contains(&false) {
             let runs = batch
                 .runs()
                 .iter()
                 .zip(selection)
-                .filter(|(_, is_selected)| *is_selected);
+                .filter(|(_, is_selected)| **is_selected);
             batch = Batch::encode(runs.map(|(run, _)| run.clone()).collect());
         }
         if !is_verified {

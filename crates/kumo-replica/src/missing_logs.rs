@@ -11,8 +11,9 @@ use kumo_order::build_waiver_heads;
 
 use crate::{Replica, Reply, RequestError, records::RecordKind};
 
-/// The time between two scans. It is also the longest step that counts, so a pause adds no waiting time.
-const SCAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The time between two scans doubles from the first to the second while the staged count is constant.
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(16);
 /// The wait before another writer's entry is reported, since its dependency is usually in transit.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// How long a confirmer in a working majority waits for a missing entry before it waives the log.
@@ -65,7 +66,10 @@ pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<Strin
 #[derive(Debug)]
 pub(crate) struct MissingLogs {
     waiver_timeout: Duration,
-    scan_at: Duration,
+    scanned_at: Duration,
+    scan_interval: Duration,
+    /// The number of staged entries at the last scan.
+    staged_count: u64,
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
     /// The wait for each entry while this node confirmed, earlier processes included.
@@ -78,23 +82,36 @@ impl MissingLogs {
     pub fn new(record: Option<BTreeMap<EntryId, Duration>>) -> Self {
         Self {
             waiver_timeout: DEFAULT_WAIVER_TIMEOUT,
-            scan_at: Duration::ZERO,
+            scanned_at: Duration::ZERO,
+            scan_interval: MIN_SCAN_INTERVAL,
+            staged_count: 0,
             first_missed_at: BTreeMap::new(),
             confirming_waits: record.unwrap_or_default(),
             unrecorded_wait: Duration::ZERO,
         }
     }
 
+    /// When the next scan is due, now that `staged_count` entries are staged.
+    fn schedule_scan(&mut self, staged_count: u64) -> Duration {
+        if std::mem::replace(&mut self.staged_count, staged_count) != staged_count {
+            self.scan_interval = MIN_SCAN_INTERVAL;
+        }
+        self.scanned_at + self.scan_interval
+    }
+
     fn record_scan(&mut self, now: Duration, missing: &MissingEntries, is_confirming: bool) {
-        assert!(now >= self.scan_at, "each scan counts for SCAN_INTERVAL");
-        self.scan_at = now + SCAN_INTERVAL;
+        // Only the planned interval counts, so a pause of the process adds no waiting time.
+        let interval = self.scan_interval;
+        assert!(now >= self.scanned_at + interval, "the scan is not due");
+        self.scanned_at = now;
+        self.scan_interval = MAX_SCAN_INTERVAL.min(2 * interval);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
         (self.confirming_waits).retain(|id, _| self.first_missed_at.contains_key(id));
         if is_confirming && !missing.is_empty() {
-            self.unrecorded_wait += SCAN_INTERVAL;
+            self.unrecorded_wait += interval;
             for id in self.first_missed_at.keys() {
-                *self.confirming_waits.entry(*id).or_default() += SCAN_INTERVAL;
+                *self.confirming_waits.entry(*id).or_default() += interval;
             }
         }
     }
@@ -131,16 +148,21 @@ impl Replica {
     }
 
     pub(crate) fn advance_missing_logs(&mut self) {
-        if (self.storage.graph()).is_none_or(|graph| graph.counts().staged == 0) {
+        let staged_count = self
+            .storage
+            .graph()
+            .map_or(0, |graph| graph.counts().staged);
+        let scan_at = self.missing_logs.schedule_scan(staged_count);
+        if staged_count == 0 {
             return self.missing_logs.first_missed_at.clear();
         }
-        if !self.is_due(self.missing_logs.scan_at) {
+        if !self.is_due(scan_at) {
             return;
         }
         let (now, missing) = (self.now(), self.find_missing_entries());
         let is_confirming = self.is_confirming();
         self.missing_logs.record_scan(now, &missing, is_confirming);
-        self.wake_at(self.missing_logs.scan_at);
+        self.wake_at(now + self.missing_logs.scan_interval);
         let key = RecordKind::MissingEntryWaits.build_key(&[]);
         if let Some(record) = self.missing_logs.take_record()
             && let Err(error) = self.storage.put_record(&key, record)
@@ -242,8 +264,10 @@ mod tests {
     fn run_scans(logs: &mut MissingLogs, index: u64, duration: Duration, is_confirming: bool) {
         let ids = BTreeSet::from([EntryId { log: LOG, index }]);
         let missing = MissingEntries::from([(get_keypair(HONEST).public_key(), ids)]);
-        for _ in 0..duration.as_secs() / SCAN_INTERVAL.as_secs() {
-            logs.record_scan(logs.scan_at, &missing, is_confirming);
+        let end = logs.scanned_at + duration;
+        while logs.scanned_at < end {
+            let now = logs.schedule_scan(1);
+            logs.record_scan(now, &missing, is_confirming);
         }
     }
 

@@ -259,6 +259,7 @@ impl Replica {
         problems.extend(self.describe_clones());
         problems.extend(self.marker.describe_problem());
         problems.extend(self.snapshots.describe_problems());
+        problems.extend(self.entry_intake.describe_problems(self.storage.graph()));
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = self.find_name(&proof.header.writer).unwrap_or_default();
             format!(

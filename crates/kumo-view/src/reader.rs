@@ -124,9 +124,11 @@ impl ViewReader {
         self.published.tail.compute_heads(None)
     }
 
-    /// The number of those heads.
-    pub fn count_heads(&self) -> usize {
-        self.compute_heads().len()
+    /// The number of those heads that the earlier logs of `writer` do not cover.
+    pub fn count_heads(&self, writer: kumo_log::PublicKey) -> usize {
+        (self.published.tail)
+            .compute_writer_heads(Some(writer), None)
+            .len()
     }
 
     /// Whether the latest view has writes of this node, and lacks something that they depend on.

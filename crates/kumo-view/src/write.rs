@@ -86,9 +86,9 @@ impl<'a> WriteGuard<'a> {
         self.published.get_log_length(log)
     }
 
-    /// The heads of the first new entry: those of the view that the log's earlier entries do not cover.
+    /// The heads of the first new entry: those of the view that the writer's earlier entries do not cover.
     pub fn compute_heads(&self) -> Vec<Head> {
-        self.published.tail.compute_heads(Some(self.first.log))
+        (self.published.tail).compute_writer_heads(Some(self.header.writer), Some(self.first.log))
     }
 
     /// Reads the keys of `operations` in one sorted pass, which makes evaluating many of them faster.

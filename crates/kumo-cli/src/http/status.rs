@@ -178,7 +178,9 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {
             node.read_wall_clock_ms().saturating_sub(contact_ms).max(0) as f64 / 1000.0
         }),
-        head_count: reader.as_ref().map_or(0, |reader| reader.count_heads()),
+        head_count: reader
+            .as_ref()
+            .map_or(0, |reader| reader.count_heads(node.public_key())),
         peers: replica.peers.into_iter().map(describe_peer).collect(),
         bytes_sent: node.transport().bytes_sent(),
         bytes_received: node.transport().bytes_received(),

@@ -71,6 +71,7 @@ impl Graph {
             self.withdraw_held_entries();
         }
         self.hold_ready_entries()?;
+        self.remove_confirmed_logs();
         Ok(losing_branches)
     }
 
@@ -104,7 +105,15 @@ impl Graph {
             self.state.first_intact_generation = first_intact_generation;
         }
         self.hold_ready_entries()?;
+        self.remove_confirmed_logs();
         Ok(losing_branches)
+    }
+
+    /// It visits every slot, so it waits until at least half of them are unused.
+    fn remove_confirmed_logs(&mut self) {
+        if self.state.slot_count() >= 2 * self.active_logs.len() {
+            self.state.remove_confirmed_logs();
+        }
     }
 
     fn find_active_tail(&self, log: &LogId) -> Option<&LogTail> {

@@ -74,6 +74,12 @@ impl Graph {
         waits.map(|(head, slot)| (self.state.get_tail(slot).header.writer, head.length))
     }
 
+    /// The logs whose first staged entry waits for `log`.
+    pub fn iter_waiting_logs(&self, log: &LogId) -> impl Iterator<Item = LogId> {
+        let waits = self.waits.iter_by_head(*log, u64::MAX);
+        waits.map(|(_, slot)| self.state.get_tail(slot).id)
+    }
+
     /// The writer of each staged entry that waits for entries that are not stored, with the first of those.
     pub fn iter_missing_entries(&self) -> impl Iterator<Item = (PublicKey, EntryId)> {
         self.waits

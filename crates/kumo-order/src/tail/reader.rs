@@ -1,7 +1,7 @@
 //! Streams a tail's order in bounded chunks.
 
 use hashbrown::HashMap;
-use kumo_log::{EntryId, PublicKey, Slice};
+use kumo_log::{EntryId, LogId, PublicKey, Slice};
 
 use super::{ItemList, TailOrder, segments::DenseCut};
 use crate::{
@@ -13,8 +13,8 @@ use crate::{
 /// The fewest entries for which a segment's order is cached for other readers.
 const MIN_CACHED_SEGMENT_ENTRIES: u64 = if cfg!(test) { 4 } else { 8192 };
 
-/// Determines the order of a segment: the snapshot's generation, and each slot's range.
-pub(super) type SegmentKey = (u64, Vec<(u32, u64, u64)>);
+/// Determines the order of a segment: the snapshot's generation, and each slot's log and range.
+pub(super) type SegmentKey = (u64, Vec<(u32, LogId, u64, u64)>);
 
 /// An entry's id, with the slot in place of the log id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -166,7 +166,7 @@ impl OrderReader {
 
         let bounds = ranges
             .iter()
-            .map(|range| (range.key, range.start, range.end));
+            .map(|range| (range.key, range.log, range.start, range.end));
         let key = (snapshot.generation(), bounds.collect());
         if let Some((cached_key, items)) = &*self.order.large_segment.lock()
             && *cached_key == key

@@ -1,6 +1,6 @@
 //! Maintains a [`TailOrder`] across snapshots, and finds the first position that changed.
 
-use std::sync::Arc;
+use std::{iter::repeat, sync::Arc};
 
 use super::{ItemList, SegmentList, TailOrder, loose, segments::DenseCut};
 use crate::{
@@ -23,8 +23,10 @@ pub struct OrderTracker {
 
 /// A log whose lengths differ between two snapshots.
 struct LogChange<'a> {
-    tail: &'a LogTail,
+    /// Absent if the log is wholly confirmed, and has left its slot.
+    tail: Option<&'a LogTail>,
     old: LogLengths,
+    new: LogLengths,
 }
 
 impl LogChange<'_> {
@@ -85,19 +87,17 @@ impl OrderTracker {
     /// Whether `snapshot` has everything that the last one had.
     fn is_continued_by(&self, snapshot: &TailSnapshot) -> bool {
         let old = &self.order.snapshot;
-        let has_grown = |(old, tail): (&Option<LogLengths>, Option<&LogTail>)| {
-            old.is_none_or(|old| tail.is_some_and(|tail| old.held <= tail.lengths.held))
+        let has_grown = |(old, tail): (Option<&LogTail>, Option<&LogTail>)| match (old, tail) {
+            (None, _) => true,
+            (Some(old), Some(tail)) => old.lengths.held <= tail.lengths.held,
+            (Some(old), None) => old.lengths.held <= snapshot.chain().get_log_length(&old.id),
         };
+        let tails = snapshot.iter_slots().chain(repeat(None));
         snapshot.is_of_same_graph(old)
             && snapshot.generation() == old.generation()
             && snapshot.chain().checkpoint_count() >= old.chain().checkpoint_count()
             && snapshot.anchors.serials().end >= old.anchors.serials().end
-            && snapshot.slot_count() >= self.lengths.len()
-            && self
-                .lengths
-                .iter()
-                .zip(snapshot.iter_slots())
-                .all(has_grown)
+            && old.iter_slots().zip(tails).all(has_grown)
     }
 
     fn advance(&mut self, snapshot: &TailSnapshot) -> Result<u64, LoadError> {
@@ -108,7 +108,7 @@ impl OrderTracker {
         let confirmed_length = self.order.confirmed_length();
         let count_confirmed = |change: &LogChange<'_>| {
             let old_indexes = change.old.confirmed..change.old.held;
-            LogChange::count_below(old_indexes, change.tail.lengths.confirmed)
+            LogChange::count_below(old_indexes, change.new.confirmed)
         };
         let confirmed_count: u64 = changes.iter().map(count_confirmed).sum();
 
@@ -121,7 +121,7 @@ impl OrderTracker {
                 .collect::<Vec<_>>()
         } else {
             let build_range =
-                |change: &LogChange<'_>| build_loose_range(change.tail, change.old.held);
+                |change: &LogChange<'_>| build_loose_range(change.tail?, change.old.held);
             changes.iter().filter_map(build_range).collect()
         };
         let insertion_offset = loose::insert_entries(&mut self.order.loose, snapshot, &new_ranges)?;
@@ -145,14 +145,26 @@ impl OrderTracker {
 
     /// Updates `lengths`, and raises `end_cut` to the confirmed lengths.
     fn record_changes<'a>(&mut self, snapshot: &'a TailSnapshot) -> Vec<LogChange<'a>> {
+        let mut changes = Vec::new();
+        let slots = self.lengths.iter_mut().zip(&mut self.end_cut.lengths);
+        for ((lengths, end_length), tail) in slots.zip(snapshot.iter_slots().chain(repeat(None))) {
+            if let Some(old) = lengths.take_if(|_| tail.is_none()) {
+                let new = LogLengths::new_confirmed(old.held);
+                changes.push(LogChange { tail, old, new });
+                *end_length = 0;
+            }
+        }
         self.lengths.resize(snapshot.slot_count(), None);
         self.end_cut.lengths.resize(snapshot.slot_count(), 0);
-        let mut changes = Vec::new();
         for tail in snapshot.iter_tails() {
             let old = self.lengths[tail.slot.index()].replace(tail.lengths);
             if old != Some(tail.lengths) {
                 let old = old.unwrap_or(LogLengths::new_confirmed(tail.lengths.confirmed));
-                changes.push(LogChange { tail, old });
+                changes.push(LogChange {
+                    tail: Some(tail),
+                    old,
+                    new: tail.lengths,
+                });
                 let end_length = &mut self.end_cut.lengths[tail.slot.index()];
                 *end_length = tail.lengths.confirmed.max(*end_length);
             }
@@ -167,13 +179,15 @@ impl OrderTracker {
         } = &mut self.order;
         let count_confirmed = |change: &LogChange<'_>| {
             let old_indexes = change.old.confirmed..change.old.anchored;
-            LogChange::count_below(old_indexes, change.tail.lengths.confirmed)
+            LogChange::count_below(old_indexes, change.new.confirmed)
         };
         let confirmed_count = changes.iter().map(count_confirmed).sum();
         let change = self.sequence.update(&snapshot.anchors);
         let are_sizes_valid =
             segments.remove_confirmed(change.removed_count, confirmed_count, snapshot);
-        let kept_count = if are_sizes_valid {
+        // A saved cut must not outlive the log in one of its slots.
+        let are_slots_kept = changes.iter().all(|change| change.tail.is_some());
+        let kept_count = if are_sizes_valid && are_slots_kept {
             change.kept_count
         } else {
             0
@@ -196,7 +210,7 @@ impl OrderTracker {
     fn remove_anchored_from_loose(&mut self, changes: &[LogChange<'_>]) -> ItemList {
         let count_anchored = |change: &LogChange<'_>| {
             let old_indexes = change.old.anchored..change.old.held;
-            LogChange::count_below(old_indexes, change.tail.lengths.anchored)
+            LogChange::count_below(old_indexes, change.new.anchored)
         };
         let count: u64 = changes.iter().map(count_anchored).sum();
         let loose = &mut self.order.loose;
@@ -205,8 +219,8 @@ impl OrderTracker {
         }
         let mut removed = ItemList::default();
         for item in loose.iter_from(0).take(count as usize) {
-            if self.lengths[item.key as usize].is_none_or(|lengths| item.index >= lengths.anchored)
-            {
+            let lengths = self.lengths.get(item.key as usize).copied().flatten();
+            if lengths.is_some_and(|lengths| item.index >= lengths.anchored) {
                 break;
             }
             removed.push(item);

@@ -5,4 +5,5 @@ mod check;
 mod counterexamples;
 mod fleet;
 mod graph;
+mod many_logs;
 mod random_histories;

@@ -9,6 +9,7 @@ mod history_repair;
 mod identity;
 mod ledger;
 mod lost_majority;
+mod many_logs;
 mod membership;
 mod ordering;
 mod regressions;

@@ -156,7 +156,7 @@ fn heads_do_not_accumulate_while_many_devices_write_without_a_majority() -> Test
         2 * last_quarter <= 3 * second_quarter,
         "{second_quarter} heads grew to {last_quarter}"
     );
-    assert_eq!(view.count_heads(), 1);
+    assert_eq!(view.compute_heads().len(), 1);
     finish_scenario(&mut cluster)
 }
 

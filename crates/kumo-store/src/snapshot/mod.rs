@@ -28,6 +28,8 @@ const MANIFEST_PATH: &str = "snapshot/manifest";
 const MANIFEST_VERSION: u8 = 1;
 const CHUNK_FRAME: u8 = 0;
 const STATE_CHUNK_BYTES: usize = 1 << 20;
+/// Under earlier rules, release 0.1.0 builds the same snapshots, with pieces of [`STATE_CHUNK_BYTES`].
+const STABLE_STATE_CHUNKS_RULES_VERSION: u32 = 2;
 
 /// The snapshot directory. Any thread may use a clone.
 #[derive(Clone, Debug)]
@@ -161,11 +163,20 @@ impl SnapshotStore {
 
 /// Splits the encoding of `chain` into the chunks that [`SnapshotStore::read_chain_state`] joins.
 pub fn split_chain_state(chain: &ChainState) -> Vec<Chunk> {
-    let bytes = codec::encode(chain);
-    bytes
-        .chunks(STATE_CHUNK_BYTES)
+    let pieces = match chain
+        .membership()
+        .get_rules_version_at(chain.checkpoint_count())
+    {
+        STABLE_STATE_CHUNKS_RULES_VERSION.. => chain.encode_pieces(),
+        _ => codec::encode(chain)
+            .chunks(STATE_CHUNK_BYTES)
+            .map(<[u8]>::to_vec)
+            .collect(),
+    };
+    pieces
+        .into_iter()
         .map(|piece| Chunk {
-            columns: vec![piece.to_vec()],
+            columns: vec![piece],
         })
         .collect()
 }
