@@ -107,3 +107,9 @@ On a LAN their sum is therefore no gain in energy, only in latency. On a field l
 
 Page boundaries and table indexes stay in memory: about 100 bytes per page, and up to 400 more for its filter. A commit writes 8 KiB for each page that it
 touches, so scattered changes to a view of many gigabytes are written with a high amplification.
+
+## Replaced pages that were never merged
+
+After 50,000 and then 20,000 values of 320 bytes, the store kept tables of 17 and 24 MiB for good, although the second replaced the
+first: the leveled strategy never merged them. No file had leaked, which was the first guess. The store now compacts fully once a
+quarter of its items are dead, which leaves 25 MiB instead of 43. The cost under sustained load is not measured.

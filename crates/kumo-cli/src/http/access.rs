@@ -38,11 +38,12 @@ pub async fn admit_request(
     let mut response = next.run(request).await;
     // A write has taken effect, so its receipts are never replaced by an error.
     if method.is_safe() {
+        let refuse = |error| ([(header::CONNECTION, "close")], error).into_response();
         response = state
             .responses
             .admit_response(response)
             .await
-            .into_response();
+            .unwrap_or_else(refuse);
     }
     let (status, duration) = (response.status(), start.elapsed());
     state

@@ -71,3 +71,21 @@ fn a_lagging_node_relays_no_entry_that_follows_a_checkpoint_which_it_lacks() -> 
     assert_eq!(cluster.chain().get_log_length(&writer.head().log), 2);
     Ok(())
 }
+
+#[test]
+fn a_relay_forwards_a_snapshot_to_a_member_before_it_has_all_of_it() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(2))?;
+    cluster.isolate_nodes(&[3, TABLET]);
+    run_seconds(&mut cluster, 10)?;
+    write_history(&mut cluster, 40)?;
+    cluster.heal_network();
+    for hub in 0..3 {
+        cluster.block_direction(hub, TABLET);
+        cluster.stall_bulk_lane(hub);
+    }
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, TABLET).snapshot_download.is_some()
+    })?;
+    assert_eq!(count_jumps(&cluster, 3), 0);
+    finish_scenario(&mut cluster)
+}

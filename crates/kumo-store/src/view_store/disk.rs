@@ -116,8 +116,8 @@ impl ViewStore for DiskViewStore {
             .with_l0_threshold(if is_large { 1 } else { 2 })
             .with_table_target_size(TABLE_BYTES);
         // A snapshot holds its own tables, so the tree need keep no old value or version.
-        // The strategy may move a large table to a level of its own, above the pages that it replaces, and
-        // never merge them. Each live page has two items: itself and its boundary.
+        // The strategy may never merge a large table with the pages that it replaces.
+        // Each live page has two items: itself and its boundary.
         let live_item_count = 2 * self.current.boundaries().len();
         if 3 * self.tree.approximate_len() > 4 * live_item_count {
             self.tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
