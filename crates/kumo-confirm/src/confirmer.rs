@@ -9,8 +9,8 @@ use kumo_chain::{Ballot, Certificate, ChainState, ConfirmerSet};
 use kumo_log::{Hash, PublicKey};
 
 use crate::{
-    Body, Config, DiskState, HashedCheckpoint, Host, Marker, Message, Output, VoteRecord,
-    WaitReason,
+    Body, Config, DiskState, HashedCheckpoint, Host, Marker, Message, Output, ProcessState,
+    VoteRecord, WaitReason,
     acceptor::Acceptor,
     election::{Election, PreVote},
     follower::Follower,
@@ -94,7 +94,7 @@ pub(crate) enum Role {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Peer {
     pub(crate) heard_at: Duration,
-    pub(crate) disk_state: DiskState,
+    pub(crate) process: ProcessState,
 }
 
 /// The header of a received message.
@@ -315,7 +315,7 @@ impl Confirmer {
             index,
             Peer {
                 heard_at: self.now,
-                disk_state,
+                process: ProcessState { nonce, disk_state },
             },
         );
         match body {

@@ -32,6 +32,6 @@ pub use host::{BodyStatus, Host, Output, Proposal};
 pub use message::{Adoption, Body, ChainSize, HashedCheckpoint, Message, Position};
 pub use probe::{PROBE_LIFETIME, ProbeId};
 pub use quorum::{DiskState, QuorumError};
-pub use status::WaitReason;
+pub use status::{ProcessState, WaitReason};
 pub use timing::Config;
 pub use vote_state::{Marker, VoteRecord};

@@ -22,7 +22,24 @@ pub enum WaitReason {
     Reverted,
 }
 
+/// One process of a confirmer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProcessState {
+    /// The process's nonce.
+    pub nonce: u64,
+    /// What it knows about its disk.
+    pub disk_state: DiskState,
+}
+
 impl Confirmer {
+    /// This process.
+    pub fn process_state(&self) -> ProcessState {
+        ProcessState {
+            nonce: self.nonce,
+            disk_state: self.disk_state(),
+        }
+    }
+
     /// Whether this node is a confirmer of the newest epoch that it knows, and has not halted.
     pub fn is_confirmer(&self) -> bool {
         self.own_index.is_some()
@@ -87,7 +104,11 @@ impl Confirmer {
         if !self.is_confirmer() || self.has_quorum(now) {
             return None;
         }
-        let states = self.list_disk_states(now).into_iter().flatten();
+        let states = self
+            .list_processes(now)
+            .into_iter()
+            .flatten()
+            .map(|process| process.disk_state);
         let current_count = states
             .clone()
             .filter(|state| *state == DiskState::Current)
@@ -101,15 +122,15 @@ impl Confirmer {
         })
     }
 
-    /// The disk state of each confirmer by its index, or `None` if it has not been heard recently.
-    pub fn list_disk_states(&self, now: Duration) -> Vec<Option<DiskState>> {
+    /// The process of each confirmer by its index, or `None` if it has not been heard recently.
+    pub fn list_processes(&self, now: Duration) -> Vec<Option<ProcessState>> {
         let timeout = self.timing.get_election_timeout();
         let get_state = |index| {
             if Some(index) == self.own_index {
-                return Some(self.disk_state());
+                return Some(self.process_state());
             }
             let peer = self.peers.get(&index)?;
-            (now < peer.heard_at + timeout).then_some(peer.disk_state)
+            (now < peer.heard_at + timeout).then_some(peer.process)
         };
         self.get_all_indexes().map(get_state).collect()
     }

@@ -21,6 +21,8 @@ pub enum Domain {
     Snapshot = 5,
     /// A confirmer's report of confirmed outcomes.
     Outcomes = 6,
+    /// A confirmer's report of why it has no quorum, or an admin's word that disks are intact.
+    Recovery = 9,
     /// A member's announcement of its address.
     Address = 16,
 }

@@ -228,6 +228,23 @@ impl Node {
         self.send_request(Request::AcknowledgeLoss).await.map(drop)
     }
 
+    /// Does the same from an admin for the rebooted hubs with `names`, and waits until they are
+    /// `current`. It does nothing while there is a quorum, since hubs then recover by themselves.
+    pub async fn trust_hubs(&self, names: &[String]) -> Result<(), NodeError> {
+        const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+        const RETRY_COUNT: usize = 20;
+        let send_request = || self.send_request(Request::TrustHubs(names.to_vec()));
+        for _ in 0..RETRY_COUNT {
+            match send_request().await {
+                Err(NodeError::Request(RequestError::HubNotCurrent(_))) => {
+                    tokio::time::sleep(RETRY_INTERVAL).await
+                }
+                result => return result.map(drop),
+            }
+        }
+        send_request().await.map(drop)
+    }
+
     /// Returns an immutable, consistent view, without waiting for any other thread's work.
     pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
         let shared = self.shared();

@@ -183,6 +183,9 @@ pub enum Request {
     GetStatus,
     /// Makes a `recovering` confirmer `current` on the operator's word.
     TrustDisk,
+    /// Sends an admin's word to the rebooted confirmers with these names. Repeat it while it is
+    /// answered with [`RequestError::HubNotCurrent`].
+    TrustHubs(Vec<String>),
     /// Stops reporting the data that the disk has lost so far. Answered once durable.
     AcknowledgeLoss,
     /// Reads the next records of a bundle. Answered with [`Reply::Records`].
@@ -335,6 +338,17 @@ pub enum RequestError {
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),
+    /// No report shows that a hub of [`Request::TrustHubs`] is `current`.
+    #[error(
+        "hub {0:?} has not reported that it trusts its disk; check that it runs and is reachable"
+    )]
+    HubNotCurrent(String),
+    /// A name of [`Request::TrustHubs`] is no confirmer's.
+    #[error("member {0:?} is not a confirmer")]
+    NotConfirmer(String),
+    /// A hub of [`Request::TrustHubs`] knows that its disk is not intact.
+    #[error("hub {0:?} has lost data; only `kumo confirmer trust-disk` on that hub overrides this")]
+    HubLostData(String),
     /// The disk cannot be trusted, because it has only part of a bundle.
     #[error(
         "a bundle is only partly imported; import the whole bundle, or restart this node to do without the rest"

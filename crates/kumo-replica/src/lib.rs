@@ -37,6 +37,7 @@ mod quorum_report;
 mod quotas;
 mod readiness;
 mod records;
+mod recovery;
 mod replica;
 mod snapshots;
 mod startup;

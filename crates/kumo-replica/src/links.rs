@@ -37,6 +37,7 @@ impl Replica {
         self.peers.remove(link);
         self.subscriptions.remove_link(link);
         self.exchange.remove_link(link);
+        self.recovery.remove_link(link);
         self.checkpoint_intake.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);
@@ -118,6 +119,7 @@ impl Replica {
                 self.handle_history_request(link, indexes)
             }
             (Message::History(items), Access::Member, _) => self.handle_history(link, items),
+            (Message::Recovery(bytes), Access::Member, _) => self.handle_recovery(link, bytes),
             (Message::Probe(probe), Access::Member, _) => self.handle_probe(Some(link), probe),
             (Message::ProbeReply(reply), Access::Member, _) => self.handle_probe_reply(reply),
             _ => {}

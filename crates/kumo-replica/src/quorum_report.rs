@@ -1,42 +1,40 @@
 //! Explains why the confirmers confirm nothing, with their names and the remedy.
 
-use kumo_confirm::{DiskState, QuorumError, WaitReason};
+use kumo_confirm::{DiskState, ProcessState, QuorumError, WaitReason};
+use serde::{Deserialize, Serialize};
 
-use crate::{Replica, RequestError};
+/// What a confirmer without a quorum knows about all confirmers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct QuorumReport {
+    pub reason: WaitReason,
+    /// Each confirmer's name, and its process if it is reachable.
+    pub hubs: Vec<(String, Option<ProcessState>)>,
+}
 
-impl Replica {
-    /// Why this confirmer has no quorum.
-    pub(crate) fn describe_quorum(&self) -> Option<String> {
-        let (chain, machine) = (self.storage.chain()?, self.confirmation.machine()?);
-        let reason = machine.get_wait_reason(self.now())?;
-        if self.readiness.is_import_unfinished() && !machine.is_current() {
-            return Some(RequestError::ImportUnfinished.to_string());
-        }
-        let members = chain
-            .confirmers()
-            .keys
-            .iter()
-            .filter_map(|key| chain.membership().get_member(key));
-        let names = members.map(|member| member.name.as_str());
-        let hubs: Vec<_> = names.zip(machine.list_disk_states(self.now())).collect();
-        Some(describe_reason(reason, &hubs))
+impl QuorumReport {
+    /// The cause, the hubs that it concerns, and the remedy.
+    pub fn describe_wait(&self) -> String {
+        let hubs = self.hubs.iter();
+        let hubs =
+            hubs.map(|(name, process)| (name.as_str(), process.map(|process| process.disk_state)));
+        describe_reason(self.reason, &Vec::from_iter(hubs))
     }
 }
 
 /// `hubs` has each confirmer's name, and its state if it is reachable.
 fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> String {
     let (hub_count, majority) = (hubs.len(), hubs.len() / 2 + 1);
-    let remedy = "run `kumo confirmer trust-disk` on rebooted hubs whose disks were not restored or replaced";
+    let remedy = "run `kumo confirmer trust-disk` on each rebooted hub whose disk was not restored or replaced, or on an admin with their names";
     let (cause, remedy) = match reason {
         WaitReason::Electing => return "the confirmers are electing a leader".to_owned(),
         WaitReason::CatchingUp => {
-            return "this hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk`".to_owned();
+            return "the hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk` on it".to_owned();
         }
         WaitReason::Halted => {
             return "two certificates conflict: a majority of confirmers lost durable state".to_owned();
         }
         WaitReason::Reverted => {
-            return "this hub has forgotten one of its votes, as after a revert to a snapshot of its machine; restart it".to_owned();
+            return "the hub has forgotten one of its votes, as after a revert to a snapshot of its machine; restart it".to_owned();
         }
         WaitReason::NoQuorum(QuorumError::NoMajority) => (
             format!("fewer than {majority} of the {hub_count} hubs are reachable"),
@@ -52,7 +50,7 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         ),
         WaitReason::NoQuorum(QuorumError::LostMajority) => (
             format!("fewer than {majority} of the {hub_count} known hubs have kept their data"),
-            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run `kumo confirmer trust-disk`".to_owned(),
+            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run `kumo confirmer trust-disk` on each hub".to_owned(),
         ),
     };
     let groups = [

@@ -18,7 +18,8 @@ use crate::{
     fork_search::ForkSearch, forks::Forks, healing::Healing, history_repair::HistoryRepair,
     marker::MarkerState, member_updates::MemberUpdates, membership::MembershipRequests,
     missing_logs::MissingLogs, pack_jobs::PackJobs, readiness::Readiness, records::RecordKind,
-    snapshots::Snapshots, startup::inspect_disk, status::Counters, writes::OwnLogs,
+    recovery::RecoveryRelay, snapshots::Snapshots, startup::inspect_disk, status::Counters,
+    writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -57,6 +58,7 @@ pub struct Replica {
     pub(crate) own_logs: OwnLogs,
     pub(crate) pack_jobs: PackJobs,
     pub(crate) readiness: Readiness,
+    pub(crate) recovery: RecoveryRelay,
     pub(crate) snapshots: Snapshots,
 
     /// The fewest entries that are verified or packed in a job.
@@ -113,6 +115,7 @@ impl Replica {
             probes: ProbeRouter::default(),
             checkpoint_intake: CheckpointIntake::default(),
             confirmation: Confirmation::new(disk.has_lost_data),
+            recovery: RecoveryRelay::default(),
             counters: Counters::default(),
             download_backoff: DownloadBackoff::default(),
             durability: Durability::default(),
@@ -185,6 +188,7 @@ impl Replica {
         self.update_guarantees();
         self.advance_readiness();
         self.advance_links();
+        self.advance_recovery();
         self.advance_download_backoff();
         self.advance_checkpoint_intake();
         self.advance_entry_exchange();
@@ -315,6 +319,10 @@ impl Replica {
                 self.reply_when_durable(id, reply);
             }
             Request::GetStatus => self.reply(id, Ok(Reply::Status(Box::new(self.get_status())))),
+            Request::TrustHubs(names) => {
+                self.trust_hubs(&names)?;
+                self.reply(id, Ok(Reply::Done));
+            }
             Request::TrustDisk => {
                 self.trust_own_disk()?;
                 self.reply(id, Ok(Reply::Done));

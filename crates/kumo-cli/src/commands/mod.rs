@@ -97,7 +97,11 @@ pub enum ConfirmerCommand {
     ///
     /// Use it only if the disk is the one that the node last ran on. If it was restored from a
     /// backup or replaced, confirmed entries can be lost.
-    TrustDisk,
+    TrustDisk {
+        /// On an admin: do it for the rebooted hubs with these names instead.
+        #[arg(value_name = "HUB")]
+        hubs: Vec<String>,
+    },
 }
 
 /// The arguments of a command that calls a running node.
@@ -220,15 +224,21 @@ fn print_console_link(client: &Client, is_json: bool) -> Result<()> {
 
 async fn run_confirmer_command(
     client: &Client,
-    ConfirmerCommand::TrustDisk: ConfirmerCommand,
+    ConfirmerCommand::TrustDisk { hubs }: ConfirmerCommand,
     is_json: bool,
 ) -> Result<()> {
-    let response: Value = client
-        .fetch_json(client.build_request(Method::POST, "/v1/confirmer/trust-disk"))
-        .await?;
-    Ok(print_result(
-        is_json,
-        &response,
-        "This confirmer now trusts its disk, and votes again.",
-    )?)
+    let (request, text) = match hubs.is_empty() {
+        true => (
+            client.build_request(Method::POST, "/v1/confirmer/trust-disk"),
+            "This confirmer now trusts its disk, and votes again.",
+        ),
+        false => (
+            client
+                .build_request(Method::POST, "/v1/confirmer/trust-hubs")
+                .json(&json!({"hubs": hubs})),
+            "These hubs vote again, or are recovering from a working majority.",
+        ),
+    };
+    let response: Value = client.fetch_json(request).await?;
+    Ok(print_result(is_json, &response, text)?)
 }

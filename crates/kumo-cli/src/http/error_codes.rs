@@ -62,6 +62,9 @@ impl From<RequestError> for ApiError {
             }
             RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
             RequestError::InvalidRecord(_) => (StatusCode::BAD_REQUEST, "invalid_bundle"),
+            RequestError::HubNotCurrent(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
+            RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
+            RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
             RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
             RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         };

@@ -102,6 +102,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(status::get_status))
         .routes(routes!(status::put_clock))
         .routes(routes!(status::trust_disk))
+        .routes(routes!(status::trust_hubs))
         .routes(routes!(storage::acknowledge_loss))
         .routes(routes!(bundle::export_bundle, bundle::import_bundle))
         .routes(routes!(metrics::get_metrics))

@@ -245,6 +245,22 @@ pub fn convert_clock_offset(offset_seconds: f64) -> Result<i64, String> {
     }
 }
 
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct HubNames {
+    /// The member names of rebooted hubs.
+    hubs: Vec<String>,
+}
+
+/// Declares, on an admin, that the disks of the named hubs are not old copies.
+#[utoipa::path(post, path = "/v1/confirmer/trust-hubs", request_body = HubNames,
+    responses((status = 200, description = "The hubs are current, or there is a quorum", body = Object)))]
+pub async fn trust_hubs(State(state): State<ApiState>, body: Body) -> ApiResult<Json<Value>> {
+    let HubNames { hubs } = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    state.node.trust_hubs(&hubs).await?;
+    Ok(Json(json!({"trusted": true})))
+}
+
 /// Declares that this confirmer's disk is not an old copy.
 ///
 /// It then votes again after a reboot, without waiting for the other confirmers. If the disk was

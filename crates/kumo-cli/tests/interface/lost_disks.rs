@@ -17,7 +17,7 @@ fn receive_rice(node: &TestNode) {
     node.write_confirmed(&[build_receive("north", "rice", 1)]);
 }
 
-pub fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
+fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
     let hubs = ["hub-1", "hub-2"].map(|name| {
         let hub = founder.start_member(name, &["writer"]);
         let member = json!({"name": name, "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
@@ -29,12 +29,12 @@ pub fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
     hubs
 }
 
-pub fn power_off(node: &mut TestNode) {
+fn power_off(node: &mut TestNode) {
     node.kill();
     fs::remove_dir_all(node.get_path(node.runtime_name)).unwrap();
 }
 
-pub fn wait_for_explanation(node: &TestNode, fragment: &str) {
+fn wait_for_explanation(node: &TestNode, fragment: &str) {
     wait_until(&format!("confirmation_wait has {fragment:?}"), || {
         let status = get_status(node);
         status["confirmation_wait"]
@@ -238,4 +238,76 @@ fn a_hub_keeps_voting_after_its_runtime_directory_is_gone_for_good() {
     fs::remove_dir_all(hub.get_path("runtime")).unwrap();
     fs::write(hub.get_path("runtime"), "not a directory").unwrap();
     receive_rice(&hub);
+}
+
+#[test]
+fn a_device_names_the_hubs_and_an_admin_vouches_for_a_rebooted_one() {
+    let mut founder = TestNode::start_founder();
+    let [mut rebooted, mut stopped] = add_two_hubs(&founder);
+    let admin = founder.start_member("laptop", &["admin", "writer"]);
+    stopped.kill();
+    power_off(&mut rebooted);
+    rebooted.start(&["--site", "hub-1", "--peer", &founder.listen_address]);
+    for node in [&founder, &rebooted, &admin] {
+        wait_for_explanation(node, "(unreachable: hub-2; rebooted: hub-1)");
+        wait_for_explanation(node, "trust-disk");
+    }
+    rebooted.assert_command_fails(&["confirmer", "trust-disk", "hub-1"], b"", "admin role");
+    admin.assert_command_fails(
+        &["confirmer", "trust-disk", "laptop"],
+        b"",
+        "not a confirmer",
+    );
+    admin.run_json(&["confirmer", "trust-disk", "hub-1"]);
+    receive_rice(&admin);
+
+    power_off(&mut founder);
+    wipe_data(&founder);
+    founder.start(&["--site", "hub", "--peer", &rebooted.listen_address]);
+    wait_for_explanation(&admin, "(unreachable: hub-2; lost data: hub)");
+    admin.assert_command_fails(&["confirmer", "trust-disk", "hub"], b"", "has lost data");
+}
+
+#[test]
+fn a_durable_marker_tells_a_reboot_from_a_restore() {
+    let medium = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mut hub = TestNode::initialize(&["--name", "hub"]);
+    let settings_path = hub.data_directory().join("kumo.toml");
+    fs::write(&settings_path, "durable_marker_directory = \".\"").unwrap();
+    let serve = [
+        "serve",
+        "--no-discovery",
+        "--api",
+        "127.0.0.1:0",
+        "--listen",
+        "127.0.0.1:0",
+    ];
+    hub.assert_command_fails(&serve, b"", "another medium");
+    fs::write(
+        &settings_path,
+        format!("durable_marker_directory = {:?}", medium.path()),
+    )
+    .unwrap();
+    for index in 0..2 {
+        hub.start(&[]);
+        assert_eq!(get_status(&hub)["confirmer_state"], "current");
+        hub.wait_until_ready();
+        receive_rice(&hub);
+        power_off(&mut hub);
+        if index == 0 {
+            back_up(&hub, "node");
+        }
+    }
+    restore_backup(&hub, "node");
+    hub.start(&[]);
+    wait_for_explanation(&hub, "lost data: hub");
+    assert_eq!(get_status(&hub)["state"], "catching_up");
+
+    medium.close().unwrap();
+    hub.run_json(&["confirmer", "trust-disk"]);
+    assert!(
+        get_status(&hub)["problems"]
+            .to_string()
+            .contains("cannot write the boot marker")
+    );
 }

@@ -3,7 +3,7 @@
 use kumo_confirm::{Body, Host, Output, VoteRecord, WaitReason};
 
 use crate::{
-    node::{Entry, Restart},
+    node::{Disk, Entry, Restart},
     script::Script,
 };
 
@@ -386,4 +386,50 @@ fn messages_and_vote_records_survive_encoding() {
         }
     }
     assert!(VoteRecord::decode(&[2]).is_err());
+}
+
+#[test]
+fn a_restored_majority_of_an_ended_epoch_and_a_lagging_confirmer_elect_no_leader() {
+    for (planned_confirmer_count, has_conflict) in [(5, false), (3, true)] {
+        let mut script = Script::new(5, 3);
+        script.elect(&[A, B]);
+        script.write(
+            A,
+            Entry::SetConfirmer {
+                id: 0,
+                node: D,
+                is_confirmer: true,
+            },
+        );
+        script.deliver(&[A, B]);
+        script.drop_messages();
+        for node in [A, B] {
+            script.nodes[node].host.planned_confirmer_count = planned_confirmer_count;
+            script.restart(node, Restart::RestoreAndReboot(Disk::new_unused().into()));
+            script.nodes[node].host.entries.clear();
+        }
+        script.elect(&[A, B, C]);
+        script.write(A, Entry::Write(1));
+        script.deliver(&[A, B, C]);
+        assert_eq!(script.has_conflict, has_conflict);
+    }
+}
+
+#[test]
+fn a_reverted_process_stops_voting_when_a_certificate_shows_a_vote_that_it_forgot() {
+    let mut script = Script::new(3, 3);
+    script.elect(&[A, B]);
+    let image = script.nodes[B].clone();
+    script.write(A, Entry::Write(1));
+    script.deliver(&[A, B]);
+    script.nodes[B] = image;
+    script.copy_history(A, B);
+    let node = &script.nodes[B];
+    assert_eq!(
+        node.confirmer.get_wait_reason(Default::default()),
+        Some(WaitReason::Reverted)
+    );
+    assert_eq!(node.host.marker, None);
+    script.elect(&[C, B]);
+    assert!(!script.nodes[C].confirmer.is_leader());
 }

@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_confirm::Body;
+use kumo_confirm::{Body, Host};
 use stateright::{Checker, Model, Property, UniformChooser};
 
 use crate::{
@@ -42,6 +42,56 @@ enum Scope {
 struct Protocol {
     budget: Budget,
     scope: Scope,
+    growth: Option<Growth>,
+}
+
+/// Node 0 is the only first confirmer. Leaders add the others one by one, which makes three epochs,
+/// and may then remove node 0. One node at a time may lose its disk while three are confirmers.
+#[derive(Clone, Copy)]
+struct Growth {
+    planned_confirmer_count: u8,
+    detects_wipes: bool,
+    /// Whether a lost disk may be replaced by one with any prefix of its history, and not only be wiped.
+    restores_backups: bool,
+}
+
+const GROWTH: Growth = Growth {
+    planned_confirmer_count: 3,
+    detects_wipes: true,
+    restores_backups: true,
+};
+/// Each node whose role changes, in order, and whether it becomes a confirmer.
+const ROLE_CHANGES: [(usize, bool); 3] = [(1, true), (2, true), (0, false)];
+
+impl Growth {
+    fn list_actions(self, state: &State, index: usize) -> Vec<Action> {
+        let (own_node, mut actions) = (&state.nodes[index].1, Vec::new());
+        let id = own_node.host.chain().confirmers().epoch;
+        if let Some(&(node, is_confirmer)) = ROLE_CHANGES.get(id as usize)
+            && state.budget.write_count > 0
+            && own_node.confirmer.is_leader()
+            && state.nodes[node].1.confirmer.is_current()
+        {
+            actions.push(Action::Write(Entry::SetConfirmer {
+                id,
+                node,
+                is_confirmer,
+            }));
+        }
+        if state.budget.restart_count > 0 && state.can_lose_disk(index) {
+            let history = &own_node.host.disk.history;
+            let backups = (0..history.len())
+                .filter(|_| self.restores_backups)
+                .map(|length| Disk {
+                    history: history[..length].to_vec(),
+                    ..Disk::new_unused()
+                });
+            let disks = backups.chain([Disk::default()]);
+            actions
+                .extend(disks.map(|disk| Action::Restart(Restart::RestoreAndReboot(disk.into()))));
+        }
+        actions
+    }
 }
 
 /// A value that hashes and compares by its cached hash.
@@ -79,6 +129,20 @@ struct State {
     certified: CertifiedChain,
     has_conflict: bool,
     budget: Budget,
+}
+
+impl State {
+    /// Whether the fault model lets the node at `index` lose its disk.
+    fn can_lose_disk(&self, index: usize) -> bool {
+        let sets = self
+            .nodes
+            .iter()
+            .map(|node| node.1.host.chain().confirmers());
+        sets.max_by_key(|set| set.epoch)
+            .is_some_and(|set| set.keys.len() == CONFIRMER_COUNT)
+            && (0..CONFIRMER_COUNT)
+                .all(|other| other == index || !self.nodes[other].1.has_lost_state)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -142,7 +206,9 @@ impl Protocol {
     fn list_actions(&self, state: &State, index: usize) -> Vec<Action> {
         let (node, budget) = (&state.nodes[index].1, state.budget);
         let others = || (0..CONFIRMER_COUNT).filter(|other| *other != index);
-        let mut actions = Vec::new();
+        let mut actions = self
+            .growth
+            .map_or(Vec::new(), |growth| growth.list_actions(state, index));
         match (budget.election_count, self.scope) {
             (0, _) => {}
             (_, Scope::Full) => actions.push(Action::StartElection { unreachable: None }),
@@ -176,7 +242,7 @@ impl Protocol {
             && node.host.disk != Disk::default()
             && node.host.disk != Disk::new_unused()
         {
-            if others().all(|other| !state.nodes[other].1.has_lost_state) {
+            if state.can_lose_disk(index) {
                 actions.push(Action::Restart(Restart::Restore(Box::default())));
             }
             if self.scope == Scope::Full {
@@ -192,7 +258,16 @@ impl Model for Protocol {
     type Action = (usize, Action);
 
     fn init_states(&self) -> Vec<State> {
-        let nodes = create_nodes(CONFIRMER_COUNT, CONFIRMER_COUNT);
+        let mut nodes = create_nodes(CONFIRMER_COUNT, self.growth.map_or(CONFIRMER_COUNT, |_| 1));
+        if let Some(growth) = self.growth {
+            for node in &mut nodes {
+                node.host.planned_confirmer_count = growth.planned_confirmer_count;
+                node.host.detects_wipes = growth.detects_wipes;
+                node.restart(Duration::ZERO, Restart::Crash);
+            }
+            // The only confirmer stands for election unasked.
+            nodes[0].advance(Duration::ZERO);
+        }
         vec![State {
             nodes: nodes.into_iter().map(Fingerprinted::new).collect(),
             network: Arc::default(),
@@ -204,6 +279,9 @@ impl Model for Protocol {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Self::Action>) {
+        if state.has_conflict {
+            return;
+        }
         for index in 0..CONFIRMER_COUNT {
             actions.extend(
                 self.list_actions(state, index)
@@ -268,6 +346,12 @@ impl Model for Protocol {
                         .all(|envelope| adopts_certified_chain(state, &envelope.1))
                 },
             ),
+            Property::sometimes(
+                "a disk is lost after the growth",
+                |model: &Self, state: &State| {
+                    model.growth.is_none() || state.nodes.iter().any(|node| node.1.has_lost_state)
+                },
+            ),
             Property::sometimes("a write is certified", |_, state: &State| {
                 !state.certified.0.is_empty()
             }),
@@ -288,7 +372,10 @@ fn adopts_certified_chain(state: &State, envelope: &Envelope) -> bool {
         .iter()
         .flat_map(|node| &node.1.host.disk.history);
     let mut votes = records.filter_map(|(_, certificate)| Some(certificate.as_ref()?.vote));
-    votes.all(|vote| vote.ballot >= *ballot || vote.index < adoption.length)
+    votes.all(|vote| {
+        (vote.epoch, vote.ballot) >= (envelope.message.epoch, *ballot)
+            || vote.index < adoption.length
+    })
 }
 
 fn get_thread_count() -> usize {
@@ -299,6 +386,7 @@ fn check_exhaustively(budget: Budget) {
     let protocol = Protocol {
         budget,
         scope: Scope::Majorities,
+        growth: None,
     };
     let checker = protocol
         .checker()
@@ -318,6 +406,7 @@ fn check_random_walks(state_count: usize, thread_count: usize) {
     let checker = Protocol {
         budget,
         scope: Scope::Full,
+        growth: None,
     }
     .checker()
     .threads(thread_count);
@@ -326,6 +415,60 @@ fn check_random_walks(state_count: usize, thread_count: usize) {
         .spawn_simulation(0, UniformChooser)
         .join();
     checker.assert_properties();
+}
+
+/// Searches exhaustively, and returns whether two certified chains can conflict.
+fn find_growth_conflict(growth: Growth, election_count: u8) -> bool {
+    let protocol = Protocol {
+        budget: Budget {
+            election_count,
+            write_count: 3,
+            restart_count: 1,
+        },
+        scope: Scope::Majorities,
+        growth: Some(growth),
+    };
+    let checker = protocol
+        .checker()
+        .threads(get_thread_count())
+        .spawn_dfs()
+        .join();
+    println!("{} unique states", checker.unique_state_count());
+    let has_conflict = checker.discovery("certified chains agree").is_some();
+    if !has_conflict {
+        checker.assert_properties();
+    }
+    has_conflict
+}
+
+#[test]
+fn a_wiped_founder_is_safe_only_because_it_knows_of_its_loss() {
+    for detects_wipes in [true, false] {
+        let growth = Growth {
+            planned_confirmer_count: 1,
+            detects_wipes,
+            restores_backups: false,
+        };
+        assert_eq!(find_growth_conflict(growth, 1), !detects_wipes);
+    }
+}
+
+#[test]
+fn a_restored_founder_is_safe_only_with_the_planned_confirmer_count() {
+    assert!(!find_growth_conflict(GROWTH, 1));
+    assert!(find_growth_conflict(
+        Growth {
+            planned_confirmer_count: 1,
+            ..GROWTH
+        },
+        1
+    ));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_elections_and_a_restore_are_safe_across_epochs() {
+    assert!(!find_growth_conflict(GROWTH, 2));
 }
 
 #[test]

@@ -315,6 +315,8 @@ pub enum Restart {
     TornPowerLoss,
     /// An old or empty disk replaces the node's. The marker survives.
     Restore(Box<Disk>),
+    /// The same, and the marker is lost.
+    RestoreAndReboot(Box<Disk>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -377,9 +379,9 @@ impl Node {
                 record: host.disk.record.clone(),
                 ..self.synced.clone()
             },
-            Restart::Restore(disk) => Disk::clone(disk),
+            Restart::Restore(disk) | Restart::RestoreAndReboot(disk) => Disk::clone(disk),
         };
-        if matches!(restart, Restart::PowerLoss | Restart::TornPowerLoss) {
+        if !matches!(restart, Restart::Crash | Restart::Restore(_)) {
             host.marker = None;
         }
         host.entries.extend(
@@ -402,7 +404,8 @@ impl Node {
         self.confirmer = start_process(now, self.config, host);
         host.disk.has_kept_data = self.confirmer.disk_state() != DiskState::Lost;
         self.synced.has_kept_data = host.disk.has_kept_data;
-        self.has_lost_state |= matches!(restart, Restart::Restore(_));
+        self.has_lost_state |=
+            matches!(restart, Restart::Restore(_) | Restart::RestoreAndReboot(_));
     }
 
     pub fn hold_entry(&mut self, entry: Entry) {

@@ -143,3 +143,26 @@ fn a_founder_that_loses_power_at_its_first_start_does_not_count_as_wiped() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_device_behind_another_names_the_missing_hubs_while_it_has_a_route_to_a_hub() -> TestResult {
+    let mut cluster = start_cluster(3, 2)?;
+    confirm_write(&mut cluster, 0)?;
+    let cut_uplink = |cluster: &mut Cluster, device| {
+        cluster.block_direction(0, device);
+        cluster.block_direction(device, 0);
+    };
+    cut_uplink(&mut cluster, 4);
+    (1..3).for_each(|hub| cluster.stop_node(hub, false));
+    for is_routed in [true, false] {
+        run_seconds(&mut cluster, 60)?;
+        let text = get_status(&cluster, 4).confirmation_wait.unwrap();
+        assert_eq!(
+            text.contains("(unreachable: node-1, node-2)"),
+            is_routed,
+            "{text}"
+        );
+        cut_uplink(&mut cluster, 3);
+    }
+    finish_scenario(&mut cluster)
+}

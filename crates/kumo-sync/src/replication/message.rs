@@ -71,6 +71,8 @@ pub enum Message {
     Snapshot(SnapshotMessage),
     /// A smaller encoding of `Checkpoints`. [`Self::encode`] chooses it, and [`Self::decode`] expands it.
     CompactCheckpoints(Bytes),
+    /// A signed message about a lost quorum, or no bytes to withdraw a report. Needs version 2.
+    Recovery(Bytes),
 }
 
 impl Message {
