@@ -147,6 +147,32 @@ impl Client {
             .context("cannot parse the node's response")
     }
 
+    /// Calls `visit` with each item of every page of the list at `path`.
+    pub async fn visit_items<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        filters: &[(&str, &str)],
+        mut visit: impl FnMut(T),
+    ) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Page<T> {
+            items: Vec<T>,
+            next: Option<String>,
+        }
+        let mut cursor = None;
+        loop {
+            let request = (self.build_request(Method::GET, path).query(filters))
+                .query(&[("limit", crate::http::limits::MAX_PAGE_LIMIT)])
+                .query(&[("after", cursor)]);
+            let page: Page<T> = self.fetch_json(request).await?;
+            page.items.into_iter().for_each(&mut visit);
+            cursor = page.next;
+            if cursor.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Sends a `GET` request to `path` and parses the JSON response.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.fetch_json(self.build_request(Method::GET, path)).await

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
+use kumo_ledger::query::{ConflictItem, StockChangeItem};
 use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -22,7 +23,14 @@ pub struct List {
 
 pub const STOCK: List = List {
     path: "/v1/stock",
-    columns: &["site", "item", "lot", "quantity", "reserved"],
+    columns: &[
+        "site",
+        "item",
+        "lot",
+        "quantity",
+        "reserved",
+        "needs_recount",
+    ],
 };
 pub const STOCK_CARD: List = List {
     path: "/v1/stock-card",
@@ -49,13 +57,29 @@ pub const HANDOFFS: List = List {
     path: "/v1/handoffs",
     columns: &["handoff", "from", "to", "item", "lot", "quantity"],
 };
+pub const EARLY_RECEIPTS: List = List {
+    path: "/v1/early-receipts",
+    ..HANDOFFS
+};
 pub const RESERVATIONS: List = List {
     path: "/v1/reservations",
-    columns: &["reservation", "holder", "site", "item", "lot", "quantity"],
+    columns: &[
+        "reservation",
+        "holder",
+        "site",
+        "item",
+        "lot",
+        "quantity",
+        "shortfall",
+    ],
 };
 pub const CONFLICTS: List = List {
     path: "/v1/conflicts",
     columns: &["id", "writer", "reason", "operation"],
+};
+pub const CONFLICT_GROUPS: List = List {
+    path: "/v1/conflict-groups",
+    columns: &["id", "conflict_count", "writers", "changes", "cause"],
 };
 pub const KEY_VALUES: List = List {
     path: "/v1/kv",
@@ -121,6 +145,17 @@ pub struct StockFilter {
     /// Only this item.
     #[arg(long)]
     item: Option<String>,
+}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct StockRowFilter {
+    #[command(flatten)]
+    #[serde(flatten)]
+    names: StockFilter,
+    /// Only rows that must be counted again.
+    #[arg(long)]
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    needs_recount: bool,
 }
 
 #[derive(Debug, clap::Args, Serialize)]
@@ -247,9 +282,44 @@ fn parse_cells(item: &RawValue) -> serde_json::Result<Value> {
     let parse_cell = |(name, json): (&str, &RawValue)| match (name, json.get()) {
         ("operation", "null") => Ok((name.to_owned(), Value::Null)),
         ("operation" | "value", text) => Ok((name.to_owned(), text.into())),
+        ("cause", text) => Ok((
+            name.to_owned(),
+            describe_cause(&serde_json::from_str(text)?).into(),
+        )),
+        ("changes", text) => {
+            let changes: Vec<_> = serde_json::from_str(text)?;
+            Ok((
+                name.to_owned(),
+                Vec::from_iter(changes.iter().map(describe_change))
+                    .join("; ")
+                    .into(),
+            ))
+        }
         (_, text) => Ok((name.to_owned(), serde_json::from_str::<Value>(text)?)),
     };
     fields.into_iter().map(parse_cell).collect()
+}
+
+fn describe_cause(cause: &ConflictItem) -> String {
+    format!("{} {}", cause.reason, cause.operation)
+}
+
+fn describe_change(change: &StockChangeItem) -> String {
+    let StockChangeItem {
+        site,
+        item,
+        lot,
+        quantity_before,
+        quantity_after,
+        ..
+    } = change;
+    let separator = if lot.is_empty() { "" } else { " lot " };
+    let remark = if change.needs_recount {
+        ", recount"
+    } else {
+        ""
+    };
+    format!("{item}{separator}{lot} at {site}: {quantity_before} to {quantity_after}{remark}")
 }
 
 /// Prints `list` page by page, so that memory use does not depend on its length.

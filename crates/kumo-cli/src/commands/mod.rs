@@ -1,6 +1,7 @@
 //! The subcommands of `kumo`.
 
 mod bundle;
+mod conflicts;
 pub mod import;
 mod init;
 mod invite;
@@ -42,17 +43,19 @@ pub enum Command {
     /// Show the current status and outcome of an entry.
     Receipt(Connected<write::ReceiptArguments>),
     /// List stock.
-    Stock(Connected<ListArguments<list::StockFilter>>),
+    Stock(Connected<ListArguments<list::StockRowFilter>>),
     /// List every change of one item at one site, with running balances. Run it on a hub.
     StockCard(Connected<ListArguments<list::CardFilter>>),
     /// List open tasks.
     Tasks(Connected<ListArguments<list::TaskFilter>>),
     /// List stock in transit.
     Handoffs(Connected<ListArguments<list::StockFilter>>),
+    /// List shipments that were accepted before their offer arrived.
+    EarlyReceipts(Connected<ListArguments<list::NoFilter>>),
     /// List open reservations.
     Reservations(Connected<ListArguments<list::StockFilter>>),
-    /// List operations that their writer saw applied and that the ledger rejects.
-    Conflicts(Connected<ListArguments<list::ConflictFilter>>),
+    /// List operations that their writer saw applied and that the ledger rejects, or correct them.
+    Conflicts(Connected<conflicts::ConflictArguments>),
     /// List keys and values.
     Kv(Connected<ListArguments<list::KeyFilter>>),
     /// List the entries in their order.
@@ -193,8 +196,9 @@ impl Command {
             Self::StockCard(command) => command.print(&list::STOCK_CARD, is_json),
             Self::Tasks(command) => command.print(&list::TASKS, is_json),
             Self::Handoffs(command) => command.print(&list::HANDOFFS, is_json),
+            Self::EarlyReceipts(command) => command.print(&list::EARLY_RECEIPTS, is_json),
             Self::Reservations(command) => command.print(&list::RESERVATIONS, is_json),
-            Self::Conflicts(command) => command.print(&list::CONFLICTS, is_json),
+            Self::Conflicts(command) => command.call(is_json, conflicts::run_conflicts_command),
             Self::Kv(command) => command.print(&list::KEY_VALUES, is_json),
             Self::History(command) => command.print(&list::HISTORY, is_json),
             Self::Member(group) => group.call(is_json, member::run_member_command),

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
+use kumo_ledger::query::ReservationItem;
 use serde_json::Value;
 
 use crate::client::{Client, ConnectionArguments, ResponseError};
@@ -32,18 +33,48 @@ pub async fn print_status(
     arguments: StatusArguments,
     is_json: bool,
 ) -> Result<()> {
-    let (json, failure) = match arguments.wait {
+    let (mut json, failure) = match arguments.wait {
         true => wait_until_caught_up(connection).await?,
         false => (
             fetch_status(&Client::from_arguments(connection)?).await?,
             None,
         ),
     };
+    if json["state"] == "ready"
+        && let Some(notices) = json["notices"].as_array().cloned()
+    {
+        let shortfalls =
+            describe_shortfalls(&Client::from_arguments(connection)?, &json["name"]).await;
+        json["notices"] = notices.into_iter().chain(shortfalls).collect();
+    }
     let WithLengths {
         body: status,
         lengths,
     } = serde_json::from_value(json.clone())?;
     print_outcome(is_json, json, &describe_status(&status, lengths), failure)
+}
+
+/// Describes the reservations of `holder` whose goods have left the shelf. It reads every reservation, which
+/// would be too slow for each poll of `/v1/status`.
+async fn describe_shortfalls(client: &Client, holder: &Value) -> Vec<Value> {
+    let mut notices = Vec::new();
+    let describe_row = |row: ReservationItem| {
+        if row.shortfall > 0 && *holder == row.holder {
+            notices.push(format!(
+                "reservation {:?} lacks {} of its {} {:?} at {:?}; count the stock, or release the reservation",
+                row.reservation, row.shortfall, row.quantity, row.item, row.site
+            ));
+        }
+    };
+    if let Err(error) = client
+        .visit_items("/v1/reservations", &[], describe_row)
+        .await
+    {
+        notices.push(format!(
+            "check `kumo reservations`, which cannot be read now: {error}"
+        ));
+    }
+    notices.into_iter().map(Value::from).collect()
 }
 
 async fn fetch_status(client: &Client) -> Result<Value> {

@@ -42,6 +42,11 @@ impl WaitArguments {
         (self.wait.as_ref()).map_or(default, |_| Expectation::ConfirmedAsApplied)
     }
 
+    /// Returns the positional argument ID, which is required.
+    pub fn resolve_id(&mut self, id: Option<String>) -> Result<String> {
+        (self.resolve_positional(id)?).context("the argument ID is missing; expected LOG:INDEX")
+    }
+
     /// Returns the command's positional argument. The value of `--wait` is optional, so the parser
     /// assigns to it a positional argument that directly follows the flag.
     fn resolve_positional(&mut self, positional: Option<String>) -> Result<Option<String>> {
@@ -145,8 +150,7 @@ pub async fn print_receipt(
     mut arguments: ReceiptArguments,
     is_json: bool,
 ) -> Result<()> {
-    let id = arguments.wait.resolve_positional(arguments.id)?;
-    let id = id.context("the argument ID is missing; expected LOG:INDEX")?;
+    let id = arguments.wait.resolve_id(arguments.id)?;
     let path = format!("/v1/operations/{}", encode_path_segment(&id));
     let request = client
         .build_request(Method::GET, &path)

@@ -20,6 +20,21 @@ use super::search::search_list;
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
+pub struct StockRowFilter {
+    /// Only this site.
+    site: Option<String>,
+    /// Only this item.
+    item: Option<String>,
+    /// Only rows whose item and lot contain all these words, in any case.
+    search: Option<String>,
+    /// With `true`, only rows that must be counted again.
+    #[serde(default)]
+    needs_recount: bool,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct StockFilter {
     /// Only this site.
     site: Option<String>,
@@ -78,18 +93,23 @@ pub async fn respond_with_page<F: Send + 'static, T: Serialize + 'static>(
 }
 
 /// Lists stock by site, item and lot.
-#[utoipa::path(get, path = "/v1/stock", params(StockFilter, ReadQuery, PageQuery),
+#[utoipa::path(get, path = "/v1/stock", params(StockRowFilter, ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<StockItem>))))]
 pub async fn list_stock(
     State(state): State<ApiState>,
-    parameters: Parameters<StockFilter>,
+    parameters: Parameters<StockRowFilter>,
 ) -> ApiResult {
     let filter = &parameters.route;
-    let is_scan = filter.search.is_some() || (filter.site.is_none() && filter.item.is_some());
+    let is_scan = filter.search.is_some()
+        || filter.needs_recount
+        || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
-                query::list_stock(rows, site, item, request)
+                match filter.needs_recount {
+                    true => query::list_recounts(rows, site, item, request),
+                    false => query::list_stock(rows, site, item, request),
+                }
             })
         })
     })
@@ -155,6 +175,19 @@ pub async fn list_handoffs(
                 query::filter_handoffs(rows, site, item, request)
             })
         })
+    })
+    .await
+}
+
+/// Lists the shipments that were accepted by their content, and whose offer has not arrived.
+#[utoipa::path(get, path = "/v1/early-receipts", params(ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<HandoffItem>))))]
+pub async fn list_early_receipts(
+    State(state): State<ApiState>,
+    parameters: Parameters,
+) -> ApiResult {
+    respond_with_page(&state, parameters, true, |rows, _, request| {
+        query::list_early_receipts(rows, request)
     })
     .await
 }

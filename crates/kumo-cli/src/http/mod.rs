@@ -4,6 +4,7 @@ mod access;
 mod audit;
 mod body;
 mod bundle;
+mod conflict_groups;
 mod console;
 mod entry_json;
 mod error;
@@ -88,6 +89,10 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(ledger::list_handoffs))
         .routes(routes!(ledger::list_reservations))
         .routes(routes!(ledger::list_conflicts))
+        .routes(routes!(conflict_groups::list_conflict_groups))
+        .routes(routes!(conflict_groups::correct_group))
+        .routes(routes!(conflict_groups::resolve_group))
+        .routes(routes!(ledger::list_early_receipts))
         .routes(routes!(ledger::list_values))
         .routes(routes!(ledger::get_value))
         .routes(routes!(history::list_history))

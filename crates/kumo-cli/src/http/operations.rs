@@ -21,6 +21,7 @@ use super::limits::{
 use super::names::resolve_operation_names;
 use super::read::{Cost, Lengths, WithLengths, respond_from_view};
 use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
+use super::rules::check_rules_version;
 use super::shortage::describe_shortage;
 use super::{ApiState, NDJSON_MEDIA_TYPE, REPLAY_HEADER};
 
@@ -132,7 +133,7 @@ impl From<kumo_view::Receipt> for Receipt {
 }
 
 /// The receipts of an NDJSON body.
-#[derive(Serialize, ToSchema)]
+#[derive(Default, Serialize, ToSchema)]
 pub struct Receipts {
     /// One receipt per line.
     #[schema(inline)]
@@ -191,9 +192,9 @@ impl ParsedBody {
         Ok(parsed)
     }
 
-    fn resolve_names(mut self, node: &Node) -> ApiResult<Self> {
+    fn adapt_to_view(mut self, node: &Node) -> ApiResult<Self> {
         for (index, operation) in self.operations.iter_mut().enumerate() {
-            resolve_operation_names(node, operation)
+            adapt_to_view(node, operation)
                 .map_err(|error| error.with_line(self.lines.get(index).copied()))?;
         }
         Ok(self)
@@ -206,6 +207,12 @@ impl ParsedBody {
             &[&kumo_log::codec::encode(&self.operations)],
         )
     }
+}
+
+/// Checks that the database's rules have the parsed `operation`, and resolves its names.
+pub fn adapt_to_view(node: &Node, operation: &mut Vec<u8>) -> ApiResult<()> {
+    check_rules_version(node, operation)?;
+    resolve_operation_names(node, operation)
 }
 
 fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
@@ -274,7 +281,7 @@ pub async fn post_operations(
                 body: parsed.compute_hash(),
             });
             // The names depend on the view, which a retry may find changed, so the hash precedes them.
-            Ok((parsed.resolve_names(&node)?, idempotency))
+            Ok((parsed.adapt_to_view(&node)?, idempotency))
         })
         .await?;
     if operations.is_empty() {
@@ -345,7 +352,7 @@ fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
     ApiError::from(error).with_line(line)
 }
 
-async fn respond_with_receipts(
+pub async fn respond_with_receipts(
     reader: ViewReader,
     saved: SavedEntries,
     is_ndjson: bool,

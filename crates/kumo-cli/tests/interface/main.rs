@@ -3,6 +3,7 @@
 mod access;
 mod audit;
 mod commands;
+mod corrections;
 mod damage;
 mod events;
 mod formats;

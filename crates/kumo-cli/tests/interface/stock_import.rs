@@ -2,6 +2,7 @@
 
 use serde_json::json;
 
+use crate::corrections::correct_all_groups;
 use crate::formats::start_with_first_rules;
 use crate::support::{TestNode, build_issue};
 
@@ -46,6 +47,8 @@ fn rows_that_two_nodes_import_while_apart_count_once() {
     );
     tablet.reconnect(&hub);
     let expected = json!({"north/rice/": 20, "north/salt/": 5, "north/tea/": 120});
+    assert_eq!(hub.get_quantities(""), expected);
+    assert_eq!(correct_all_groups(&hub), 1);
     assert_eq!(hub.get_quantities(""), expected);
 }
 

@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use super::Items;
 use crate::client::{Client, ResponseError};
 use crate::http::NDJSON_MEDIA_TYPE;
-use crate::http::limits::{MAX_LINE_COUNT, MAX_PAGE_LIMIT};
+use crate::http::limits::MAX_LINE_COUNT;
 
 const MARKER_PREFIX: &str = "import/";
 const MARKER_HEX_DIGITS: usize = 20;
@@ -112,13 +112,14 @@ fn group_rows(items: &Items) -> Result<Vec<Lot>> {
 /// Drops the lots that were imported with the same quantity. Fails at one that may or may not be counted.
 async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>> {
     let mut imported = HashMap::new();
-    visit_items(client, "/v1/kv", ("prefix", MARKER_PREFIX), |mut row| {
-        imported.insert(
-            row["key"].as_str().unwrap_or_default().to_owned(),
-            row["value"].take(),
-        );
-    })
-    .await?;
+    client
+        .visit_items("/v1/kv", &[("prefix", MARKER_PREFIX)], |mut row: Value| {
+            imported.insert(
+                row["key"].as_str().unwrap_or_default().to_owned(),
+                row["value"].take(),
+            );
+        })
+        .await?;
     lots.retain(|lot| {
         imported
             .get(&lot.marker)
@@ -130,19 +131,21 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
             .filter_map(|lot| lot.operations[0]["site"].as_str()),
     );
     let mut stored_sites = Vec::new();
-    visit_items(client, "/v1/sites", ("view", "latest"), |row| {
-        let site = row["site"]
-            .as_str()
-            .filter(|site| sites.contains(&*clean_name(site)));
-        stored_sites.extend(site.map(str::to_owned));
-    })
-    .await?;
-    let mut on_hand = HashMap::new();
-    for site in &stored_sites {
-        visit_items(client, "/v1/stock", ("site", site), |mut row| {
-            on_hand.insert(compute_marker(&row), row["quantity"].take());
+    client
+        .visit_items("/v1/sites", &[], |row: Value| {
+            let site = row["site"]
+                .as_str()
+                .filter(|site| sites.contains(&*clean_name(site)));
+            stored_sites.extend(site.map(str::to_owned));
         })
         .await?;
+    let mut on_hand = HashMap::new();
+    for site in &stored_sites {
+        client
+            .visit_items("/v1/stock", &[("site", site)], |mut row: Value| {
+                on_hand.insert(compute_marker(&row), row["quantity"].take());
+            })
+            .await?;
     }
     for lot in &lots {
         let cause = match (imported.get(&lot.marker), on_hand.get(&lot.marker)) {
@@ -163,32 +166,6 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
         );
     }
     Ok(lots)
-}
-
-/// Calls `visit` with each item of every page of the list at `path`.
-async fn visit_items(
-    client: &Client,
-    path: &str,
-    parameter: (&str, &str),
-    mut visit: impl FnMut(Value),
-) -> Result<()> {
-    #[derive(serde::Deserialize)]
-    struct Page {
-        items: Vec<Value>,
-        next: Option<String>,
-    }
-    let mut cursor = None;
-    loop {
-        let request = (client.build_request(Method::GET, path).query(&[parameter]))
-            .query(&[("limit", MAX_PAGE_LIMIT)])
-            .query(&[("after", cursor)]);
-        let page: Page = client.fetch_json(request).await?;
-        page.items.into_iter().for_each(&mut visit);
-        cursor = page.next;
-        if cursor.is_none() {
-            return Ok(());
-        }
-    }
 }
 
 async fn save_lots(client: &Client, lots: &[Lot]) -> Result<()> {

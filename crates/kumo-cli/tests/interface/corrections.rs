@@ -1,0 +1,260 @@
+//! After a merge, and the corrections that the ledger asks for, the stock is what is on the shelves.
+
+use serde_json::{Value, json};
+
+use crate::support::{TestNode, build_issue, build_receive, format_lines};
+
+/// Corrects every group of conflicts with the CLI, and returns their number.
+pub fn correct_all_groups(node: &TestNode) -> usize {
+    let groups = node.run_json(&["conflicts", "--groups"])["items"].take();
+    for group in groups.as_array().unwrap() {
+        node.run_json(&["conflicts", "correct", group["id"].as_str().unwrap()]);
+    }
+    assert_eq!(node.get_items("/v1/conflicts"), json!([]));
+    groups.as_array().unwrap().len()
+}
+
+/// Starts a hub that confirms `setup`, and devices that have seen it and are offline.
+fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N]) {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(setup);
+    let devices = std::array::from_fn(|index| {
+        let mut device = hub.start_member(&format!("device-{index}"), &["writer"]);
+        device.disconnect();
+        device
+    });
+    (hub, devices)
+}
+
+fn build_count(site: &str, item: &str, counted: u64) -> Value {
+    json!({"type": "stock.count", "site": site, "item": item, "counted": counted})
+}
+
+fn build_move(from: &str, to: &str, quantity: u64) -> Value {
+    json!({"type": "stock.move", "from": from, "to": to, "item": "rice", "quantity": quantity})
+}
+
+fn build_offer(from: &str, to: &str, item: &str, quantity: u64) -> Value {
+    json!({"type": "handoff.offer", "handoff": "WB-2", "from": from, "to": to, "item": item, "quantity": quantity})
+}
+
+#[test]
+fn a_count_that_is_concurrent_with_an_issue_needs_a_recount_in_either_order() {
+    let (issue, count) = (
+        build_issue("north", "rice", 30),
+        build_count("north", "rice", 70),
+    );
+    for [first, second] in [[&issue, &count], [&count, &issue]] {
+        let (hub, [mut device]) = start_partitioned(&[build_receive("north", "rice", 100)]);
+        hub.write_confirmed(std::slice::from_ref(first));
+        device.write(second.clone());
+        device.reconnect(&hub);
+        for node in [&hub, &device] {
+            assert_eq!(node.get_items("/v1/stock")[0]["needs_recount"], true);
+        }
+        assert!(
+            hub.run_text(&["stock", "--needs-recount", "--site", "north"], b"")
+                .contains("true")
+        );
+        hub.write(count.clone());
+        assert_eq!(hub.get_quantities(""), json!({"north/rice/": 70}));
+        assert_eq!(hub.get_quantities("?needs_recount=true"), json!({}));
+    }
+}
+
+#[test]
+fn a_count_of_a_balance_that_has_changed_since_it_was_shown_needs_a_recount() {
+    let hub = TestNode::start_founder();
+    hub.write_confirmed(&[
+        build_receive("north", "rice", 100),
+        build_issue("north", "rice", 30),
+    ]);
+    let mut count = build_count("north", "rice", 95);
+    count["observed_quantity"] = 100.into();
+    hub.write(count);
+    assert_eq!(
+        hub.get_quantities("?needs_recount=true"),
+        json!({"north/rice/": 65})
+    );
+}
+
+#[test]
+fn an_acceptance_does_not_close_another_shipment_with_the_same_name() {
+    let (hub, [mut device]) = start_partitioned(&[
+        build_receive("depot", "insulin", 50),
+        build_receive("north", "rice", 10),
+    ]);
+    hub.write_confirmed(&[build_offer("depot", "east", "insulin", 50)]);
+    device.write(build_offer("north", "south", "rice", 10));
+    device.write(json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 10}));
+    device.reconnect(&hub);
+    assert_eq!(correct_all_groups(&hub), 1);
+    assert_eq!(hub.get_quantities(""), json!({"south/rice/": 10}));
+    assert_eq!(
+        hub.get_items("/v1/handoffs?item=insulin")[0]["quantity"],
+        50
+    );
+    assert_eq!(hub.get_items("/v1/losses"), json!([]));
+}
+
+#[test]
+fn a_task_or_reservation_with_the_same_name_is_not_ended() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("north", "rice", 10)]);
+    let create_both = |title: &str, quantity: u64| {
+        [
+            json!({"type": "task.create", "task": "t", "site": "north", "title": title}),
+            json!({"type": "stock.reserve", "reservation": "r", "site": "north", "item": "rice", "quantity": quantity, "holder": "device-0"}),
+        ]
+    };
+    hub.write_confirmed(&create_both("Repair the pump", 7));
+    let endings = [
+        json!({"type": "task.claim", "task": "t"}),
+        json!({"type": "task.complete", "task": "t"}),
+        json!({"type": "stock.release", "reservation": "r"}),
+    ];
+    device
+        .post_lines(
+            "",
+            format_lines(&[&create_both("Sweep", 1)[..], &endings].concat()),
+        )
+        .expect_ok();
+    device.reconnect(&hub);
+    assert_eq!(correct_all_groups(&hub), 2);
+    assert_eq!(
+        hub.get_items("/v1/tasks"),
+        json!([{"task": "t", "site": "north", "title": "Repair the pump", "owner": null}])
+    );
+    assert_eq!(hub.get_items("/v1/reservations")[0]["quantity"], 7);
+}
+
+#[test]
+fn the_consequences_of_one_missing_unit_are_one_group_that_two_offline_devices_correct_once() {
+    let (hub, [mut first, mut second]) = start_partitioned(&[build_receive("depot", "rice", 1540)]);
+    let cause = first.write(build_move("depot", "north", 1540))["id"].take();
+    first
+        .post_lines(
+            "",
+            format_lines(&vec![build_issue("north", "rice", 1); 1500]),
+        )
+        .expect_ok();
+    hub.write_confirmed(&[build_issue("depot", "rice", 1)]);
+    for device in [&mut first, &mut second] {
+        device.reconnect(&hub);
+        device.disconnect();
+        let group = device.get_items("/v1/conflict-groups?search=RICE")[0].take();
+        assert_eq!(
+            (&group["id"], &group["conflict_count"]),
+            (&cause, &json!(1501))
+        );
+        assert!(
+            device
+                .run_text(&["conflicts", "--groups"], b"")
+                .contains("rice at north: 0 to 40")
+        );
+        assert_eq!(correct_all_groups(device), 1);
+    }
+    first.reconnect(&hub);
+    second.reconnect(&hub);
+    let path = format!("/v1/conflict-groups/{}/correct", cause.as_str().unwrap());
+    assert_eq!(hub.post(&path, &json!({})).expect_ok()["items"], json!([]));
+    assert_eq!(
+        hub.get_quantities("?site=north"),
+        json!({"north/rice/": 40})
+    );
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+}
+
+#[test]
+fn correcting_a_consequence_before_its_cause_gives_the_same_stock() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("depot", "rice", 100)]);
+    let ids = [
+        build_move("depot", "north", 100),
+        build_issue("north", "rice", 60),
+    ]
+    .map(|operation| device.write(operation)["id"].take());
+    hub.write_confirmed(&[build_issue("depot", "rice", 1)]);
+    device.reconnect(&hub);
+    for id in ids.iter().rev() {
+        hub.write(json!({"type": "conflict.correct", "id": id}));
+    }
+    assert_eq!(
+        hub.get_quantities("?site=north"),
+        json!({"north/rice/": 40})
+    );
+}
+
+#[test]
+fn goods_that_arrive_before_their_offer_are_usable_and_count_once() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("depot", "nets", 200)]);
+    let mut waybill = build_offer("depot", "north", "nets", 200);
+    hub.write_confirmed(&[waybill.clone()]);
+    waybill["type"] = "handoff.accept".into();
+    device.write(waybill.clone());
+    device.write(build_issue("north", "nets", 50));
+    assert_eq!(
+        device.run_json(&["early-receipts"])["items"][0]["quantity"],
+        200
+    );
+    device.reconnect(&hub);
+    assert_eq!(device.post("/v1/operations", &waybill).status, 409);
+    assert_eq!(hub.get_quantities(""), json!({"north/nets/": 150}));
+    for list in ["handoffs", "early-receipts", "conflicts"] {
+        assert_eq!(hub.get_items(&format!("/v1/{list}")), json!([]), "{list}");
+    }
+}
+
+#[test]
+fn an_acceptance_that_lost_to_a_cancellation_names_its_goods_and_is_corrected() {
+    let (hub, [mut device]) = start_partitioned(&[
+        build_receive("north", "rice", 20),
+        build_offer("north", "south", "rice", 20),
+    ]);
+    hub.write_confirmed(&[json!({"type": "handoff.cancel", "handoff": "WB-2"})]);
+    device.write(json!({"type": "handoff.accept", "handoff": "WB-2", "quantity": 18}));
+    device.reconnect(&hub);
+    assert_eq!(
+        hub.get_items("/v1/conflicts")[0]["goods"][0]["item"],
+        "rice"
+    );
+    assert_eq!(correct_all_groups(&hub), 1);
+    assert_eq!(hub.get_quantities(""), json!({"south/rice/": 18}));
+}
+
+#[test]
+fn the_holder_is_told_when_reserved_goods_have_left_the_shelf() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("north", "kits", 10)]);
+    hub.write_confirmed(&[json!({"type": "stock.reserve", "reservation": "r", "site": "north", "item": "kits", "quantity": 10})]);
+    device.write(build_issue("north", "kits", 10));
+    device.reconnect(&hub);
+    assert_eq!(correct_all_groups(&hub), 1);
+    hub.write(build_count("north", "kits", 0));
+    assert_eq!(hub.get_quantities(""), json!({}));
+    assert!(
+        hub.run_text(&["status"], b"")
+            .contains("reservation \"r\" lacks 10")
+    );
+}
+
+#[test]
+fn resolving_a_group_changes_no_stock_and_records_its_note() {
+    let (hub, [mut device]) = start_partitioned(&[build_receive("north", "rice", 10)]);
+    hub.write_confirmed(&[build_issue("north", "rice", 1)]);
+    let id = device.write(build_issue("north", "rice", 10))["id"].take();
+    let arguments = [
+        "conflicts",
+        "resolve",
+        "--wait",
+        id.as_str().unwrap(),
+        "--note",
+        "typed twice",
+    ];
+    hub.assert_command_fails(&arguments, b"", "not_found");
+    device.reconnect(&hub);
+    let position = hub.run_json(&arguments)["items"][0]["position"].take();
+    assert_eq!(
+        hub.get_items(&format!("/v1/history?from={position}"))[0]["operation"]["note"],
+        "typed twice"
+    );
+    assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+    assert_eq!(hub.get_quantities(""), json!({"north/rice/": 9}));
+}
