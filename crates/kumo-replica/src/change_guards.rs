@@ -50,8 +50,16 @@ impl ChangeOptions {
 }
 
 /// Returns `changes` without those that restate a member of `membership`. Such a change would readmit
-/// the member if a removal that this node does not have yet is confirmed first.
+/// the member if a removal that this node does not have yet is confirmed first. A request that
+/// changes the confirmers stays whole, so that two concurrent ones never merge into a set that neither named.
 pub(crate) fn omit_redundant_changes(membership: &Membership, changes: &[Change]) -> Vec<Change> {
+    let changes_confirmers = |change: &Change| {
+        matches!(change, Change::Put(member) if member.roles.contains(Role::Confirmer)
+            != membership.get_roles(&member.key).contains(Role::Confirmer))
+    };
+    if changes.iter().any(changes_confirmers) {
+        return changes.to_vec();
+    }
     let mut seen_names = BTreeSet::new();
     let is_needed = |change: &&Change| match change {
         Change::Put(member) => {
@@ -88,6 +96,8 @@ mod tests {
         let existing = [hub.clone(), tablet.clone()];
         let membership = Membership::default().apply(&existing, 0).unwrap();
         assert_eq!(omit_redundant_changes(&membership, &existing), []);
+        let promotion = [hub.clone(), build_put(2, &[Role::Confirmer])];
+        assert_eq!(omit_redundant_changes(&membership, &promotion), promotion);
         for first in [Change::Remove("2".into()), build_put(2, &[Role::Reader])] {
             let changes = [hub.clone(), first, tablet.clone()];
             assert_eq!(omit_redundant_changes(&membership, &changes), changes[1..]);
