@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use kumo_cluster::client::create_client_builder;
 use kumo_node::{DataDirectory, is_valid_token};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
@@ -71,9 +72,8 @@ impl Client {
     /// Creates a client of the API at `api_url`, which may also be a bare socket address.
     pub fn new(api_url: &str, token: String) -> Result<Self> {
         ensure!(is_valid_token(&token), "--token must be printable ASCII");
-        // A proxy from the environment would receive the token.
-        let http = reqwest::Client::builder()
-            .no_proxy()
+        let uses_tls = api_url.to_ascii_lowercase().starts_with("https://");
+        let http = create_client_builder(uses_tls)
             .connect_timeout(CONNECT_TIMEOUT)
             .build()?;
         let api_url = api_url.trim_end_matches('/');
@@ -184,6 +184,10 @@ fn describe_failure(api_url: &str, error: reqwest::Error) -> anyhow::Error {
     let cause = anyhow::Error::new(error).root_cause().to_string();
     if is_invalid {
         anyhow!("--api-url {api_url:?} is invalid: {cause}")
+    } else if cause.contains("invalid peer certificate") {
+        anyhow!(
+            "cannot verify {api_url}: {cause}; for a private certificate authority, set SSL_CERT_FILE to its certificate"
+        )
     } else if is_refused {
         anyhow!("cannot connect to {api_url}: {cause}; is `kumo serve` running?")
     } else {

@@ -24,9 +24,12 @@ pub struct ErrorDetail {
 #[derive(Debug, Serialize, ToSchema)]
 pub struct ErrorBody {
     error: ErrorDetail,
-    /// Present if the error is the result of reading a view.
-    #[serde(flatten)]
-    lengths: Option<Lengths>,
+    /// The view's confirmed length, if the error is the result of reading a view.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    confirmed_length: Option<u64>,
+    /// The length of that view.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    length: Option<u64>,
 }
 
 /// A failed request.
@@ -50,7 +53,8 @@ impl ApiError {
             status,
             body: ErrorBody {
                 error,
-                lengths: None,
+                confirmed_length: None,
+                length: None,
             },
         }
     }
@@ -97,7 +101,8 @@ impl ApiError {
 
     /// Reports the lengths of the view that produced the error.
     pub fn with_lengths(mut self, lengths: Lengths) -> Self {
-        self.body.lengths = Some(lengths);
+        self.body.confirmed_length = Some(lengths.confirmed_length);
+        self.body.length = Some(lengths.length);
         self
     }
 }
@@ -109,7 +114,11 @@ impl IntoResponse for ApiError {
         }
         let mut response = (self.status, Json(&self.body)).into_response();
         let headers = response.headers_mut();
-        if let Some(lengths) = self.body.lengths {
+        if let Some((confirmed_length, length)) = self.body.confirmed_length.zip(self.body.length) {
+            let lengths = Lengths {
+                confirmed_length,
+                length,
+            };
             lengths.insert_headers(headers);
         }
         match self.status {

@@ -281,5 +281,10 @@ pub async fn stream_events(
     let events = stream::iter([first_event])
         .chain(events)
         .map(Ok::<_, Infallible>);
-    Ok(lengths.attach(Sse::new(events).keep_alive(KeepAlive::default())))
+    // Without this header, nginx holds the events back until its buffer is full.
+    let proxy_headers = [("x-accel-buffering", "no")];
+    Ok(lengths.attach((
+        proxy_headers,
+        Sse::new(events).keep_alive(KeepAlive::default()),
+    )))
 }

@@ -173,6 +173,18 @@ fn register_size_gauges(registry: &mut Registry, status: &Status) {
     }
 }
 
+/// Converts OpenMetrics, the only text that the library encodes. In Prometheus's format the metadata
+/// of a counter has the samples' `_total` suffix, and there is no `# EOF` line.
+fn convert_to_prometheus_text(open_metrics: &str) -> String {
+    let counter_names = open_metrics
+        .lines()
+        .filter_map(|line| line.strip_prefix("# TYPE ")?.strip_suffix(" counter"));
+    let text = open_metrics.trim_end_matches("# EOF\n").to_owned();
+    counter_names.fold(text, |text, name| {
+        text.replace(&format!(" {name} "), &format!(" {name}_total "))
+    })
+}
+
 /// Returns Prometheus metrics, also while the node is catching up.
 #[utoipa::path(get, path = "/metrics",
     responses((status = 200, description = "Prometheus text", body = String, content_type = "text/plain")))]
@@ -181,5 +193,8 @@ pub async fn get_metrics(State(state): State<ApiState>) -> ApiResult {
     let mut text = String::new();
     let registry = build_registry(&status, lengths, &state.request_metrics);
     prometheus_client::encoding::text::encode(&mut text, &registry).map_err(ApiError::internal)?;
-    Ok(lengths.attach(([(header::CONTENT_TYPE, MEDIA_TYPE)], text)))
+    Ok(lengths.attach((
+        [(header::CONTENT_TYPE, MEDIA_TYPE)],
+        convert_to_prometheus_text(&text),
+    )))
 }

@@ -21,11 +21,12 @@ impl TestCluster {
     fn new() -> TestCluster {
         TestCluster {
             sandbox: Sandbox::new(),
-            http: reqwest::blocking::Client::builder()
-                .no_proxy()
-                .timeout(None)
-                .build()
-                .unwrap(),
+            http: reqwest::blocking::ClientBuilder::from(
+                kumo_cluster::client::create_client_builder(false),
+            )
+            .timeout(None)
+            .build()
+            .unwrap(),
         }
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use reqwest::blocking::{Client, RequestBuilder};
+use reqwest::blocking::{Client, ClientBuilder, RequestBuilder};
 use reqwest::header::HeaderMap;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -78,8 +78,7 @@ impl TestNode {
         Self {
             root: tempfile::tempdir().unwrap(),
             process: None,
-            client: Client::builder()
-                .no_proxy()
+            client: ClientBuilder::from(kumo_cluster::client::create_client_builder(false))
                 .timeout(TIMEOUT)
                 .build()
                 .unwrap(),
