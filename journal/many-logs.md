@@ -33,8 +33,9 @@ An incarnation listed every unconfirmed earlier one, because only references fro
 own log covers an own log. That alone leaves two offline devices listing all of each other's logs, so two own logs also cover
 another writer's head. One is not enough there: a cloned process could fork that log, and drop the only path.
 
-CPU seconds for each 500 offline starts of a real process, with one write each: 19, 61 and 136 in the 0.1.0 release build, which was
-not run to the end; 13, 17, 22 and 26 in a development build now. The 2,000 writes were confirmed 0.4 s after the device's next start.
+CPU seconds for each 500 offline starts of a real process, with one write each: 19, 61, 136 and 193 in the 0.1.0 release build;
+13, 17, 22 and 26 in a development build now. The write-ahead log fell from 29 MB to 0.67 MB. In 0.1.0, 946 writes still waited 20 s after
+reconnecting, with no problem listed on the hub; now all 2,000 are confirmed in 0.4 s.
 
 ## The log quota
 
