@@ -17,6 +17,7 @@ mod operations;
 mod reads;
 mod recipes;
 mod replication;
+mod rules_upgrade;
 mod search;
 mod snapshots;
 mod stock_import;

@@ -1,0 +1,91 @@
+//! A database of release 0.1.0 is raised to the newest rules.
+
+use serde_json::{Value, json};
+
+use crate::corrections::correct_all_groups;
+use crate::formats::start_with_first_rules;
+use crate::support::{TestNode, wait_until};
+
+const COMMAND: &str = "kumo rules upgrade";
+
+/// The copy has no boot marker, and no peer to recover from.
+fn start_hub() -> TestNode {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub
+}
+
+fn list_outcomes(node: &TestNode, writer: &str) -> Vec<Value> {
+    let history = node.get_items("/v1/history");
+    let items = history.as_array().unwrap().iter();
+    let items = items.filter(|item| item["kind"] == "operation" && item["writer"] == writer);
+    items.map(|item| item["outcome"].clone()).collect()
+}
+
+/// Checks that only the tablet's move of the kits conflicts, and that correcting it gives the shelves.
+fn correct_merged_backlog(hub: &TestNode, tablet: &TestNode) {
+    tablet.wait_for_same_view(hub);
+    assert_eq!(
+        list_outcomes(hub, "tablet"),
+        [&["applied"; 6][..], &["rejected"]].concat()
+    );
+    assert_eq!(correct_all_groups(tablet), 1);
+    tablet.wait_for_same_view(hub);
+    let expected =
+        json!({"north/insulin/": 49, "north/kits/": 10, "north/nets/": 45, "north/rice/": 55});
+    assert_eq!(hub.get_quantities("?site=north"), expected);
+    assert_eq!(hub.get_items("/v1/tasks?site=north")[0]["owner"], "tablet");
+    assert_eq!(hub.get_items("/v1/reservations")[0]["quantity"], 15);
+}
+
+#[test]
+fn a_new_database_has_the_newest_rules() {
+    let node = TestNode::start_founder();
+    assert_eq!(node.run_json(&["status"])["rules_version"], 2);
+    assert!(!node.run_text(&["status"], b"").contains(COMMAND));
+    assert!(
+        node.run_text(&["rules", "upgrade"], b"")
+            .contains("already")
+    );
+}
+
+#[test]
+fn stored_entries_keep_their_outcomes_and_an_old_backlog_merges_after_the_upgrade() {
+    let hub = start_hub();
+    assert!(hub.run_text(&["status", "--wait"], b"").contains(COMMAND));
+    let read_state = || {
+        (
+            list_outcomes(&hub, "hub"),
+            hub.get("/v1/digest").expect_ok()["view_hash"].take(),
+        )
+    };
+    let state_before = read_state();
+    assert_eq!(hub.run_json(&["rules", "upgrade"])["status"], "confirmed");
+    assert_eq!(read_state(), state_before);
+    assert!(!hub.run_text(&["status"], b"").contains(COMMAND));
+
+    let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
+    correct_merged_backlog(&hub, &tablet);
+    // A new member executes the entries of both versions.
+    hub.start_member("auditor", &["reader"]);
+}
+
+#[test]
+fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
+    let hub = start_hub();
+    let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    let id = hub.get_items("/v1/conflict-groups")[0]["id"].take();
+    hub.assert_command_fails(
+        &["conflicts", "correct", id.as_str().unwrap()],
+        b"",
+        COMMAND,
+    );
+    tablet.assert_command_fails(&["rules", "upgrade"], b"", "not_admin");
+    hub.post("/v1/rules/upgrade", &json!({})).expect_ok();
+    wait_until("the tablet has the new rules", || {
+        tablet.get("/v1/status").body["rules_version"] == 2
+    });
+    correct_merged_backlog(&hub, &tablet);
+}
