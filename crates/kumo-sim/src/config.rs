@@ -25,6 +25,8 @@ pub struct ClusterConfig {
     pub device_count: usize,
     /// Running nodes that are not members at first.
     pub spare_count: usize,
+    /// Whether the genesis record names only node 0, so that the other hubs and devices need enrolment.
+    pub has_single_founder: bool,
     /// Whether every node starts with the genesis record, and not only node 0.
     pub is_genesis_preinstalled: bool,
     /// Delays and message faults.
@@ -79,6 +81,16 @@ pub enum Defect {
     RefusedOfflineWrites,
     /// Links to the last device never deliver bulk messages.
     StalledBulkLane,
+    /// A power loss returns a device's disk to its state at the start of the process.
+    DeferredSync,
+    /// A peer that is no member authenticates with the key of a member.
+    WrongPeerKey,
+    /// A request for a new confirmer first adds the key as a reader, whatever its answer.
+    EnrolmentBeforeRefusal,
+    /// The status lists no problem and no reason to wait.
+    EmptyStatus,
+    /// The status always says that no peer is reachable.
+    WrongCause,
 }
 
 impl ClusterConfig {
@@ -91,6 +103,7 @@ impl ClusterConfig {
             planned_confirmer_count: Some(1),
             device_count,
             spare_count: 0,
+            has_single_founder: false,
             is_genesis_preinstalled: false,
             network: NetworkConfig {
                 min_delay: Duration::from_micros(200),

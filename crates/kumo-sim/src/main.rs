@@ -9,6 +9,9 @@ use clap::Parser;
 use kumo_sim::run_seed;
 use parking_lot::Mutex;
 
+/// In a run of several seeds, each violation is cut to this length.
+const MAX_LINE_CHARACTERS: usize = 240;
+
 /// Runs kumo's protocol, storage and view code under random faults, and checks its promises.
 #[derive(Parser)]
 struct Arguments {
@@ -21,6 +24,9 @@ struct Arguments {
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
+    /// Prints only the failing seeds and their number, without the counts of faults and states.
+    #[arg(long)]
+    quiet: bool,
     /// Logs faults and replies (info), links and checkpoints (debug) or every message (trace).
     #[arg(long)]
     log: Option<tracing::Level>,
@@ -52,7 +58,11 @@ fn main() -> ExitCode {
                     }
                 }
                 Err(violation) => {
-                    println!("seed {seed}: {violation}");
+                    let text = violation.to_string().replace('\n', " ");
+                    match arguments.count {
+                        1 => println!("seed {seed}: {text}"),
+                        _ => println!("seed {seed}: {text:.MAX_LINE_CHARACTERS$}"),
+                    }
                     failure_count.fetch_add(1, Ordering::Relaxed);
                 }
             }
@@ -63,8 +73,10 @@ fn main() -> ExitCode {
             scope.spawn(run_seeds);
         }
     });
-    for (name, count) in totals.into_inner() {
-        println!("{count:>12} {name}");
+    if !arguments.quiet {
+        for (name, count) in totals.into_inner() {
+            println!("{count:>12} {name}");
+        }
     }
     let (seed_count, failure_count) = (arguments.count, failure_count.into_inner());
     println!(

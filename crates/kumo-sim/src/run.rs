@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::config::choose;
 use crate::faults::FaultInjector;
 use crate::violation::violation;
-use crate::workload::draw_operation;
+use crate::workload::{draw_operation, write_randomly};
 use crate::{Cluster, ClusterConfig, Defect, NodeId, Statistics, Violation, WriteId, WriteState};
 
 const STEP_COUNTS: std::ops::Range<u32> = 30..120;
@@ -54,10 +54,14 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     if is_aimed_at_hubs {
         (config.device_count, config.spare_count) = (1, 0);
     }
+    config.has_single_founder = !is_aimed_at_forks && random.random_bool(0.3);
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;
     let mut injector = FaultInjector::new(random, is_aimed_at_hubs);
     let fault_percent = choose(random, &[8, 15, 30]);
+    if cluster.config.has_single_founder {
+        injector.grow_cluster(&mut cluster, random)?;
+    }
     cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
     if is_aimed_at_forks {
         injector.aim_at_forks(&mut cluster)?;
@@ -87,35 +91,18 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     }
     // A stream of its own, so that the check leaves the draws of the later phases unchanged.
     check_progress_under_faults(&mut cluster, &mut ChaCha8Rng::seed_from_u64(seed))?;
+    cluster.check_stalls_are_explained()?;
+    (cluster.nodes.iter_mut()).for_each(|node| node.is_dormant = false);
     cluster.converge()?;
     retry_writes(&mut cluster, random)?;
     check_progress_without_minority(&mut cluster, random)?;
     for node in 0..cluster.nodes.len() {
-        if cluster.nodes[node].is_responsive() {
-            write_randomly(&mut cluster, node, random)?;
-        }
+        write_randomly(&mut cluster, node, random)?;
     }
     cluster.converge()?;
     cluster.check_histories()?;
+    cluster.check_stalls_are_explained()?;
     Ok(summarize_run(cluster))
-}
-
-fn write_randomly(
-    cluster: &mut Cluster,
-    node: NodeId,
-    random: &mut ChaCha8Rng,
-) -> Result<(), Violation> {
-    let operation_count = if random.random_bool(0.002) {
-        300
-    } else {
-        choose(random, &[1, 1, 1, 1, 2, 6])
-    };
-    let operations: Vec<_> = (0..operation_count)
-        .map(|_| draw_operation(random))
-        .collect();
-    cluster
-        .write_operations(node, &operations, random.random_bool(0.2))
-        .map(drop)
 }
 
 /// Disables a minority of the confirmers for good, and requires the others to confirm a write.
@@ -123,14 +110,7 @@ fn check_progress_without_minority(
     cluster: &mut Cluster,
     random: &mut ChaCha8Rng,
 ) -> Result<(), Violation> {
-    let is_confirmer = |hub: &NodeId| {
-        cluster
-            .chain()
-            .confirmers()
-            .find_index(&cluster.nodes[*hub].key)
-            .is_some()
-    };
-    let mut confirmers: Vec<_> = (0..cluster.config.hub_count).filter(is_confirmer).collect();
+    let mut confirmers = cluster.list_confirmers();
     confirmers.shuffle(random);
     let (minority, majority) = confirmers.split_at((confirmers.len() - 1) / 2);
     // A hub with undiscovered damage may yet stop, and would then be one failure too many.

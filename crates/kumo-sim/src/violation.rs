@@ -13,6 +13,10 @@ pub enum Property {
     IdenticalViews,
     /// P5: without a majority, writes are accepted and membership changes are refused.
     Availability,
+    /// A non-member receives no data, and a removed member none that is newer than its removal.
+    Access,
+    /// While a saved write is not progressing, the status of its node names a true cause.
+    Diagnosis,
     /// Once faults stop, all members converge and then become idle.
     Liveness,
     /// A node panicked, failed to start, or reported damage to an intact disk.

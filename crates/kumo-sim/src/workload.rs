@@ -3,6 +3,29 @@
 use rand::{Rng, RngExt};
 
 use crate::config::choose;
+use crate::{Cluster, NodeId, Violation};
+
+/// Sends a write of random operations to `node`, if it is responsive.
+pub(crate) fn write_randomly(
+    cluster: &mut Cluster,
+    node: NodeId,
+    random: &mut impl Rng,
+) -> Result<(), Violation> {
+    if !cluster.nodes[node].is_responsive() {
+        return Ok(());
+    }
+    let operation_count = if random.random_bool(0.002) {
+        300
+    } else {
+        choose(random, &[1, 1, 1, 1, 2, 6])
+    };
+    let operations: Vec<_> = (0..operation_count)
+        .map(|_| draw_operation(random))
+        .collect();
+    cluster
+        .write_operations(node, &operations, random.random_bool(0.2))
+        .map(drop)
+}
 
 /// Returns an operation as JSON without a note.
 pub(crate) fn draw_operation(random: &mut impl Rng) -> String {

@@ -103,3 +103,38 @@ fn a_write_refused_without_a_majority_is_caught() {
 fn a_node_that_never_catches_up_is_caught() {
     check_defect_is_caught(Defect::StalledBulkLane, Property::Liveness);
 }
+
+#[test]
+fn a_confirmed_length_that_a_power_loss_shortens_is_caught() {
+    check_defect_is_caught(Defect::DeferredSync, Property::StablePrefix);
+}
+
+#[test]
+fn a_write_before_what_was_shown_until_a_power_loss_is_caught() {
+    check_defect_is_caught(Defect::DeferredSync, Property::CausalOrder);
+}
+
+#[test]
+fn data_that_is_sent_to_a_non_member_is_caught() {
+    check_defect_is_caught(Defect::WrongPeerKey, Property::Access);
+}
+
+#[test]
+fn a_role_that_a_refused_change_grants_is_caught() {
+    check_defect_is_caught(Defect::EnrolmentBeforeRefusal, Property::Availability);
+}
+
+#[test]
+fn a_lost_write_that_the_status_omits_is_caught() {
+    check_defect_is_caught(Defect::EmptyStatus, Property::ExactlyOnce);
+}
+
+#[test]
+fn a_stall_that_the_status_omits_is_caught() {
+    check_defect_is_caught(Defect::EmptyStatus, Property::Diagnosis);
+}
+
+#[test]
+fn a_false_cause_of_a_stall_is_caught() {
+    check_defect_is_caught(Defect::WrongCause, Property::Diagnosis);
+}

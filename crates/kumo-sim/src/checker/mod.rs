@@ -1,5 +1,6 @@
 //! Checks what nodes hold and show against one chain, one ordering rule and one replay.
 
+mod access;
 mod model;
 mod writes;
 
@@ -7,13 +8,15 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
 use kumo_chain::{Certificate, ChainState};
-use kumo_log::{Entry, EntryId, Hash, Payload, pack};
+use kumo_log::{Entry, EntryId, Hash, Payload, PublicKey, pack};
 use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
+use kumo_sync::topology::Lane;
 use kumo_view::{HistoryItem, Outcome, Reason, Rows, ViewError, ViewReader};
 
 use crate::violation::{ensure, violation};
 use crate::{NodeId, Violation};
+use access::AccessChecker;
 use model::{Model, ModelEntry};
 pub(crate) use writes::{Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
@@ -39,6 +42,7 @@ impl From<ViewError> for CheckError {
 
 pub(crate) struct Checker {
     pub ledger: WriteLedger,
+    access: AccessChecker,
     /// The state after each number of checkpoints, as first seen on any node.
     models: Vec<Model>,
     /// The confirmed order.
@@ -51,6 +55,7 @@ impl Checker {
     pub fn new(genesis_state: ChainState) -> Self {
         Self {
             ledger: WriteLedger::default(),
+            access: AccessChecker::default(),
             models: vec![Model::new(genesis_state)],
             confirmed: Vec::new(),
             heads_hashes: BTreeMap::new(),
@@ -64,6 +69,17 @@ impl Checker {
 
     pub fn iter_chains(&self) -> impl Iterator<Item = &ChainState> {
         self.models.iter().map(|model| &model.chain)
+    }
+
+    /// Access: `receiver` may have the data in the message `bytes`.
+    pub fn check_message(
+        &mut self,
+        receiver: &PublicKey,
+        lane: Lane,
+        bytes: &[u8],
+    ) -> Result<(), Violation> {
+        let chain = &self.models[self.models.len() - 1].chain;
+        self.access.check_message(chain, receiver, lane, bytes)
     }
 
     /// P2: the chain of `storage` is a prefix of the longest one, or extends it with a certificate.

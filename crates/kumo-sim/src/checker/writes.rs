@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{Change, decode_changes};
-use kumo_log::{EntryId, LogId, Payload, PublicKey};
+use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
 use kumo_order::reference::Lengths;
 use kumo_replica::{Request, RequestError};
 
@@ -36,13 +36,15 @@ pub(crate) struct Write {
     pub request: Request,
     pub entry_count: usize,
     pub state: WriteState,
-    /// The lengths in the node's view when the latest attempt began.
+    /// The lengths that the node had shown when the first attempt began.
     pub seen_lengths: Lengths,
     /// Whether a fault may have destroyed its only copy, or its log may have forked.
     pub may_be_lost: bool,
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
     pub is_first_attempt: bool,
+    /// Whether its node must store it or report its loss: no wipe or restore has removed it.
+    pub is_expected_on_disk: bool,
 }
 
 /// Identifies one entry of a write.
@@ -56,6 +58,8 @@ pub(crate) struct WriteLedger {
     /// Their logs, whose entries may be on a losing branch.
     forked_logs: BTreeSet<LogId>,
     confirmed: BTreeMap<Tag, EntryId>,
+    /// Each key that a confirmed entry gave roles, and the number of writes before that.
+    grants: Vec<(PublicKey, usize)>,
 }
 
 /// The text that marks an operation's note, or the name of a member that a change adds.
@@ -87,6 +91,13 @@ fn find_tag(entry: &ModelEntry) -> Option<Tag> {
     }
 }
 
+fn iter_granted_keys(changes: &[Change]) -> impl Iterator<Item = PublicKey> {
+    changes.iter().filter_map(|change| match change {
+        Change::Put(member) => Some(member.key),
+        _ => None,
+    })
+}
+
 impl WriteLedger {
     pub fn get(&self, write: WriteId) -> &Write {
         &self.writes[write.0]
@@ -94,6 +105,18 @@ impl WriteLedger {
 
     pub fn is_confirmed(&self, write: WriteId) -> bool {
         (0..self.get(write).entry_count).all(|offset| self.confirmed.contains_key(&(write, offset)))
+    }
+
+    /// The saved writes of `node`, each with the end of its entries.
+    pub fn iter_saved(&self, node: NodeId) -> impl Iterator<Item = (WriteId, Head)> {
+        let writes = self.writes.iter().enumerate();
+        writes.filter_map(move |(index, write)| match write.state {
+            WriteState::Saved(EntryId { log, index: first }) if write.node == node => {
+                let length = first + write.entry_count as u64;
+                Some((WriteId(index), Head { log, length }))
+            }
+            _ => None,
+        })
     }
 
     /// Notes that the disk of `node` may have lost its writes, except those that `is_retained` accepts.
@@ -179,6 +202,13 @@ impl WriteLedger {
             .iter()
             .filter_map(|entry| Some((find_tag(entry)?, entry.id)));
         self.confirmed.extend(tags);
+        for entry in ordered {
+            if let Payload::Membership(body) = entry.parse().payload {
+                let changes = decode_changes(body).unwrap_or_default();
+                let grants = iter_granted_keys(&changes).map(|key| (key, self.writes.len()));
+                self.grants.extend(grants);
+            }
+        }
     }
 
     /// Returns a saved write that must be confirmed and is not.
@@ -193,6 +223,20 @@ impl WriteLedger {
 
     /// Checks every reply against the confirmed order, also those that arrived after it.
     pub fn check_replies(&self) -> Result<(), Violation> {
+        for &(key, write_count) in &self.grants {
+            let is_cause = |write: &Write| match (&write.request, &write.state) {
+                (_, WriteState::Refused(_)) => false,
+                (Request::ChangeMembership(changes), _) => {
+                    iter_granted_keys(changes).any(|other| other == key)
+                }
+                _ => false,
+            };
+            ensure!(
+                self.writes[..write_count].iter().any(is_cause),
+                Availability,
+                "key {key} got a role, though every request that names it was refused"
+            );
+        }
         let mut entries = self.confirmed.iter();
         entries
             .try_for_each(|(&(write, offset), id)| check_reply(write, self.get(write), offset, *id))

@@ -1,23 +1,19 @@
 //! Clients' requests, and the checks on their replies (P1 and P5).
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use kumo_chain::{Change, Member, Role};
-use kumo_log::{Hash, Keypair, batch::Batch};
+use kumo_log::{Hash, Keypair};
 use kumo_replica::{Idempotency, Input, Reply, Request, RequestError, RequestId};
-use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use rand::RngExt;
 
 use super::events::ProcessEvent;
+use super::operator::COMMAND_ID;
 use super::{Cluster, NodeId};
 use crate::checker::{Write, format_tag};
 use crate::violation::{ensure, violation};
 use crate::{Defect, Violation, WriteId, WriteState};
-
-const COMMAND_ID: RequestId = RequestId(0);
-const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request that awaits its reply.
 #[derive(Debug)]
@@ -63,6 +59,17 @@ impl Cluster {
         node: NodeId,
         mut changes: Vec<Change>,
     ) -> Result<WriteId, Violation> {
+        if self.config.defect == Some(Defect::EnrolmentBeforeRefusal)
+            && let [Change::Put(member)] = &changes[..]
+            && member.roles == [Role::Confirmer].into()
+        {
+            let roles = [Role::Reader].into();
+            let request = Request::ChangeMembership(vec![Change::Put(Member {
+                roles,
+                ..member.clone()
+            })]);
+            drop(self.run_command(node, request)?);
+        }
         changes.push(Change::Put(Member {
             name: format_tag(WriteId(self.checker.ledger.writes.len()), 0),
             key: Keypair::from_seed(self.random.random()).public_key(),
@@ -106,47 +113,6 @@ impl Cluster {
         self.send_request(write)
     }
 
-    /// Vouches for the disk of the running `node`, as its operator would.
-    pub fn trust_disk(&mut self, node: NodeId) -> Result<(), Violation> {
-        self.run_command(node, Request::TrustDisk).map(drop)
-    }
-
-    /// Has the running `node` save a waiver of `log`, and returns the reply.
-    pub fn waive_log(
-        &mut self,
-        node: NodeId,
-        log: kumo_log::LogId,
-    ) -> Result<Result<(), RequestError>, Violation> {
-        self.run_command(node, Request::WaiveLogs([log].into()))
-    }
-
-    /// Sets the wait after which the running `node` waives a missing log.
-    pub fn set_waiver_timeout(&mut self, node: NodeId, timeout: Duration) {
-        self.get_process(node).replica.set_waiver_timeout(timeout);
-    }
-
-    /// Gives `batch` to the running `node` as a record of a bundle, and returns the reply.
-    pub fn import_batch(
-        &mut self,
-        node: NodeId,
-        batch: &Batch,
-    ) -> Result<Result<(), RequestError>, Violation> {
-        let record = Message::Batch(batch.bytes().clone()).encode();
-        self.run_command(node, Request::ImportRecord(record))
-    }
-
-    /// Sends a request that is not a write, and runs until its reply.
-    fn run_command(
-        &mut self,
-        node: NodeId,
-        request: Request,
-    ) -> Result<Result<(), RequestError>, Violation> {
-        let id = COMMAND_ID;
-        self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))?;
-        self.run_until(COMMAND_TIMEOUT, |cluster| cluster.command_reply.is_some())?;
-        Ok(self.command_reply.take().unwrap_or(Ok(())))
-    }
-
     /// What the client of `write` knows.
     pub fn get_write_state(&self, write: WriteId) -> &WriteState {
         &self.checker.ledger.get(write).state
@@ -180,7 +146,7 @@ impl Cluster {
         reply: Result<Reply, RequestError>,
     ) -> Result<(), Violation> {
         if id == COMMAND_ID {
-            self.command_reply = Some(reply.map(drop));
+            self.command_reply = Some(reply);
             return Ok(());
         }
         let request = self.get_process(node).requests.remove(&id);
@@ -298,6 +264,7 @@ impl Cluster {
             seen_lengths: Default::default(),
             may_be_lost: follows_staged_writes || self.nodes[node].is_forked,
             is_first_attempt: true,
+            is_expected_on_disk: !self.nodes[node].is_forked,
             can_retry: !self.nodes[node].is_forked,
         });
         let reader_node = match self.config.defect {
@@ -305,8 +272,12 @@ impl Cluster {
             _ => node,
         };
         if !self.nodes[node].is_forked {
-            self.checker.ledger.writes[write.0].seen_lengths =
-                self.check_published_view(reader_node)?;
+            let mut lengths = self.check_published_view(reader_node)?;
+            for (log, shown_length) in &self.nodes[node].shown.lengths {
+                let length = lengths.entry(*log).or_default();
+                *length = *shown_length.max(length);
+            }
+            self.checker.ledger.writes[write.0].seen_lengths = lengths;
         }
         self.send_request(write)?;
         Ok(write)
@@ -320,8 +291,7 @@ impl Cluster {
         if previous_state == WriteState::Unknown {
             record.may_be_lost |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
-            // The entry may be made now, from a view that a crash has set back.
-            record.seen_lengths.clear();
+            record.is_expected_on_disk &= !self.nodes[node].is_forked;
         }
         tracing::info!(now = ?self.now, "{write:?} of {} entries goes to node {node}", record.entry_count);
         self.event_number += 1;

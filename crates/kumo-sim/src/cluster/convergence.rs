@@ -44,8 +44,18 @@ impl Cluster {
             disk.restart_process();
             disk.set_free_bytes(None);
             disk.set_sync_failure(false);
+            self.nodes[node].is_disk_full = false;
             self.resume_node(node)?;
         }
+        self.run_until_idle(IDLE_DURATION)
+    }
+
+    /// Runs until every member that is not dormant shows every saved write as confirmed.
+    pub(crate) fn catch_up_members(&mut self) -> Result<(), Violation> {
+        self.run_until_idle(Duration::ZERO)
+    }
+
+    fn run_until_idle(&mut self, idle_duration: Duration) -> Result<(), Violation> {
         let deadline = self.now + CONVERGENCE_TIMEOUT;
         let mut idle_since = (self.now, u64::MAX);
         loop {
@@ -55,7 +65,7 @@ impl Cluster {
             let obstacle = self.find_obstacle();
             if obstacle.is_some() || count != idle_since.1 {
                 idle_since = (self.now, count);
-            } else if self.now >= idle_since.0 + IDLE_DURATION {
+            } else if self.now >= idle_since.0 + idle_duration {
                 return self.checker.ledger.check_replies();
             }
             if self.now >= deadline {
@@ -106,7 +116,8 @@ impl Cluster {
 
     /// Returns why the cluster has not converged.
     fn find_obstacle(&mut self) -> Option<Violation> {
-        let mut members = (0..self.nodes.len()).filter(|node| self.is_member(*node));
+        let mut members = (0..self.nodes.len())
+            .filter(|node| self.is_member(*node) && !self.nodes[*node].is_dormant);
         if let Some(violation) = members.find_map(|node| self.check_caught_up(node).err()) {
             return Some(violation);
         }
@@ -174,6 +185,7 @@ impl Cluster {
         for node in 0..self.nodes.len() {
             // A late fork proof may remove the node meanwhile, and a removed node can refetch nothing.
             while self.is_member(node)
+                && !self.nodes[node].is_dormant
                 && !self
                     .check_history(node)
                     .map_err(|violation| violation.at_node(node))?

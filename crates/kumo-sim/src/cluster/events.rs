@@ -216,23 +216,21 @@ impl Cluster {
             return Ok(Default::default());
         };
         self.statistics.checked_view_count += 1;
-        if is_readable {
-            let (length, served) = (
-                latest.confirmed_length(),
-                &mut self.nodes[node].served_confirmed_length,
-            );
-            ensure!(
-                length >= *served,
-                StablePrefix,
-                "the confirmed length fell from {served} to {length}"
-            );
-            *served = length;
-        }
         let staged_writer = self.get_process(node).staged_writer;
         let result = self
             .checker
             .check_view(node, &confirmed, &latest, staged_writer);
-        self.excuse_read_failure(node, result)
+        let lengths = self.excuse_read_failure(node, result)?;
+        let shown = &mut self.nodes[node].shown;
+        // Entries that depend on the losing branch of a fork leave the view.
+        if !self.checker.ledger.forked_keys.is_empty() {
+            shown.lengths.clear();
+        }
+        if is_readable {
+            shown.check_confirmed_length(latest.confirmed_length())?;
+            shown.extend_lengths(lengths.iter().map(|(log, length)| (*log, *length)));
+        }
+        Ok(lengths)
     }
 
     /// Accepts a failed read if the node's disk was damaged. A wrong answer is never accepted.
@@ -270,7 +268,13 @@ impl Cluster {
 
     fn handle_output(&mut self, node: NodeId, output: Output) -> Result<(), Violation> {
         match output {
-            Output::Send { link, lane, bytes } => self.send_message(node, link, lane, bytes),
+            Output::Send { link, lane, bytes } => {
+                if let Some(nodes) = self.network.links.get(&link).map(|link| link.nodes) {
+                    let receiver = &self.nodes[nodes[usize::from(nodes[0] == node)]];
+                    self.checker.check_message(&receiver.key, lane, &bytes)?;
+                }
+                self.send_message(node, link, lane, bytes);
+            }
             Output::Close { link } => {
                 self.statistics.count_event("link closed by a replica");
                 self.close_link(link);
@@ -293,23 +297,15 @@ impl Cluster {
                 tracing::debug!("readable: {is_readable}");
                 self.get_process(node).is_readable = is_readable;
                 if is_readable {
-                    self.allow_stale_device_view(node);
+                    let state = &mut self.nodes[node];
+                    let confirmers = state.get_chain().map(|chain| chain.confirmers());
+                    let is_confirmer = confirmers.is_some_and(|set| set.keys.contains(&state.key));
+                    state.shown.begin_reads(is_confirmer);
                     self.check_published_view(node)?;
                 }
             }
         }
         Ok(())
-    }
-
-    /// A restarted device must work offline, so it may serve less than its previous process did.
-    fn allow_stale_device_view(&mut self, node: NodeId) {
-        let node = &mut self.nodes[node];
-        if node
-            .get_chain()
-            .is_some_and(|chain| chain.confirmers().find_index(&node.key).is_none())
-        {
-            node.served_confirmed_length = 0;
-        }
     }
 
     fn schedule_wake_ups(&mut self, node: NodeId, view_step: Step) {

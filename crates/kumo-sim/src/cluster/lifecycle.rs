@@ -6,8 +6,9 @@ use std::collections::BTreeSet;
 
 use kumo_store::{MemoryBootMarker, MemoryFileSystem};
 use kumo_view::Step;
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
 
+use super::damage::LatentDamage;
 use super::node::{Node, create_new_key_marker};
 use super::{Cluster, NodeId};
 use crate::view_disk::ViewDisk;
@@ -53,7 +54,10 @@ impl Cluster {
                 state.view_disk.drop_unsynced_rows();
             }
             state.marker.clear_marker();
-            state.served_confirmed_length = 0;
+            state.shown.is_marker_lost = true;
+            if let Some(disks) = state.disks_at_start.take() {
+                (state.disk, state.view_disk) = disks;
+            }
         }
         self.reset_links(node);
     }
@@ -99,7 +103,7 @@ impl Cluster {
         let writes = self.checker.ledger.writes.iter().enumerate();
         let saved = writes
             .filter(|(_, write)| write.node == node && matches!(write.state, WriteState::Saved(_)));
-        let saved = saved.filter(|(_, write)| write.can_retry && !state.has_latent_damage);
+        let saved = saved.filter(|(_, write)| write.can_retry && state.latent_damage.is_none());
         Backup {
             disk: state.disk.copy_disk(),
             view_disk: state.view_disk.copy_disk(),
@@ -115,58 +119,35 @@ impl Cluster {
         self.record_disk_loss(node, &backup.saved_writes);
         let state = &mut self.nodes[node];
         (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
-        (state.is_damaged, state.has_latent_damage) = (backup.is_damaged, backup.is_damaged);
-        state.is_disk_failing = false;
-        if self.config.defect == Some(Defect::ForgedBootMarker) {
-            (state.marker, state.served_confirmed_length) = (create_new_key_marker(), 0);
+        state.is_damaged = backup.is_damaged;
+        state.latent_damage = backup.is_damaged.then_some(LatentDamage::Anywhere);
+        (state.is_disk_failing, state.is_disk_full) = (false, false);
+        for write in self
+            .checker
+            .ledger
+            .writes
+            .iter_mut()
+            .filter(|write| write.node == node)
+        {
+            write.is_expected_on_disk &= write.can_retry;
         }
+        if self.config.defect == Some(Defect::ForgedBootMarker) {
+            self.install_unused_marker(node);
+        }
+    }
+
+    /// Kills the process of `node` and gives it the marker that generating its key wrote, as is left
+    /// in a runtime directory that no process has used.
+    pub fn install_unused_marker(&mut self, node: NodeId) {
+        self.stop_node(node, false);
+        tracing::info!(now = ?self.now, "node {node} gets an unused marker");
+        self.nodes[node].marker = create_new_key_marker();
+        self.nodes[node].shown.is_marker_lost = true;
     }
 
     /// Kills the process of `node` and deletes its data directory.
     pub fn wipe_disk(&mut self, node: NodeId) {
         self.restore_disk(node, &Backup::default());
-    }
-
-    /// Inverts a random bit of a random file whose path starts with `prefix`.
-    pub fn flip_bit(&mut self, node: NodeId, prefix: &str) {
-        if let Some((path, offset)) = self.choose_damage(node, prefix) {
-            tracing::info!(now = ?self.now, "flip a bit of node {node} in {path} at {offset}");
-            self.nodes[node]
-                .disk
-                .flip_bit(&path, offset * 8 + self.random.random_range(0..8));
-        }
-    }
-
-    /// Shortens or deletes a random file whose path starts with `prefix`.
-    pub fn truncate_file(&mut self, node: NodeId, prefix: &str) {
-        if let Some((path, length)) = self.choose_damage(node, prefix) {
-            // A process that appends to a deleted file cannot tell, so only a stopped one loses files.
-            let is_deleted = self.nodes[node].process.is_none() && self.random.random();
-            let length = Some(length).filter(|_| !is_deleted);
-            tracing::info!(now = ?self.now, "truncate a file of node {node}, {path}, to {length:?}");
-            self.nodes[node].disk.truncate_file(&path, length);
-        }
-    }
-
-    /// Kills the process of `node` and deletes a random file whose path starts with `prefix`.
-    pub fn delete_file(&mut self, node: NodeId, prefix: &str) {
-        self.stop_node(node, false);
-        if let Some((path, _)) = self.choose_damage(node, prefix) {
-            self.nodes[node].disk.truncate_file(&path, None);
-        }
-    }
-
-    /// Draws a file and an offset in it, and records that the disk is about to be damaged.
-    fn choose_damage(&mut self, node: NodeId, prefix: &str) -> Option<(String, u64)> {
-        let mut files = self.nodes[node].disk.list_files();
-        files.retain(|(path, length)| path.starts_with(prefix) && *length > 0);
-        let (path, length) = files.choose(&mut self.random)?.clone();
-        (
-            self.nodes[node].is_damaged,
-            self.nodes[node].has_latent_damage,
-        ) = (true, true);
-        self.record_disk_loss(node, &BTreeSet::new());
-        Some((path, self.random.random_range(0..length)))
     }
 
     /// Makes the view store of `node` fail its checksums.
@@ -181,6 +162,7 @@ impl Cluster {
         tracing::info!(now = ?self.now, "node {node} has {free_bytes:?} free bytes");
         self.nodes[node].disk.set_free_bytes(free_bytes);
         self.nodes[node].is_disk_failing |= free_bytes.is_some();
+        self.nodes[node].is_disk_full = free_bytes.is_some();
     }
 
     /// Makes the next fsync of `node` fail.
@@ -200,7 +182,7 @@ impl Cluster {
             view_disk: original.view_disk.copy_disk(),
             marker: MemoryBootMarker::new(),
             is_damaged: original.is_damaged,
-            has_latent_damage: original.has_latent_damage,
+            latent_damage: original.latent_damage,
             ..Node::new(original.name.clone(), original.keypair.clone())
         };
         tracing::info!(now = ?self.now, "node {} is a clone of node {node}", self.nodes.len());
@@ -220,24 +202,18 @@ impl Cluster {
         Ok(clone)
     }
 
-    fn record_disk_loss(&mut self, node: NodeId, retained_writes: &BTreeSet<WriteId>) {
-        self.checker
-            .ledger
-            .record_disk_loss(node, |write| retained_writes.contains(&write));
-        self.nodes[node].lost_state_at = Some(self.checker.chain().checkpoint_count());
-    }
-
     fn start_process(&mut self, node: NodeId, seed: [u8; 32]) -> Result<(), Violation> {
-        if self.nodes[node].process.is_some() {
+        if self.nodes[node].process.is_some() || self.nodes[node].is_dormant {
             return Ok(());
         }
         let _span = tracing::error_span!("node", node, now = ?self.now).entered();
         tracing::info!("start");
         self.event_number += 1;
-        if self.nodes[node].has_latent_damage {
-            self.record_disk_loss(node, &BTreeSet::new());
-        }
+        self.record_latent_damage(node);
         let state = &mut self.nodes[node];
+        if self.config.defect == Some(Defect::DeferredSync) && node >= self.config.hub_count {
+            state.disks_at_start = Some((state.disk.copy_disk(), state.view_disk.copy_disk()));
+        }
         match state.open_process(
             &self.config,
             self.database,
@@ -253,8 +229,11 @@ impl Cluster {
                     Robustness,
                     "node {node} reports damage to an intact disk: {report:?}"
                 );
-                state.has_latent_damage = false;
+                state.latent_damage = None;
                 state.process = Some(process);
+                if !state.disk.has_crashed() {
+                    self.check_losses_are_reported(node)?;
+                }
             }
             Err(_) if state.disk.has_crashed() => {}
             Err(_) if state.is_disk_failing => return Ok(()),

@@ -2,10 +2,14 @@
 
 mod clients;
 mod convergence;
+mod damage;
 mod events;
 mod lifecycle;
 mod network;
 mod node;
+mod operator;
+mod shown;
+mod stalls;
 mod topology;
 
 use std::collections::BTreeMap;
@@ -15,7 +19,7 @@ use std::time::Duration;
 use kumo_chain::{ChainState, Genesis, Member, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, Keypair};
-use kumo_replica::{RequestError, Status};
+use kumo_replica::{Reply, RequestError, Status};
 use kumo_store::Storage;
 use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle};
@@ -74,7 +78,7 @@ pub struct Cluster {
     queue: BTreeMap<(Duration, u64), Event>,
     /// Orders events of equal time, and numbers processes and requests.
     event_number: u64,
-    command_reply: Option<Result<(), RequestError>>,
+    command_reply: Option<Result<Reply, RequestError>>,
 }
 
 impl Cluster {
@@ -163,6 +167,14 @@ impl Cluster {
         Some(self.nodes[node].process.as_ref()?.replica.storage())
     }
 
+    /// The confirmers of the longest chain.
+    pub(crate) fn list_confirmers(&self) -> Vec<NodeId> {
+        let keys = &self.chain().confirmers().keys;
+        let hubs = 0..self.config.hub_count;
+        hubs.filter(|hub| keys.contains(&self.nodes[*hub].key))
+            .collect()
+    }
+
     fn get_process(&mut self, node: NodeId) -> &mut Process {
         let process = self.nodes[node].process.as_mut();
         process.unwrap_or_else(|| panic!("node {node} does not run"))
@@ -182,10 +194,11 @@ fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
             roles: roles.into_iter().flatten().collect(),
         }
     };
-    let members = nodes
-        .iter()
-        .enumerate()
-        .take(config.hub_count + config.device_count);
+    let member_count = match config.has_single_founder {
+        true => 1,
+        false => config.hub_count + config.device_count,
+    };
+    let members = nodes.iter().enumerate().take(member_count);
     Genesis {
         nonce: [0; 16],
         application: Ledger.name().into(),

@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use kumo_chain::{ChainState, Genesis};
-use kumo_log::{DatabaseId, Keypair, PublicKey};
+use kumo_log::{DatabaseId, Head, Keypair, PublicKey};
 use kumo_replica::{OpenError, Replica, ReplicaConfig, RequestId, Time};
 use kumo_store::{BootMarker, FileSystem, MemoryBootMarker, MemoryFileSystem, Storage};
 use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle, ViewStores, ViewWorker, open_view};
 
 use super::clients::PendingRequest;
+use super::damage::LatentDamage;
 use super::events::ProcessEvent;
+use super::shown::ShownState;
 use crate::ClusterConfig;
 use crate::view_disk::ViewDisk;
 
@@ -38,14 +40,19 @@ pub(crate) struct Node {
     pub lost_state_at: Option<u64>,
     /// Whether a bit was ever flipped on this disk, so that reads may fail.
     pub is_damaged: bool,
-    /// Whether a bit was flipped since the storage was last opened.
-    pub has_latent_damage: bool,
+    /// The damage since the storage was last opened.
+    pub latent_damage: Option<LatentDamage>,
+    /// Whether the disk's free space is limited.
+    pub is_disk_full: bool,
+    /// Whether the machine stays off while faults are repaired, and so misses epochs.
+    pub is_dormant: bool,
+    /// What a power loss leaves of the disks under `Defect::DeferredSync`.
+    pub disks_at_start: Option<(MemoryFileSystem, ViewDisk)>,
     /// Whether the disk is full or an fsync will fail.
     pub is_disk_failing: bool,
     /// Whether another process has run with this one's randomness.
     pub is_forked: bool,
-    /// The greatest confirmed length that reads have reported since boot.
-    pub served_confirmed_length: u64,
+    pub shown: ShownState,
 }
 
 pub(crate) struct Process {
@@ -88,15 +95,28 @@ impl Node {
             is_crash_power_loss: false,
             lost_state_at: None,
             is_damaged: false,
-            has_latent_damage: false,
+            latent_damage: None,
+            is_disk_full: false,
+            is_dormant: false,
+            disks_at_start: None,
             is_disk_failing: false,
             is_forked: false,
-            served_confirmed_length: 0,
+            shown: ShownState::default(),
         }
     }
 
     pub fn get_chain(&self) -> Option<&ChainState> {
         self.process.as_ref()?.replica.storage().chain()
+    }
+
+    /// Whether a process runs and stores the entries of a log up to `end`.
+    pub fn is_stored(&self, end: Head) -> bool {
+        let storage = self
+            .process
+            .as_ref()
+            .map(|process| process.replica.storage());
+        let graph = storage.and_then(Storage::graph);
+        graph.is_some_and(|graph| graph.get_stored_length(&end.log) >= end.length)
     }
 
     /// Whether a process runs and is not paused.

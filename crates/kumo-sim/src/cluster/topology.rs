@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::events::{Event, ProcessEvent};
 use super::network::Link;
 use super::{Cluster, NodeId};
+use crate::Defect;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The range of the time after which an unusable link fails.
@@ -86,7 +87,7 @@ impl Cluster {
         xxh3_64(values.map(u64::to_le_bytes).as_flattened())
     }
 
-    fn can_connect(&self, first: NodeId, second: NodeId) -> bool {
+    pub(super) fn can_connect(&self, first: NodeId, second: NodeId) -> bool {
         let (first_node, second_node) = (&self.nodes[first], &self.nodes[second]);
         first_node.is_responsive()
             && second_node.is_responsive()
@@ -157,7 +158,14 @@ impl Cluster {
     fn report_link(&mut self, link: LinkId, nodes: [NodeId; 2], end: usize, kind: LinkKind) {
         let (node, peer) = (nodes[end], nodes[1 - end]);
         tracing::debug!(now = ?self.now, "{link:?} at node {node}: {peer} is {kind:?}");
-        let peer = self.nodes[peer].key;
+        let has_wrong_key =
+            self.config.defect == Some(Defect::WrongPeerKey) && !self.is_member(peer);
+        let peer = self.nodes[if has_wrong_key {
+            self.config.hub_count
+        } else {
+            peer
+        }]
+        .key;
         self.schedule_for(
             node,
             Duration::ZERO,

@@ -1,5 +1,8 @@
 //! Random faults and membership changes, within the fault model.
 
+mod growth;
+mod sequences;
+
 use std::collections::BTreeMap;
 
 use kumo_chain::Role;
@@ -37,10 +40,22 @@ enum Fault {
     Fork,
     DeviceChange,
     ConfirmerChange,
+    Sequence(Sequence),
+}
+
+/// A fault of several steps, between which time passes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Sequence {
+    OfflineBoot,
+    DamagedOfflineBoot,
+    StaleHubBoot,
+    Bundle,
+    UnseenRemoval,
+    OfflineConfirmer,
 }
 
 /// Each fault with its name in the statistics and its weight.
-const FAULTS: [(Fault, &str, usize); 22] = [
+const FAULTS: [(Fault, &str, usize); 28] = [
     (Fault::MinorityPartition, "minority partition", 3),
     (Fault::Partition, "partition", 5),
     (Fault::OneWayPartition, "one-way partition", 3),
@@ -63,10 +78,29 @@ const FAULTS: [(Fault, &str, usize); 22] = [
     (Fault::Fork, "fork", 1),
     (Fault::DeviceChange, "device change", 3),
     (Fault::ConfirmerChange, "confirmer change", 4),
+    (Fault::Sequence(Sequence::OfflineBoot), "offline boot", 1),
+    (
+        Fault::Sequence(Sequence::DamagedOfflineBoot),
+        "damaged offline boot",
+        2,
+    ),
+    (Fault::Sequence(Sequence::StaleHubBoot), "stale hub boot", 2),
+    (Fault::Sequence(Sequence::Bundle), "bundle", 1),
+    (
+        Fault::Sequence(Sequence::UnseenRemoval),
+        "unseen removal",
+        1,
+    ),
+    (
+        Fault::Sequence(Sequence::OfflineConfirmer),
+        "offline confirmer",
+        1,
+    ),
 ];
 
 /// The faults of a run that aims at confirmation. Most of the time a bare majority can work.
-const HUB_FAULTS: [Fault; 8] = [
+const HUB_FAULTS: [Fault; 9] = [
+    Fault::Sequence(Sequence::StaleHubBoot),
     Fault::MinorityPartition,
     Fault::MinorityPartition,
     Fault::MinorityPartition,
@@ -88,7 +122,7 @@ const FORK_FAULTS: [Fault; 4] = [
 /// Injects a random subset of the fault kinds, so that runs differ in which faults meet.
 pub(crate) struct FaultInjector {
     faults: Vec<(Fault, &'static str)>,
-    backups: BTreeMap<NodeId, Backup>,
+    backups: BTreeMap<NodeId, Vec<Backup>>,
     has_forked: bool,
     /// Whether faults hit only hubs, and stopped hubs start again at once.
     is_aimed_at_hubs: bool,
@@ -175,10 +209,8 @@ impl FaultInjector {
                 cluster.crash_after_calls(node, random.random_range(0..16), random.random())
             }
             Fault::Wipe => cluster.wipe_disk(node),
-            Fault::Restore => match self.backups.get(&node) {
-                Some(backup) => cluster.restore_disk(node, backup),
-                None => self.back_up_disks(cluster),
-            },
+            Fault::Restore => self.restore_disk(cluster, node, random),
+            Fault::Sequence(sequence) => self.inject_sequence(cluster, sequence, node, random)?,
             Fault::BitFlip => cluster.flip_bit(node, ""),
             Fault::Truncation => cluster.truncate_file(node, ""),
             Fault::CorruptView => cluster.corrupt_view(node),
@@ -227,10 +259,82 @@ impl FaultInjector {
     }
 
     fn back_up_disks(&mut self, cluster: &mut Cluster) {
+        for node in 0..cluster.nodes.len() {
+            let backup = cluster.back_up_disk(node);
+            self.backups.entry(node).or_default().push(backup);
+        }
+    }
+
+    /// Restores the newest or a random backup of `node`. Without one, takes backups.
+    fn restore_disk(&mut self, cluster: &mut Cluster, node: NodeId, random: &mut ChaCha8Rng) {
+        let Some(backups) = self.backups.get(&node) else {
+            return self.back_up_disks(cluster);
+        };
+        let indexes = [backups.len() - 1, random.random_range(0..backups.len())];
+        cluster.restore_disk(node, &backups[choose(random, &indexes)]);
+    }
+
+    /// Wipes or restores `hub` and as many others as the fault model allows, takes their markers, and
+    /// starts them with only the dormant devices, which know early epochs alone.
+    fn boot_stale_hubs(
+        &mut self,
+        cluster: &mut Cluster,
+        hub: NodeId,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), Violation> {
+        let mut group = Vec::new();
+        let backup_count = self.backups.get(&hub).map_or(0, Vec::len);
+        // An index past the last backup stands for a wipe.
+        let indexes = [0, backup_count, random.random_range(0..=backup_count)];
+        let index = choose(random, &indexes);
+        for hub in [choose(random, &[growth::FOUNDER, hub]), hub] {
+            if group.contains(&hub) || !self.can_lose_state(cluster, hub) {
+                continue;
+            }
+            match self
+                .backups
+                .get(&hub)
+                .and_then(|backups| backups.get(index))
+            {
+                Some(backup) => cluster.restore_disk(hub, backup),
+                None => cluster.wipe_disk(hub),
+            }
+            match random.random_bool(0.3) {
+                true => cluster.install_unused_marker(hub),
+                false => cluster.stop_node(hub, true),
+            }
+            group.push(hub);
+        }
         let nodes = 0..cluster.nodes.len();
-        self.backups = nodes
-            .map(|node| (node, cluster.back_up_disk(node)))
-            .collect();
+        group.extend(
+            nodes.filter(|node| cluster.nodes[*node].is_dormant && random.random_bool(0.7)),
+        );
+        cluster.heal_network();
+        sequences::boot_offline(cluster, &group, random)
+    }
+
+    fn inject_sequence(
+        &mut self,
+        cluster: &mut Cluster,
+        sequence: Sequence,
+        node: NodeId,
+        random: &mut ChaCha8Rng,
+    ) -> Result<(), Violation> {
+        match sequence {
+            Sequence::OfflineBoot => {
+                cluster.stop_node(node, true);
+                sequences::boot_offline(cluster, &[node], random)
+            }
+            Sequence::DamagedOfflineBoot => {
+                cluster.stop_node(node, random.random());
+                cluster.damage_newest_file(node);
+                sequences::boot_offline(cluster, &[node], random)
+            }
+            Sequence::StaleHubBoot => self.boot_stale_hubs(cluster, node, random),
+            Sequence::Bundle => sequences::transfer_bundle(cluster, node, random),
+            Sequence::UnseenRemoval => sequences::remove_behind_lagging_peer(cluster, node, random),
+            Sequence::OfflineConfirmer => sequences::add_offline_confirmer(cluster, random),
+        }
     }
 
     fn is_allowed(&self, cluster: &mut Cluster, fault: Fault, node: NodeId) -> bool {
@@ -239,14 +343,24 @@ impl FaultInjector {
         let clone_count =
             cluster.nodes.len() - config.hub_count - config.device_count - config.spare_count;
         match fault {
-            Fault::Wipe | Fault::Restore | Fault::BitFlip | Fault::Truncation => {
+            Fault::Wipe
+            | Fault::Restore
+            | Fault::BitFlip
+            | Fault::Truncation
+            | Fault::Sequence(Sequence::DamagedOfflineBoot) => {
                 !is_hub || self.can_lose_state(cluster, node)
             }
             Fault::Clone => {
                 !is_hub && clone_count < MAX_CLONE_COUNT && !cluster.nodes[node].is_forked
             }
             Fault::Fork => !is_hub && !self.has_forked,
-            Fault::DeviceChange => !is_hub,
+            Fault::Sequence(Sequence::StaleHubBoot) => {
+                is_hub
+                    && cluster.chain().confirmers().epoch > 0
+                    && self.can_lose_state(cluster, node)
+            }
+            Fault::Sequence(Sequence::Bundle) => cluster.nodes[node].is_responsive(),
+            Fault::DeviceChange | Fault::Sequence(Sequence::UnseenRemoval) => !is_hub,
             Fault::ConfirmerChange => config.hub_count > 1,
             _ => true,
         }
@@ -284,7 +398,7 @@ fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
     let (Some(status), Some(storage)) = (cluster.get_status(hub), cluster.get_storage(hub)) else {
         return false;
     };
-    !node.has_latent_damage
+    node.latent_damage.is_none()
         && node
             .lost_state_at
             .is_none_or(|count| storage.history().durable_checkpoint_count() >= count)
@@ -352,11 +466,7 @@ fn change_membership(
     random: &mut ChaCha8Rng,
 ) -> Result<(), Violation> {
     let hubs = 0..cluster.config.hub_count;
-    let Some(admin) = hubs
-        .clone()
-        .filter(|hub| cluster.nodes[*hub].is_responsive())
-        .choose(random)
-    else {
+    let Some(admin) = sequences::choose_admin(cluster, random) else {
         return Ok(());
     };
     let changes = if fault == Fault::DeviceChange {

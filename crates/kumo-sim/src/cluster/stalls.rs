@@ -1,0 +1,151 @@
+//! Whenever a saved write is not progressing, the status of its node names a true cause.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use kumo_log::Head;
+use kumo_replica::Status;
+
+use super::{Cluster, NodeId};
+use crate::violation::violation;
+use crate::{Defect, Violation, WriteId};
+
+/// How long a saved write may stay unconfirmed on a node that names no true cause.
+const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Phrases that attribute a stall to the node's own connection.
+const CONNECTION_PHRASES: [&str; 2] = ["uplink", "no peer is reachable"];
+
+/// A fact about the simulated world that keeps a node from showing its write as confirmed.
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    NoRouteToConfirmer,
+    NoWorkingMajority,
+    /// Another node that this one's data may pass through has a faulty disk.
+    FaultyRelay,
+    FullDisk,
+    Removed,
+    MissingDependency,
+}
+
+impl Cause {
+    fn is_named_in(self, status: &Status) -> bool {
+        let wait = status.confirmation_wait.as_ref();
+        let has_phrase = |phrases: &[&str]| {
+            let mut texts = status.problems.iter().chain(wait);
+            texts.any(|text| phrases.iter().any(|phrase| text.contains(phrase)))
+        };
+        match self {
+            Self::NoRouteToConfirmer | Self::FaultyRelay => wait.is_some(),
+            Self::NoWorkingMajority => wait.is_some() && !has_phrase(&CONNECTION_PHRASES),
+            Self::FullDisk => has_phrase(&["full", "space"]),
+            Self::Removed => has_phrase(&["removed"]),
+            Self::MissingDependency => {
+                has_phrase(&["missing entries", "wait for", "waits for", "two branches"])
+            }
+        }
+    }
+}
+
+impl Cluster {
+    /// Runs with the present faults until each responsive node has confirmed the saved writes that
+    /// it stores, or has named a true cause.
+    pub fn check_stalls_are_explained(&mut self) -> Result<(), Violation> {
+        let deadline = self.now + EXPLANATION_TIMEOUT;
+        let mut nodes: Vec<_> = (0..self.nodes.len()).collect();
+        loop {
+            nodes.retain(|node| self.find_stalled_write(*node).is_some());
+            let stalled_count = nodes.len();
+            nodes.retain(|node| !self.is_stall_explained(*node));
+            (nodes.len()..stalled_count)
+                .for_each(|_| self.statistics.count_event("explained stall"));
+            let Some(&node) = nodes.first() else {
+                return Ok(());
+            };
+            if self.now >= deadline {
+                self.log_statuses();
+                let write = self.find_stalled_write(node).map(|(write, _)| write);
+                let causes = self.list_causes(node);
+                let status = self.get_process(node).replica.get_status();
+                return Err(violation!(
+                    Diagnosis,
+                    "node {node}: {write:?} waits because of {causes:?}, but the status has {:?} and {:?}",
+                    status.confirmation_wait,
+                    status.problems
+                ));
+            }
+            self.run_for(POLL_INTERVAL)?;
+        }
+    }
+
+    /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.
+    fn find_stalled_write(&self, node: NodeId) -> Option<(WriteId, Head)> {
+        let state = &self.nodes[node];
+        let chain = state.get_chain().filter(|_| state.is_responsive())?;
+        self.checker
+            .ledger
+            .iter_saved(node)
+            .find(|(_, end)| chain.get_log_length(&end.log) < end.length && state.is_stored(*end))
+    }
+
+    fn is_stall_explained(&self, node: NodeId) -> bool {
+        let status = self.get_status(node);
+        let status = status.filter(|_| self.config.defect != Some(Defect::EmptyStatus));
+        status.is_some_and(|mut status| {
+            if self.config.defect == Some(Defect::WrongCause) {
+                status.confirmation_wait = Some(CONNECTION_PHRASES[1].into());
+            }
+            (self.list_causes(node).iter()).any(|cause| cause.is_named_in(&status))
+        })
+    }
+
+    fn list_causes(&self, node: NodeId) -> Vec<Cause> {
+        let linked = self.collect_linked_nodes(node);
+        let has_confirmer = self
+            .list_confirmers()
+            .iter()
+            .any(|hub| *hub != node && linked.contains(hub));
+        let has_majority = self
+            .find_working_majority()
+            .is_some_and(|hubs| linked.contains(&hubs[0]));
+        let is_faulty_relay = |other: &NodeId| *other != node && self.nodes[*other].is_disk_full;
+        let is_staged = self.find_stalled_write(node).is_some_and(|(_, end)| {
+            let graph = self.get_storage(node).and_then(|storage| storage.graph());
+            graph.is_some_and(|graph| graph.get_held_length(&end.log) < end.length)
+        });
+        let facts = [
+            (Cause::NoRouteToConfirmer, !has_confirmer && !has_majority),
+            (Cause::NoWorkingMajority, !has_majority),
+            (Cause::FaultyRelay, linked.iter().any(is_faulty_relay)),
+            (Cause::FullDisk, self.nodes[node].is_disk_full),
+            (Cause::Removed, !self.is_member(node)),
+            (Cause::MissingDependency, is_staged),
+        ];
+        let true_facts = facts.into_iter().filter(|(_, is_true)| *is_true);
+        true_facts.map(|(cause, _)| cause).collect()
+    }
+
+    /// `node`, and the members that it reaches over working links between members that know each other.
+    fn collect_linked_nodes(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let is_known = |node: NodeId, peer: NodeId| {
+            let members = self.get_members(node);
+            members.is_some_and(|set| set.members.contains(&self.nodes[peer].key))
+        };
+        let (mut linked, mut pending) = (BTreeSet::from([node]), vec![node]);
+        while let Some(node) = pending.pop() {
+            let links = self.network.links.values();
+            for link in links.filter(|link| link.nodes.contains(&node)) {
+                let peer = link.nodes[usize::from(link.nodes[0] == node)];
+                if self.can_connect(node, peer)
+                    && self.is_member(peer)
+                    && is_known(node, peer)
+                    && is_known(peer, node)
+                    && linked.insert(peer)
+                {
+                    pending.push(peer);
+                }
+            }
+        }
+        linked
+    }
+}

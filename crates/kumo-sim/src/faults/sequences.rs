@@ -1,0 +1,126 @@
+//! Faults of several steps. Independent draws rarely produce them, or hold them past a timeout.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_chain::{Change, Member, Role};
+use kumo_log::Keypair;
+use kumo_replica::RequestError;
+use rand::{RngExt, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use crate::config::choose;
+use crate::workload::write_randomly;
+use crate::{Cluster, NodeId, Violation};
+
+/// How long a group stays isolated. The longer ones exceed the replica's timeouts.
+const ISOLATION_SECONDS: [u64; 8] = [0, 0, 1, 1, 6, 6, 6, 35];
+/// The pauses between two records of a bundle.
+const RECORD_INTERVALS_MS: [u64; 4] = [0, 0, 300, 6000];
+/// A slow import pauses after this many of its first records.
+const MAX_PAUSE_COUNT: usize = 3;
+
+/// Starts the nodes of `group` with no route to the others, and writes on each.
+pub(super) fn boot_offline(
+    cluster: &mut Cluster,
+    group: &[NodeId],
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    cluster.isolate_nodes(group);
+    for &node in group {
+        cluster.nodes[node].is_dormant = false;
+        cluster.start_node(node)?;
+    }
+    cluster.run_for(Duration::from_secs(choose(random, &ISOLATION_SECONDS)))?;
+    for &node in group {
+        cluster.run_for(Duration::from_millis(random.random_range(0..300)))?;
+        write_randomly(cluster, node, random)?;
+    }
+    Ok(())
+}
+
+/// Imports `records` on `node` at a random pace, up to the first that it refuses.
+pub(super) fn import_bundle(
+    cluster: &mut Cluster,
+    node: NodeId,
+    records: &[Bytes],
+    random: &mut ChaCha8Rng,
+) -> Result<Result<(), RequestError>, Violation> {
+    let interval = Duration::from_millis(choose(random, &RECORD_INTERVALS_MS));
+    for (index, record) in records.iter().enumerate() {
+        if let Err(error) = cluster.import_record(node, record.clone())? {
+            return Ok(Err(error));
+        }
+        cluster.statistics.count_event("imported record");
+        if index < MAX_PAUSE_COUNT {
+            cluster.run_for(interval)?;
+        }
+    }
+    Ok(Ok(()))
+}
+
+/// Gives `node` a whole or truncated bundle of a random other node.
+pub(super) fn transfer_bundle(
+    cluster: &mut Cluster,
+    node: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let is_source = |other: &NodeId| *other != node && cluster.nodes[*other].is_responsive();
+    let Some(source) = (0..cluster.nodes.len()).filter(is_source).choose(random) else {
+        return Ok(());
+    };
+    let mut records = cluster.export_bundle(source)?;
+    if random.random() {
+        records.truncate(random.random_range(0..=records.len()));
+    }
+    // The source may have pruned what the node lacks, and the node's disk may be failing.
+    import_bundle(cluster, node, &records, random).map(drop)
+}
+
+/// Removes `device` while it and one other node are cut off, and then makes that node its only peer.
+pub(super) fn remove_behind_lagging_peer(
+    cluster: &mut Cluster,
+    device: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let peer = random.random_range(0..device);
+    let Some(admin) = choose_admin(cluster, random).filter(|admin| *admin != peer) else {
+        return Ok(());
+    };
+    cluster.heal_network();
+    cluster.isolate_nodes(&[peer, device]);
+    cluster.reset_links(peer);
+    cluster.change_membership(admin, vec![cluster.build_change(device, &[])])?;
+    for _ in 0..random.random_range(4..16) {
+        cluster.run_for(Duration::from_millis(200))?;
+        write_randomly(cluster, admin, random)?;
+    }
+    cluster.heal_network();
+    for other in (0..cluster.nodes.len()).filter(|other| ![peer, device].contains(other)) {
+        cluster.block_direction(other, device);
+    }
+    Ok(())
+}
+
+/// Asks to add a key that never runs as a confirmer, which must be refused.
+pub(super) fn add_offline_confirmer(
+    cluster: &mut Cluster,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    let Some(admin) = choose_admin(cluster, random) else {
+        return Ok(());
+    };
+    let key = Keypair::from_seed(random.random()).public_key();
+    let change = Change::Put(Member {
+        name: format!("offline-{key}"),
+        key,
+        roles: [Role::Confirmer].into(),
+    });
+    cluster.change_membership(admin, vec![change]).map(drop)
+}
+
+pub(super) fn choose_admin(cluster: &Cluster, random: &mut ChaCha8Rng) -> Option<NodeId> {
+    let hubs = 0..cluster.config.hub_count;
+    hubs.filter(|hub| cluster.nodes[*hub].is_responsive())
+        .choose(random)
+}
