@@ -56,6 +56,7 @@ impl Admins {
     /// Starts the clients. They end after [`Recorder::stop_clients`].
     pub fn spawn_clients(&self, seed: u64, tasks: &mut JoinSet<()>) {
         tasks.spawn(self.clone().change_roles(ChaCha8Rng::seed_from_u64(seed)));
+        tasks.spawn(self.clone().add_offline_confirmers());
         tasks.spawn(self.clone().add_and_remove(0));
         tasks.spawn(self.clone().add_and_remove(self.recorder.hub_count - 1));
     }
@@ -123,12 +124,29 @@ impl Admins {
         }
     }
 
-    /// Returns the name of the identifying member, if the change is confirmed.
-    async fn put_members(&self, admin: usize, mut members: Vec<Value>) -> Option<String> {
+    /// Asks for confirmers that never run, which must be refused with no effect.
+    async fn add_offline_confirmers(self) {
+        while !self.recorder.is_stopping() {
+            sleep(CHANGE_INTERVAL).await;
+            let (_, probe) = self.create_probe("confirmer");
+            self.put_members(self.recorder.hub_count - 1, vec![probe])
+                .await;
+        }
+    }
+
+    /// Returns a new name, and a member with that name and `role`.
+    fn create_probe(&self, role: &str) -> (String, Value) {
         let name = format!("probe-{}", self.recorder.allocate_key());
         let seed = Hash::compute("kumo check member 1", &[name.as_bytes()]);
         let public_key = Keypair::from_seed(seed.0).public_key();
-        members.push(json!({"name": name, "public_key": public_key, "roles": ["reader"]}));
+        let member = json!({"name": name, "public_key": public_key, "roles": [role]});
+        (name, member)
+    }
+
+    /// Returns the name of the identifying member, if the change is confirmed.
+    async fn put_members(&self, admin: usize, mut members: Vec<Value>) -> Option<String> {
+        let (name, probe) = self.create_probe("reader");
+        members.push(probe);
         let http_request = self.recorder.clients[admin]
             .build_request(Method::POST, "/v1/members")
             .json(&members);

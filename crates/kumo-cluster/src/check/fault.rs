@@ -31,11 +31,6 @@ impl Interval {
     pub fn contains(self, other: Interval) -> bool {
         self.start <= other.start && other.end <= self.end
     }
-
-    pub fn extend_by(self, seconds: f64) -> Interval {
-        let end = self.end + seconds;
-        Interval { end, ..self }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +67,14 @@ impl FaultKind {
 
     pub fn ends_process(self) -> bool {
         self.loses_disk() || matches!(self, FaultKind::Kill | FaultKind::PowerLoss)
+    }
+
+    pub fn splits_network(self) -> bool {
+        use FaultKind::{OneWayPartition, Partition, ThreeWayPartition, TruckAbsence};
+        matches!(
+            self,
+            Partition | OneWayPartition | ThreeWayPartition | TruckAbsence
+        )
     }
 
     pub fn clears_boot_marker(self) -> bool {

@@ -7,11 +7,13 @@ mod convergence;
 mod disk;
 mod fault;
 mod followers;
+mod growth;
 mod operations;
 mod promises;
 mod record;
 mod recorder;
 mod schedule;
+mod statuses;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use crate::output::{print_result, print_step};
 use crate::tasks::{run_command, run_with_timeout};
 use admin::Admins;
 use clients::LoadArgs;
+use growth::EarlyBackups;
 use record::Record;
 use recorder::{NodeAddress, Recorder};
 use schedule::Schedule;
@@ -38,7 +41,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 /// The options of `kumo check`.
 #[derive(Debug, clap::Args)]
 pub struct CheckArguments {
-    /// How long the clients run.
+    /// How long random faults are injected. Locally, a round that restores the founder precedes them.
     #[arg(long, default_value_t = 60)]
     seconds: u64,
     /// Number of hubs. With at least 5, hubs are also demoted and promoted.
@@ -114,28 +117,30 @@ impl CheckArguments {
         let mut config = ClusterConfig::new(plan)?;
         config.directory.clone_from(&self.directory);
         let is_local = self.hosts.hub_hosts.is_empty();
+        config.plan.has_single_founder = is_local;
         if !is_local {
             config.plan.secret = self.hosts.secret.clone().unwrap_or_default();
             config.placement = Placement::Trucks(self.hosts.clone());
         }
         let cluster = Cluster::create_new(config)?;
-        if is_local {
-            cluster.connect_all().await?;
-        }
+        let local = match is_local {
+            true => Some((&cluster, growth::grow_cluster(&cluster).await?)),
+            false => None,
+        };
         let get_address = |node: &Node| NodeAddress {
             name: node.name.clone(),
             api_url: node.api_url.clone(),
             token: node.token.clone(),
         };
         let nodes = cluster.get_nodes().iter().map(get_address).collect();
-        self.drive_nodes(nodes, is_local.then_some(&cluster)).await
+        self.drive_nodes(nodes, local).await
     }
 
-    /// Injects faults if `nodes` are those of the local `cluster`.
+    /// Injects faults if `nodes` are those of a `local` cluster.
     async fn drive_nodes(
         &self,
         nodes: Vec<NodeAddress>,
-        cluster: Option<&Arc<Cluster>>,
+        local: Option<(&Arc<Cluster>, EarlyBackups)>,
     ) -> anyhow::Result<Record> {
         let recorder = Arc::new(Recorder::new(nodes)?);
         ensure!(recorder.hub_count > 0, "no node's name starts with \"hub\"");
@@ -144,16 +149,17 @@ impl CheckArguments {
         let mut tasks = JoinSet::new();
         clients::spawn_clients(&recorder, self.load, &mut tasks);
         followers::spawn_clients(&recorder, self.load.seed, &mut tasks);
+        statuses::spawn_clients(&recorder, &mut tasks);
         admins.spawn_clients(self.load.seed, &mut tasks);
         tasks.spawn(print_progress(recorder.clone()));
         print_step(format_args!("started at Unix time {}", fault::read_clock()));
         let duration = Duration::from_secs(self.seconds);
         let run_to_end = async {
-            match cluster {
-                Some(cluster) => {
+            match &local {
+                Some((cluster, early_backups)) => {
                     let (seed, truck_size) = (self.load.seed, self.load.truck_devices);
                     let schedule = Schedule::new(cluster, &recorder, seed, truck_size);
-                    schedule.run(duration).await?;
+                    schedule.run(duration, early_backups).await?;
                 }
                 None => sleep(duration).await,
             }
@@ -165,8 +171,8 @@ impl CheckArguments {
             print_step("reading the final order");
             convergence::fetch_final_order(&recorder).await
         };
-        let result = match cluster {
-            Some(cluster) => cluster.supervise(run_to_end).await,
+        let result = match &local {
+            Some((cluster, _)) => cluster.supervise(run_to_end).await,
             None => run_to_end.await,
         };
         let mut record = std::mem::take(&mut *recorder.record.lock());

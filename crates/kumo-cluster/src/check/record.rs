@@ -198,6 +198,26 @@ pub struct Checkpoint {
     pub cuts: Vec<BTreeMap<LogId, u64>>,
 }
 
+/// The fields of `/v1/status` that show whether a node's writes progress, and why not.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub confirmed_length: u64,
+    pub own_unconfirmed_count: u64,
+    pub checkpoint_count: u64,
+    pub known_checkpoint_count: u64,
+    pub snapshot_download: Option<Value>,
+    pub confirmation_wait: Option<String>,
+    pub problems: Vec<String>,
+}
+
+/// A node's status at a Unix time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusSample {
+    pub node: usize,
+    pub time: f64,
+    pub status: Status,
+}
+
 /// The observations of one run.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
@@ -208,6 +228,8 @@ pub struct Record {
     /// In the order in which they ended.
     pub events: Vec<Event>,
     pub faults: Vec<Fault>,
+    /// In the order of time for each node.
+    pub statuses: Vec<StatusSample>,
     /// What went wrong outside any request: a crash, or no convergence after the faults.
     pub run_failures: Vec<String>,
     /// The order after the faults have stopped. All of it is confirmed.
@@ -224,6 +246,7 @@ enum Line {
     Write((u64, Vec<String>)),
     Event(Event),
     Fault(Fault),
+    Status(StatusSample),
     RunFailure(String),
     Entry(Entry),
     Checkpoint(Checkpoint),
@@ -240,6 +263,7 @@ impl Record {
             write_lines(file, "run_failure", &self.run_failures)?;
             write_lines(file, "write", &self.writes)?;
             write_lines(file, "event", &self.events)?;
+            write_lines(file, "status", &self.statuses)?;
             write_lines(file, "entry", &self.history)?;
             write_lines(file, "checkpoint", &self.checkpoints)?;
             file.flush()
@@ -263,6 +287,7 @@ impl Record {
                 Line::Write(write) => record.writes.extend([write]),
                 Line::Event(event) => record.events.push(event),
                 Line::Fault(fault) => record.faults.push(fault),
+                Line::Status(sample) => record.statuses.push(sample),
                 Line::RunFailure(message) => record.run_failures.push(message),
                 Line::Entry(entry) => record.history.push(entry),
                 Line::Checkpoint(checkpoint) => record.checkpoints.push(checkpoint),

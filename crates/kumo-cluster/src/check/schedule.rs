@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::disk;
 use super::fault::{Fault, FaultKind, Interval, read_clock};
+use super::growth::EarlyBackups;
 use super::recorder::Recorder;
 use crate::launcher::Cluster;
 use crate::output::print_step;
@@ -37,6 +38,16 @@ const CLOCK_OFFSETS_SECONDS: [i64; 5] = [-1_000_000_000, -3_600, -2, 86_400, 1_0
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// SIGSTOP is asynchronous, and a copy must not start before every thread has stopped.
 const PAUSE_DELAY: Duration = Duration::from_millis(200);
+/// Longer than the time after which a stall needs an explanation.
+const MAX_EARLY_EPOCH_HOLD: Duration = Duration::from_secs(30);
+
+/// Copies the directory of `node` while it is paused, like a file system snapshot.
+pub async fn back_up_node(cluster: &Cluster, node: usize) -> anyhow::Result<()> {
+    cluster.set_paused(node, true)?;
+    sleep(PAUSE_DELAY).await;
+    disk::take_backup(&cluster.get_nodes()[node].data_directory)?;
+    cluster.set_paused(node, false)
+}
 
 /// A fault that is in force.
 struct ActiveFault {
@@ -87,7 +98,15 @@ impl Schedule {
     }
 
     /// Runs rounds until `duration` has passed. Every fault is undone when it returns.
-    pub async fn run(mut self, duration: Duration) -> anyhow::Result<()> {
+    pub async fn run(
+        mut self,
+        duration: Duration,
+        early_backups: &EarlyBackups,
+    ) -> anyhow::Result<()> {
+        if self.recorder.hub_count > 2 {
+            let hold = MAX_EARLY_EPOCH_HOLD.min(duration / 2);
+            self.run_early_epoch_round(early_backups, hold).await?;
+        }
         let deadline = Instant::now() + duration;
         for node in self.cluster.list_nodes() {
             self.take_backup(node).await?;
@@ -103,6 +122,37 @@ impl Schedule {
 
     fn draw_duration(&mut self, milliseconds: Range<u64>) -> Duration {
         Duration::from_millis(self.random.random_range(milliseconds))
+    }
+
+    /// Restores and reboots the nodes of `backups`, and runs them for `hold` with no other peer. They
+    /// know only the epoch in which the founder was the whole majority.
+    async fn run_early_epoch_round(
+        &mut self,
+        backups: &EarlyBackups,
+        hold: Duration,
+    ) -> anyhow::Result<()> {
+        let (cluster, nodes, start) = (self.cluster.clone(), &backups.nodes, read_clock());
+        let names = self.list_names(nodes).join(" ");
+        print_step(format_args!("Restore from the first epoch: {names}"));
+        cluster.stop_nodes(nodes.clone());
+        for &node in nodes {
+            disk::restore_backup(&cluster.get_nodes()[node].data_directory)?;
+            cluster.remove_boot_marker(node);
+            self.backup_times.insert(node, backups.time);
+        }
+        self.damaged_hubs.push(nodes[0]);
+        cluster
+            .get_emulator()
+            .set_partition(std::slice::from_ref(nodes));
+        cluster.start_nodes(nodes.clone()).await?;
+        self.declare(FaultKind::Restore, nodes, start);
+        self.declare(FaultKind::PowerLoss, nodes, start);
+        let outage_start = read_clock();
+        sleep(hold).await;
+        self.declare(FaultKind::NoMajority, nodes, outage_start);
+        cluster.get_emulator().set_partition(&[]);
+        self.declare(FaultKind::Partition, nodes, start);
+        Ok(())
     }
 
     async fn run_round(&mut self) -> anyhow::Result<()> {
@@ -262,14 +312,9 @@ impl Schedule {
         self.cluster.list_nodes().filter(is_cut_off).collect()
     }
 
-    /// Copies the directory of the paused `node`, like a file system snapshot.
     async fn take_backup(&mut self, node: usize) -> anyhow::Result<()> {
-        let start = read_clock();
-        self.cluster.set_paused(node, true)?;
-        sleep(PAUSE_DELAY).await;
-        disk::take_backup(&self.cluster.get_nodes()[node].data_directory)?;
-        self.backup_times.insert(node, start);
-        self.cluster.set_paused(node, false)
+        self.backup_times.insert(node, read_clock());
+        back_up_node(&self.cluster, node).await
     }
 
     fn list_names(&self, nodes: &[usize]) -> Vec<String> {

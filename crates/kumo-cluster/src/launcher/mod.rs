@@ -114,6 +114,7 @@ impl Cluster {
                 directory.path.display()
             );
             plan.secret.clone_from(&stored.plan.secret);
+            plan.has_single_founder = stored.plan.has_single_founder;
             plan.rules_version = stored.plan.rules_version;
         }
         let subnet = Subnet::claim(stored.as_ref().map(|stored| stored.subnet_number))?;

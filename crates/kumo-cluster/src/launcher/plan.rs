@@ -21,6 +21,9 @@ pub struct ClusterPlan {
     pub device_count: usize,
     /// The device indexes of each truck. A truck is a site of its own.
     pub trucks: Vec<Vec<usize>>,
+    /// Whether the genesis record names only `hub-00`, so that the other hubs need enrolment.
+    #[serde(default)]
+    pub has_single_founder: bool,
     /// Every key and API token derives from it.
     pub secret: String,
     /// The version of the ledger's rules in the genesis record.
@@ -59,6 +62,7 @@ impl ClusterPlan {
             camp_count,
             device_count,
             trucks: Vec::new(),
+            has_single_founder: false,
             secret,
             rules_version: Ledger.rules_version(),
         })
@@ -113,11 +117,16 @@ impl ClusterPlan {
             },
         };
         let nonce = self.derive_secret("genesis", "").0;
+        let founder_count = if self.has_single_founder {
+            1
+        } else {
+            self.confirmer_count
+        };
         Genesis {
             nonce: std::array::from_fn(|index| nonce[index]),
             application: Ledger.name().to_owned(),
             rules_version: self.rules_version,
-            members: (0..self.confirmer_count).map(create_member).collect(),
+            members: (0..founder_count).map(create_member).collect(),
         }
     }
 

@@ -195,12 +195,28 @@ impl Cluster {
 
     /// Gives each name and key the writer role, and waits until that is confirmed.
     pub async fn enrol_writers(&self, writers: &[(String, PublicKey)]) -> anyhow::Result<()> {
+        self.put_members(writers, &["writer"]).await
+    }
+
+    /// Makes the running `hub` a member and then a confirmer, and waits until that is confirmed.
+    pub async fn enrol_hub(&self, hub: usize) -> anyhow::Result<()> {
+        let node = &self.nodes[hub];
+        let members = [(node.name.clone(), node.keypair.public_key())];
+        self.put_members(&members, &["writer"]).await?;
+        self.put_members(&members, &["confirmer", "writer"]).await
+    }
+
+    async fn put_members(
+        &self,
+        members: &[(String, PublicKey)],
+        roles: &[&str],
+    ) -> anyhow::Result<()> {
         let admin = self.get_client(0);
-        for chunk in writers.chunks(MAX_MEMBERS_PER_REQUEST) {
+        for chunk in members.chunks(MAX_MEMBERS_PER_REQUEST) {
             admin.wait_for_status(|status| status.quorum).await?;
             let members = chunk
                 .iter()
-                .map(|(name, key)| json!({"name": name, "public_key": key, "roles": ["writer"]}));
+                .map(|(name, key)| json!({"name": name, "public_key": key, "roles": roles}));
             let members: Vec<Value> = members.collect();
             let send_request = || async {
                 let request = admin
@@ -213,7 +229,7 @@ impl Cluster {
             };
             repeat_until(send_request, |&is_confirmed| is_confirmed)
                 .await
-                .context("cannot enrol the devices")?;
+                .with_context(|| format!("cannot give members the roles {roles:?}"))?;
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 
 use serde_json::Value;
 
+use super::failures::parse_change;
 use super::{Index, Promise, Report, durability};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, ReceiptStatus, Request};
@@ -16,6 +17,7 @@ pub(super) fn check_responses(index: &Index<'_>, report: &mut Report) {
         }
     }
     check_membership(index, report);
+    check_refused_members(index, report);
 }
 
 fn check_without_majority(index: &Index<'_>, report: &mut Report, event: &Event, outage: Interval) {
@@ -32,6 +34,30 @@ fn check_without_majority(index: &Index<'_>, report: &mut Report, event: &Event,
             index.report_event(report, Promise::P5, "accepted without a majority", event);
         }
         _ => {}
+    }
+}
+
+/// A new name that only refused requests contain gets no role, by any entry.
+fn check_refused_members(index: &Index<'_>, report: &mut Report) {
+    let mut is_always_refused: HashMap<String, bool> = HashMap::new();
+    for event in &index.membership_events {
+        let Request::Membership { changes } = &event.request else {
+            continue;
+        };
+        for (name, _) in changes.iter().map(parse_change) {
+            let is_new = !index.record.nodes.contains(&name);
+            *is_always_refused.entry(name).or_insert(is_new) &=
+                event.response.as_ref().is_err_and(Failure::is_refusal);
+        }
+    }
+    for (position, changes) in &index.applied_changes {
+        for (name, _) in changes.iter().map(parse_change) {
+            if is_always_refused.get(&name) == Some(&true) {
+                let message =
+                    format!("a refused request changes member {name:?} at position {position}");
+                report.add_violation(Promise::P5, message);
+            }
+        }
     }
 }
 

@@ -60,7 +60,7 @@ pub(super) fn check_failures(index: &Index<'_>, report: &mut Report) {
 }
 
 /// Returns the member that `change` names, and whether it is a writer afterwards.
-fn parse_change(change: &Value) -> (String, bool) {
+pub(super) fn parse_change(change: &Value) -> (String, bool) {
     let name = change["name"].as_str().unwrap_or_default().to_owned();
     let mut roles = change["roles"].as_array().into_iter().flatten();
     (name, roles.any(|role| role == "writer"))
@@ -105,7 +105,7 @@ impl FailedRequest<'_> {
             (Write { .. } | Receipt { .. }, _, "catching_up")
                 if failure.message.contains(MISSING_OUTCOME_TEXT) =>
             {
-                self.has_fault_since(start - OUTCOME_SECONDS, |_| true)
+                self.has_fault_since(start - OUTCOME_SECONDS, |kind| kind != FaultKind::ClockJump)
             }
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
@@ -148,13 +148,13 @@ impl FailedRequest<'_> {
         events.find(|event| event.response.is_ok() && is_relevant(event))
     }
 
-    /// Returns the confirmed length of the last read, if the node's current process answered it.
+    /// Returns the confirmed length of the last read, unless the node has lost its disk since.
     fn find_confirmed_length(&self) -> Option<u64> {
         let read = self.find_last_success(Event::is_read)?;
-        let has_restarted = self.has_fault_since(read.interval.start, FaultKind::ends_process);
+        let has_lost_disk = self.has_fault_since(read.interval.start, FaultKind::loses_disk);
         Some(
             read.get_lengths()
-                .filter(|_| !has_restarted)?
+                .filter(|_| !has_lost_disk)?
                 .confirmed_length,
         )
     }

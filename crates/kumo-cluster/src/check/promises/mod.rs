@@ -1,11 +1,13 @@
 //! Checks a record against the promises. Each file checks one group, and does no I/O.
 
+mod access;
 mod availability;
 mod durability;
 mod failures;
 mod monotonicity;
 mod order;
 mod report;
+mod stalls;
 #[cfg(test)]
 mod tests;
 mod views;
@@ -13,6 +15,7 @@ mod views;
 use std::collections::{BTreeMap, HashMap};
 
 use kumo_log::{EntryId, LogId};
+use serde_json::Value;
 
 use super::fault::{Fault, FaultKind, Interval};
 use super::record::{Entry, Event, Record, Request};
@@ -36,6 +39,8 @@ pub fn check_record(record: &Record) -> Report {
         views::check_views(&index, &mut report);
         failures::check_failures(&index, &mut report);
         availability::check_responses(&index, &mut report);
+        access::check_removed_members(&index, &mut report);
+        stalls::check_stalls(&index, &mut report);
     }
     report
 }
@@ -49,6 +54,9 @@ struct Index<'a> {
     faults_by_node: Vec<Vec<&'a Fault>>,
     /// The attempts of each write, by key.
     attempts: BTreeMap<u64, Vec<&'a Event>>,
+    membership_events: Vec<&'a Event>,
+    /// The position and changes of each membership entry that took effect.
+    applied_changes: Vec<(u64, Vec<Value>)>,
 }
 
 impl<'a> Index<'a> {
@@ -63,15 +71,23 @@ impl<'a> Index<'a> {
             events_by_node: vec![Vec::new(); record.nodes.len()],
             faults_by_node: record.nodes.iter().map(list_faults).collect(),
             attempts: BTreeMap::new(),
+            membership_events: Vec::new(),
+            applied_changes: Vec::new(),
         };
         for (entry, position) in record.history.iter().zip(0..) {
             let positions = index.positions.entry(entry.id.log).or_default();
             positions.push(position);
+            let changes = entry.parse_changes().filter(|_| entry.reason.is_none());
+            index
+                .applied_changes
+                .extend(changes.map(|changes| (position, changes)));
         }
         for event in &record.events {
             index.events_by_node[event.node].push(event);
-            if let Request::Write { key } = event.request {
-                index.attempts.entry(key).or_default().push(event);
+            match event.request {
+                Request::Write { key } => index.attempts.entry(key).or_default().push(event),
+                Request::Membership { .. } => index.membership_events.push(event),
+                _ => {}
             }
         }
         index

@@ -7,9 +7,6 @@ use super::{Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Request};
 
-/// A hub has synced a checkpoint, and recorded it in its boot marker, this long after showing it.
-const MARKER_DELAY_SECONDS: f64 = 10.0;
-
 /// A value that a node showed at some time in `interval`.
 #[derive(Clone, Copy)]
 struct Sample<'a> {
@@ -51,36 +48,16 @@ impl<'a> Session<'a, '_> {
 
     fn check_confirmed_lengths(&mut self) {
         let (index, node) = (self.index, self.node);
-        let reads = self.collect_samples(|event| {
-            Some(
-                event
-                    .get_lengths()
-                    .filter(|_| event.is_read())?
-                    .confirmed_length,
-            )
-        });
+        let shown = self.collect_samples(|event| Some(event.get_lengths()?.confirmed_length));
+        let mut reads = shown.clone();
+        reads.retain(|sample| sample.event.is_read());
         let problem = "the confirmed length decreased";
-        self.check_bounds(
-            Promise::P2,
-            problem,
-            &reads,
-            &reads,
-            FaultKind::ends_process,
-        );
+        self.check_bounds(Promise::P2, problem, &shown, &reads, FaultKind::loses_disk);
         if !index.record.nodes[node].starts_with("hub") {
             return;
         }
-        let is_disturbance = |kind: FaultKind| {
-            use FaultKind::{FullDisk, Pause, SlowDisk};
-            kind.ends_process() || matches!(kind, Pause | FullDisk | SlowDisk)
-        };
-        let mut durable = reads.clone();
-        durable.retain_mut(|sample| {
-            sample.interval = sample.interval.extend_by(MARKER_DELAY_SECONDS);
-            !index.has_fault(node, is_disturbance, sample.interval)
-        });
         let (problem, resets) = ("answered before catching up", FaultKind::clears_boot_marker);
-        self.check_bounds(Promise::CatchUp, problem, &durable, &reads, resets);
+        self.check_bounds(Promise::CatchUp, problem, &shown, &reads, resets);
     }
 
     /// Compares final positions. An entry that is not in the final order bounds every position.
@@ -106,20 +83,7 @@ impl<'a> Session<'a, '_> {
         self.report.add_count("causality_checks", writes.len());
         let seen = self.collect_samples(get_seen_length);
         let problem = "a write precedes an entry that its node had shown";
-        self.check_bounds(
-            Promise::P3,
-            problem,
-            &seen,
-            &writes,
-            FaultKind::ends_process,
-        );
-        // What a node has shown may be unsynced, but what it has acknowledged survives a restart.
-        let saved = self.collect_samples(|event| {
-            let last = event.get_entries().last().filter(|_| is_write(event))?;
-            Some(index.find_entry(last.id)?.position + 1)
-        });
-        let problem = "a write precedes an earlier write of its node";
-        self.check_bounds(Promise::P3, problem, &saved, &writes, FaultKind::loses_disk);
+        self.check_bounds(Promise::P3, problem, &seen, &writes, FaultKind::loses_disk);
     }
 
     /// Reports each of `samples` that is below one of `bounds` that ended before it began, unless a

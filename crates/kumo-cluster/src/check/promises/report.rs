@@ -23,6 +23,8 @@ pub enum Promise {
     Atomicity,
     Reservation,
     CatchUp,
+    Access,
+    Diagnosis,
 }
 
 /// The violations of one promise.

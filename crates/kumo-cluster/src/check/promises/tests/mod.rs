@@ -1,5 +1,8 @@
 //! Each test changes a correct record, and expects the violation of one promise.
 
+mod access;
+mod stalls;
+
 use kumo_ledger::Ledger;
 use kumo_view::reference::Replay;
 use serde_json::{Value, json};
@@ -270,7 +273,7 @@ fn changed_confirmed_answer_violates_p2() {
 }
 
 #[test]
-fn confirmed_length_may_decrease_only_after_a_restart_and_on_a_hub_only_after_a_reboot() {
+fn confirmed_length_may_decrease_only_after_a_disk_loss_and_on_a_hub_only_with_a_reboot() {
     let regress_after = |kind| {
         move |record: &mut Record| {
             record.add_digest(HUB, [3, 3]);
@@ -278,9 +281,11 @@ fn confirmed_length_may_decrease_only_after_a_restart_and_on_a_hub_only_after_a_
             record.add_digest(HUB, [0, 3]);
         }
     };
-    assert!(list_violated(regress_after(FaultKind::Partition)).contains(&Promise::P2));
+    for kind in [FaultKind::Partition, FaultKind::Kill, FaultKind::PowerLoss] {
+        assert!(list_violated(regress_after(kind)).contains(&Promise::P2));
+    }
     assert_violates(Promise::CatchUp, regress_after(FaultKind::Wipe));
-    assert_passes(regress_after(FaultKind::PowerLoss));
+    assert_passes(regress_after(FaultKind::Replacement));
 }
 
 #[test]
@@ -298,6 +303,33 @@ fn write_before_what_its_node_saw_violates_p3() {
     let heads = vec![(create_id(HUB, 0).log, 1)];
     assert_eq!(list_violated(|r| r.history[0].heads = heads), expected);
     assert_violates(Promise::P3, |record| record.history[2].checkpoint_count = 1);
+}
+
+#[test]
+fn only_a_disk_loss_lets_a_write_precede_what_its_node_had_shown() {
+    let write_after = |kind| {
+        move |record: &mut Record| {
+            let page = create_entries(&[(create_id(HUB, 0), 1)]);
+            record.add_success(OTHER_HUB, Request::History, [0, 3], page);
+            record.events.rotate_right(1);
+            let (start, end) = (-9.0, -8.0);
+            record.events[0].interval = Interval { start, end };
+            record.add_fault(kind, -5.0, -4.0);
+            record.faults[0].nodes = vec![NAMES[OTHER_HUB].into()];
+        }
+    };
+    assert_passes(write_after(FaultKind::Wipe));
+    assert_violates(Promise::P3, write_after(FaultKind::Kill));
+    assert_violates(Promise::P3, write_after(FaultKind::PowerLoss));
+}
+
+#[test]
+fn node_with_an_intact_disk_must_answer_reads_soon_after_a_power_loss() {
+    assert_violates(Promise::P5, |record| {
+        record.add_digest(HUB, [3, 3]);
+        record.add_failure(Request::Digest, Some(503), "catching_up");
+        record.add_fault(FaultKind::PowerLoss, 250.0, 251.0);
+    });
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! Removed members and refused changes get nothing.
+
+use super::*;
+use crate::check::record::EntryKind;
+
+/// Confirms `change` in a checkpoint of its own.
+fn confirm_change(record: &mut Record, change: &Value) {
+    let position = record.history.len() as u64;
+    let id = create_id(HUB, position - 1);
+    let mut entry = create_entry(id, position, json!({"changes": [change]}));
+    (entry.kind, entry.reason) = (EntryKind::Membership, None);
+    record.history.push(entry);
+    record.checkpoints.push(Checkpoint {
+        confirmed_length: position + 1,
+        cuts: vec![[(id.log, position)].into()],
+    });
+}
+
+fn create_put(name: &str, role: &str) -> Value {
+    json!({"type": "member.put", "name": name, "roles": [role]})
+}
+
+#[test]
+fn removed_member_may_show_later_checkpoints_only_after_a_request_to_add_it_again() {
+    let show_length = |length, is_added_first: bool| {
+        move |record: &mut Record| {
+            let (name, put) = (NAMES[OTHER_HUB], create_put(NAMES[OTHER_HUB], "reader"));
+            confirm_change(record, &json!({"type": "member.remove", "name": name}));
+            confirm_change(record, &put);
+            for is_request in [is_added_first, !is_added_first] {
+                if is_request {
+                    let (changes, receipt) = (vec![put.clone()], (create_id(HUB, 3), 4));
+                    record.add_success(
+                        HUB,
+                        Request::Membership { changes },
+                        [0, 5],
+                        create_entries(&[receipt]),
+                    );
+                } else {
+                    record.add_digest(OTHER_HUB, [length; 2]);
+                }
+            }
+        }
+    };
+    assert_passes(show_length(4, false));
+    assert_passes(show_length(5, true));
+    assert_violates(Promise::Access, show_length(5, false));
+}
+
+#[test]
+fn other_role_for_the_member_of_a_refused_change_violates_p5() {
+    let refuse_and_add = |added_name| {
+        move |record: &mut Record| {
+            let changes = vec![create_put("probe", "confirmer")];
+            record.add_failure(Request::Membership { changes }, Some(409), "not_caught_up");
+            confirm_change(record, &create_put(added_name, "reader"));
+        }
+    };
+    assert_passes(refuse_and_add("other"));
+    assert_violates(Promise::P5, refuse_and_add("probe"));
+}
