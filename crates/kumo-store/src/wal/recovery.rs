@@ -70,7 +70,12 @@ impl WalScan {
     ) -> Result<Wal, StoreError> {
         self.remove_obsolete_segments()?;
         self.find_missing_segments();
-        if let Some(position) = self.find_torn_position(checkpoint_count) {
+        // Only an intact history shows that a write which is ahead of it was never synced.
+        let max_count = match report.lost_checkpoint_count {
+            0 => checkpoint_count,
+            _ => u64::MAX,
+        };
+        if let Some(position) = self.find_torn_position(max_count) {
             report.torn_wal_bytes = self.truncate_at(position)?;
         }
         let last_damaged_segment = self.report_damage(report);

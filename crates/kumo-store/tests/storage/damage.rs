@@ -43,6 +43,23 @@ fn any_flipped_wal_bit_is_reported_or_harmless_and_later_entries_are_salvaged() 
 }
 
 #[test]
+fn the_last_write_before_a_power_loss_survives_damage_to_the_history() {
+    use rand::SeedableRng;
+    for seed in 0..8 {
+        let (disk, mut storage) = create_storage();
+        save_checkpoints(&mut storage, 0..2);
+        let index = 2 * CHECKPOINT_LENGTH;
+        save_entries(&mut storage, index..index + 1);
+        disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let (path, length) = list_paths(&disk, "history/").pop().unwrap();
+        disk.truncate_file(&path, Some(length / 2));
+        let mut storage = open_storage(&disk);
+        save_checkpoints(&mut storage, 0..2);
+        assert_eq!(get_stored_length(&storage), index + 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_missing_or_shortened_wal_segment_is_reported() {
     let (original, mut storage) = create_storage();
     save_entries(&mut storage, 0..12);
