@@ -331,7 +331,8 @@ impl Peers {
             peer.bulk_queue.update_limit(now);
             let status = match peer.access {
                 // The route is told of no quorum, so that two nodes never route through each other.
-                Access::Member if self.route == Some(link) => Status {
+                // A node that cannot store entries is no route for any peer.
+                Access::Member if self.route == Some(link) || self.is_download_paused => Status {
                     quorum_distance: None,
                     leader: None,
                     ..self.local

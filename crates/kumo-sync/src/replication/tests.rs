@@ -252,6 +252,20 @@ fn entries_flow_away_from_confirmers_only_without_a_majority() {
 }
 
 #[test]
+fn relay_that_cannot_store_is_no_route_to_a_majority() {
+    let mut network = Network::new(3, &[(1, 0), (2, 1)]);
+    network.nodes[0].has_majority = true;
+    for (is_paused, expected) in [(true, None), (false, Some(2))] {
+        network.nodes[1].peers.set_download_paused(is_paused);
+        network.run_until_idle();
+        assert_eq!(
+            network.nodes[2].peers.local_status().quorum_distance,
+            expected
+        );
+    }
+}
+
+#[test]
 fn route_to_a_lost_majority_ends_in_a_cycle_of_links() {
     let mut network = Network::new(4, &[(1, 0), (2, 1), (3, 2), (1, 3)]);
     network.nodes[0].has_majority = true;
