@@ -102,6 +102,7 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     cluster.converge()?;
     cluster.check_histories()?;
     cluster.check_stalls_are_explained()?;
+    cluster.confirm_blocked_writes()?;
     Ok(summarize_run(cluster))
 }
 

@@ -134,7 +134,8 @@ impl Checker {
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
         self.ledger.record_forked_logs(&entries);
-        self.ledger.check_order(lengths.clone(), &entries)?;
+        self.ledger
+            .check_order(lengths.clone(), &entries, staged_writer)?;
         let ordered = model.order_entries(entries, &[])?;
         if !items
             .iter()
@@ -250,7 +251,8 @@ impl Checker {
             );
         }
         let ordered = model.order_entries(entries, &checkpoint.compute_cuts())?;
-        self.ledger.check_order(model.get_lengths(), &ordered)?;
+        self.ledger
+            .check_order(model.get_lengths(), &ordered, None)?;
         self.ledger.record_confirmed(&ordered);
         for entry in &ordered {
             let is_change = matches!(

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::{Change, decode_changes};
+use kumo_chain::{ChainState, Change, decode_changes};
 use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
 use kumo_order::reference::Lengths;
 use kumo_replica::{Request, RequestError};
@@ -137,15 +137,33 @@ impl WriteLedger {
         }
     }
 
+    /// Limits what each unconfirmed write must follow to the entries of `chain`, before a waiver.
+    pub fn forget_unconfirmed_reads(&mut self, chain: &ChainState) {
+        for (log, length) in self
+            .writes
+            .iter_mut()
+            .flat_map(|write| &mut write.seen_lengths)
+        {
+            *length = chain.get_log_length(log).min(*length);
+        }
+    }
+
     /// Checks an order that follows `lengths` and every entry confirmed within them.
+    ///
+    /// In the own view of `staged_writer`, its entries need only follow what that view has.
     pub fn check_order(
         &self,
         mut lengths: Lengths,
         ordered: &[ModelEntry],
+        staged_writer: Option<PublicKey>,
     ) -> Result<(), Violation> {
         let mut ids = BTreeMap::new();
-        for entry in ordered {
+        for (position, entry) in ordered.iter().enumerate() {
             let id = entry.id;
+            let is_absent = |log: &LogId| {
+                staged_writer == Some(entry.writer)
+                    && ordered[position..].iter().all(|later| later.id.log != *log)
+            };
             if let Some(tag @ (write_id, offset)) = find_tag(entry) {
                 let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
                 let confirmed_id = self.confirmed.get(&tag).copied();
@@ -160,7 +178,7 @@ impl WriteLedger {
                 let unforked = write.seen_lengths.iter();
                 for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
                     ensure!(
-                        lengths.get(log).unwrap_or(&0) >= length,
+                        lengths.get(log).unwrap_or(&0) >= length || is_absent(log),
                         CausalOrder,
                         "{write_id:?} ({id}) precedes entry {} of log {log}, which its writer saw",
                         length - 1

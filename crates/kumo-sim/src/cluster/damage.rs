@@ -143,6 +143,9 @@ impl Cluster {
     }
 
     /// P1: the just started `node` stores each saved, unconfirmed write, or reports a problem.
+    ///
+    /// The record of a sync is written after it. If a power loss drops that record, and the synced
+    /// bytes are damaged before the next start, the disk equals one whose sync never completed.
     pub(super) fn check_losses_are_reported(&mut self, node: NodeId) -> Result<(), Violation> {
         let ledger = &self.checker.ledger;
         let is_lost = |(write, end): &(WriteId, _)| {
@@ -151,6 +154,18 @@ impl Cluster {
                 && !self.nodes[node].is_stored(*end)
         };
         let lost_writes: Vec<_> = ledger.iter_saved(node).filter(is_lost).collect();
+        let state = &self.nodes[node];
+        let is_torn = state.has_lost_power && state.latent_damage.is_some();
+        let storage = self.get_process(node).replica.storage();
+        if is_torn && !storage.recovery_report().has_lost_state() && !lost_writes.is_empty() {
+            self.statistics
+                .count_event("damage that looks like a torn write");
+            self.record_disk_loss(node, &BTreeSet::new());
+            for (write, _) in lost_writes {
+                self.checker.ledger.writes[write.0].is_expected_on_disk = false;
+            }
+            return Ok(());
+        }
         for (write, _) in lost_writes {
             let status = self.get_process(node).replica.get_status();
             ensure!(

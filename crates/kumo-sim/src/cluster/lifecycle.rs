@@ -54,6 +54,7 @@ impl Cluster {
                 state.view_disk.drop_unsynced_rows();
             }
             state.marker.clear_marker();
+            state.has_lost_power = true;
             state.shown.is_marker_lost = true;
             if let Some(disks) = state.disks_at_start.take() {
                 (state.disk, state.view_disk) = disks;
@@ -229,10 +230,20 @@ impl Cluster {
                     Robustness,
                     "node {node} reports damage to an intact disk: {report:?}"
                 );
-                state.latent_damage = None;
+                let has_fork = !self.checker.ledger.forked_keys.is_empty();
+                ensure!(
+                    process.staged_writer.is_none()
+                        || state.is_damaged
+                        || has_fork
+                        || self.config.defect.is_some(),
+                    Robustness,
+                    "node {node} lacks dependencies of its writes on an intact disk"
+                );
                 state.process = Some(process);
                 if !state.disk.has_crashed() {
                     self.check_losses_are_reported(node)?;
+                    let state = &mut self.nodes[node];
+                    (state.latent_damage, state.has_lost_power) = (None, false);
                 }
             }
             Err(_) if state.disk.has_crashed() => {}

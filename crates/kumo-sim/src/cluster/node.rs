@@ -42,6 +42,8 @@ pub(crate) struct Node {
     pub is_damaged: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
+    /// Whether the machine lost power since then.
+    pub has_lost_power: bool,
     /// Whether the disk's free space is limited.
     pub is_disk_full: bool,
     /// Whether the machine stays off while faults are repaired, and so misses epochs.
@@ -96,6 +98,7 @@ impl Node {
             lost_state_at: None,
             is_damaged: false,
             latent_damage: None,
+            has_lost_power: false,
             is_disk_full: false,
             is_dormant: false,
             disks_at_start: None,

@@ -13,6 +13,10 @@ use crate::{Defect, Violation, WriteId};
 /// How long a saved write may stay unconfirmed on a node that names no true cause.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// How long the operator waits for every status to list what is missing.
+const WAIVER_DELAY: Duration = Duration::from_secs(5);
+/// A waiver may reveal further missing logs.
+const MAX_WAIVER_ROUNDS: u32 = 8;
 /// Phrases that attribute a stall to the node's own connection.
 const CONNECTION_PHRASES: [&str; 2] = ["uplink", "no peer is reachable"];
 
@@ -76,6 +80,47 @@ impl Cluster {
             }
             self.run_for(POLL_INTERVAL)?;
         }
+    }
+
+    /// After convergence, waives each log that a status reports as missing, and requires that every
+    /// saved write which its member still stores is then confirmed.
+    pub(crate) fn confirm_blocked_writes(&mut self) -> Result<(), Violation> {
+        for round in 0.. {
+            let is_blocked = |node: &NodeId| {
+                self.is_member(*node)
+                    && !self.nodes[*node].is_forked
+                    && self.find_stalled_write(*node).is_some()
+            };
+            let Some(node) = (0..self.nodes.len()).find(is_blocked) else {
+                break;
+            };
+            if round == MAX_WAIVER_ROUNDS {
+                self.log_statuses();
+                return Err(violation!(
+                    Liveness,
+                    "waivers do not confirm the writes of node {node}"
+                ));
+            }
+            self.run_for(WAIVER_DELAY)?;
+            self.checker
+                .ledger
+                .forget_unconfirmed_reads(&self.checker.chain().clone());
+            let statuses: Vec<_> = (0..self.nodes.len())
+                .filter(|node| self.is_member(*node))
+                .filter_map(|node| self.get_status(node))
+                .collect();
+            let writers = statuses
+                .into_iter()
+                .flat_map(|status| status.blocked_writers);
+            let logs: BTreeSet<_> = writers.flat_map(|writer| writer.missing_logs).collect();
+            for log in logs {
+                self.statistics.count_event("waiver");
+                let reply = self.waive_log(self.list_confirmers()[0], log)?;
+                reply.map_err(|error| violation!(Liveness, "cannot waive log {log}: {error}"))?;
+            }
+            self.converge()?;
+        }
+        Ok(())
     }
 
     /// The oldest saved write that the responsive `node` stores and has not confirmed, with its end.
