@@ -55,6 +55,9 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
         (config.device_count, config.spare_count) = (1, 0);
     }
     config.has_single_founder = !is_aimed_at_forks && random.random_bool(0.3);
+    if config.has_single_founder {
+        config.planned_confirmer_count = Some(config.confirmer_count as u8);
+    }
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;
     let mut injector = FaultInjector::new(random, is_aimed_at_hubs);

@@ -99,7 +99,7 @@ fn reboot_confirmers(cluster: &mut Cluster) -> Result<(), Violation> {
     for &hub in &confirmers {
         cluster.stop_node(hub, true);
     }
-    let needs_operator = 2 * confirmers.len() <= cluster.config.hub_count;
+    let needs_operator = 2 * confirmers.len() <= cluster.config.confirmer_count;
     recover_confirmers(cluster, needs_operator)
 }
 
