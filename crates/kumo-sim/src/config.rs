@@ -26,6 +26,7 @@ pub struct ClusterConfig {
     /// Running nodes that are not members at first.
     pub spare_count: usize,
     /// Whether the genesis record names only node 0, so that the other hubs and devices need enrolment.
+    /// During convergence, an operator then vouches for the intact hubs of a small epoch.
     pub has_single_founder: bool,
     /// Whether every node starts with the genesis record, and not only node 0.
     pub is_genesis_preinstalled: bool,

@@ -1,7 +1,10 @@
 //! Grows a local cluster from its founder, as a deployment does.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
+
+use kumo_node::DataDirectory;
 
 use super::fault::read_clock;
 use super::schedule::back_up_node;
@@ -14,11 +17,16 @@ pub struct EarlyBackups {
     /// The founder, and one device if there is any.
     pub nodes: Vec<usize>,
     pub time: f64,
+    /// The path and content of the founder's boot marker before its first start.
+    pub unused_marker: (PathBuf, Vec<u8>),
 }
 
 /// Enrols the devices, takes backups, adds the other hubs one at a time, and connects every node.
 pub async fn grow_cluster(cluster: &Arc<Cluster>) -> anyhow::Result<EarlyBackups> {
     let grow = async {
+        let directory = DataDirectory::new(&cluster.get_nodes()[0].data_directory);
+        let marker_path = directory.get_marker_path(&directory.read_identity()?);
+        let unused_marker = (marker_path.clone(), std::fs::read(marker_path)?);
         cluster.start_hubs().await?;
         let nodes: Vec<_> = [0]
             .into_iter()
@@ -37,7 +45,11 @@ pub async fn grow_cluster(cluster: &Arc<Cluster>) -> anyhow::Result<EarlyBackups
             cluster.enrol_hub(hub).await?;
         }
         cluster.connect_all().await?;
-        Ok(EarlyBackups { nodes, time })
+        Ok(EarlyBackups {
+            nodes,
+            time,
+            unused_marker,
+        })
     };
     let description = "the founder to enrol the other nodes";
     cluster

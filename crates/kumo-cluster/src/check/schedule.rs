@@ -76,6 +76,8 @@ pub struct Schedule {
     backup_times: BTreeMap<usize, f64>,
     /// The hubs that lost their disk and have not been seen `current` since.
     damaged_hubs: Vec<usize>,
+    /// Whether the restored founder finds the marker of its unused key.
+    has_leftover_marker: bool,
 }
 
 impl Schedule {
@@ -94,6 +96,7 @@ impl Schedule {
             remaining_kinds: Vec::new(),
             backup_times: BTreeMap::new(),
             damaged_hubs: Vec::new(),
+            has_leftover_marker: seed.is_multiple_of(2),
         }
     }
 
@@ -139,6 +142,10 @@ impl Schedule {
             disk::restore_backup(&cluster.get_nodes()[node].data_directory)?;
             cluster.remove_boot_marker(node);
             self.backup_times.insert(node, backups.time);
+        }
+        if self.has_leftover_marker {
+            let (path, content) = &backups.unused_marker;
+            std::fs::write(path, content)?;
         }
         self.damaged_hubs.push(nodes[0]);
         cluster

@@ -32,6 +32,7 @@ pub struct Node {
     pub client: NodeClient,
     pub(crate) keypair: Keypair,
     pub(super) addresses: Addresses,
+    hub_count: Option<NonZeroU8>,
     pub(super) clock_offset_seconds: AtomicI64,
     /// The CPU affinity of its next processes, unless that is the launcher's.
     pub(super) cores: Mutex<Option<CpuSet>>,
@@ -56,6 +57,7 @@ impl Node {
             data_directory,
             keypair: plan.derive_keypair(index),
             addresses,
+            hub_count: NonZeroU8::new(plan.confirmer_count as u8),
             clock_offset_seconds: AtomicI64::new(0),
             cores: Mutex::new(None),
         }
@@ -89,7 +91,7 @@ impl Node {
             discovery: Some(false),
             configured_peers_only: self.addresses.is_confined.then_some(true),
             // A genesis record with one confirmer would be taken for the start of a larger deployment.
-            planned_hubs: (genesis.members.len() == 1).then_some(NonZeroU8::MIN),
+            planned_hubs: self.hub_count.filter(|_| genesis.members.len() == 1),
             ..Settings::default()
         };
         if !directory.is_initialized() {

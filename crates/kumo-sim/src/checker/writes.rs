@@ -244,7 +244,7 @@ impl WriteLedger {
         for &(key, write_count) in &self.grants {
             let is_cause = |write: &Write| match (&write.request, &write.state) {
                 (_, WriteState::Refused(_)) => false,
-                (Request::ChangeMembership(changes), _) => {
+                (Request::ChangeMembership(changes, _), _) => {
                     iter_granted_keys(changes).any(|other| other == key)
                 }
                 _ => false,

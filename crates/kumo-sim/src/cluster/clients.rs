@@ -64,10 +64,13 @@ impl Cluster {
             && member.roles == [Role::Confirmer].into()
         {
             let roles = [Role::Reader].into();
-            let request = Request::ChangeMembership(vec![Change::Put(Member {
-                roles,
-                ..member.clone()
-            })]);
+            let request = Request::ChangeMembership(
+                vec![Change::Put(Member {
+                    roles,
+                    ..member.clone()
+                })],
+                Default::default(),
+            );
             drop(self.run_command(node, request)?);
         }
         changes.push(Change::Put(Member {

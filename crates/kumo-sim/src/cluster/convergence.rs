@@ -61,6 +61,9 @@ impl Cluster {
         loop {
             (0..self.nodes.len()).try_for_each(|node| self.start_node(node))?;
             self.run_for(POLL_INTERVAL)?;
+            if self.config.has_single_founder {
+                self.resume_small_epoch()?;
+            }
             let count = self.checker.chain().checkpoint_count();
             let obstacle = self.find_obstacle();
             if obstacle.is_some() || count != idle_since.1 {

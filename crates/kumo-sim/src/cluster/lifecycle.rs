@@ -133,17 +133,8 @@ impl Cluster {
             write.is_expected_on_disk &= write.can_retry;
         }
         if self.config.defect == Some(Defect::ForgedBootMarker) {
-            self.install_unused_marker(node);
+            (state.marker, state.shown.is_marker_lost) = (create_new_key_marker(), true);
         }
-    }
-
-    /// Kills the process of `node` and gives it the marker that generating its key wrote, as is left
-    /// in a runtime directory that no process has used.
-    pub fn install_unused_marker(&mut self, node: NodeId) {
-        self.stop_node(node, false);
-        tracing::info!(now = ?self.now, "node {node} gets an unused marker");
-        self.nodes[node].marker = create_new_key_marker();
-        self.nodes[node].shown.is_marker_lost = true;
     }
 
     /// Kills the process of `node` and deletes its data directory.

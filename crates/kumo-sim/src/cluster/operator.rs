@@ -13,6 +13,8 @@ use crate::Violation;
 
 pub(super) const COMMAND_ID: RequestId = RequestId(0);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A slow import pauses after this many of its first records.
+const MAX_PAUSE_COUNT: usize = 3;
 
 impl Cluster {
     /// Vouches for the disk of the running `node`, as its operator would.
@@ -43,21 +45,47 @@ impl Cluster {
         node: NodeId,
         batch: &Batch,
     ) -> Result<Result<(), RequestError>, Violation> {
-        self.import_record(node, Message::Batch(batch.bytes().clone()).encode())
+        let record = Message::Batch(batch.bytes().clone()).encode();
+        Ok(self
+            .run_command(node, Request::ImportRecord(record))?
+            .map(drop))
     }
 
-    /// Gives one record of a bundle to the running `node`, and returns the reply.
-    pub fn import_record(
+    /// Imports a bundle that is cut after `record_count` of its `records`, up to the first refusal.
+    /// Runs for `interval` after each of the first records.
+    pub fn import_bundle(
         &mut self,
         node: NodeId,
-        record: Bytes,
+        records: &[Bytes],
+        record_count: usize,
+        interval: Duration,
     ) -> Result<Result<(), RequestError>, Violation> {
-        let reply = self.run_command(node, Request::ImportRecord(record))?;
-        tracing::info!(now = ?self.now, "node {node} imported a record: {reply:?}");
-        Ok(reply.map(drop))
+        tracing::info!(now = ?self.now, "node {node} imports {record_count} of {} records", records.len());
+        let mut is_chain_imported = false;
+        for (index, record) in records[..record_count].iter().enumerate() {
+            match self.run_command(node, Request::ImportRecord(record.clone()))? {
+                Ok(reply) => {
+                    is_chain_imported |= matches!(
+                        reply,
+                        Reply::Imported {
+                            has_checkpoints: true
+                        }
+                    )
+                }
+                Err(error) => return Ok(Err(error)),
+            }
+            self.statistics.count_event("imported record");
+            if index < MAX_PAUSE_COUNT {
+                self.run_for(interval)?;
+            }
+        }
+        if !is_chain_imported || record_count < records.len() {
+            return Ok(Ok(()));
+        }
+        Ok(self.run_command(node, Request::FinishImport)?.map(drop))
     }
 
-    /// Returns the records of a bundle of the running `node`, as far as its export succeeds.
+    /// Returns the records of a bundle of the running `node`, or none if the export fails.
     ///
     /// Checkpoints are split after each certificate, so that a short history has several records too.
     pub fn export_bundle(&mut self, node: NodeId) -> Result<Vec<Bytes>, Violation> {
@@ -68,7 +96,7 @@ impl Cluster {
                 first_checkpoint: None,
             };
             let Ok(Reply::Records { records, next }) = self.run_command(node, request)? else {
-                return Ok(bundle);
+                return Ok(Vec::new());
             };
             for record in records {
                 let Ok(Message::Checkpoints(items)) = Message::decode(&record) else {
@@ -85,18 +113,31 @@ impl Cluster {
         }
     }
 
-    /// Vouches for each `recovering` confirmer that has the whole chain, if its status asks for that.
-    pub(crate) fn trust_complete_disks(&mut self) -> Result<(), Violation> {
-        for hub in self.list_confirmers() {
-            let is_waiting = self.get_status(hub).is_some_and(|status| {
-                status.confirmer_state == Some(ConfirmerState::Recovering)
-                    && status.checkpoint_count == self.chain().checkpoint_count()
-                    && (status.confirmation_wait).is_some_and(|text| text.contains("trust-disk"))
+    /// Vouches for each intact hub whose status asks for that, if its epoch is so small that restored
+    /// backups of a minority of the planned confirmers could form it. Other epochs must resume alone.
+    pub(super) fn resume_small_epoch(&mut self) -> Result<(), Violation> {
+        let planned_count = usize::from(self.config.planned_confirmer_count.unwrap_or(0));
+        for hub in 0..self.config.hub_count {
+            let is_small = self.nodes[hub].get_chain().is_some_and(|chain| {
+                let set = chain.confirmers();
+                2 * set.majority() < planned_count || 2 * set.keys.len() <= planned_count
             });
-            if is_waiting {
-                self.statistics.count_event("trusted disk");
-                self.trust_disk(hub)?;
+            if is_small && self.nodes[hub].lost_state_at.is_none() {
+                self.trust_disk_on_request(hub)?;
             }
+        }
+        Ok(())
+    }
+
+    /// Vouches for the disk of `hub` if it is `recovering` and its status asks for that.
+    pub(crate) fn trust_disk_on_request(&mut self, hub: NodeId) -> Result<(), Violation> {
+        let is_requested = self.get_status(hub).is_some_and(|status| {
+            status.confirmer_state == Some(ConfirmerState::Recovering)
+                && (status.confirmation_wait).is_some_and(|text| text.contains("trust-disk"))
+        });
+        if is_requested {
+            self.statistics.count_event("trusted disk");
+            self.trust_disk(hub)?;
         }
         Ok(())
     }

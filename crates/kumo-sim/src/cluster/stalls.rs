@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kumo_log::Head;
-use kumo_replica::Status;
+use kumo_replica::{Request, Status};
 
 use super::{Cluster, NodeId};
 use crate::violation::violation;
@@ -113,10 +113,11 @@ impl Cluster {
                 .into_iter()
                 .flat_map(|status| status.blocked_writers);
             let logs: BTreeSet<_> = writers.flat_map(|writer| writer.missing_logs).collect();
-            for log in logs {
+            if !logs.is_empty() {
                 self.statistics.count_event("waiver");
-                let reply = self.waive_log(self.list_confirmers()[0], log)?;
-                reply.map_err(|error| violation!(Liveness, "cannot waive log {log}: {error}"))?;
+                let reply =
+                    self.run_command(self.list_confirmers()[0], Request::WaiveLogs(logs))?;
+                reply.map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;
         }

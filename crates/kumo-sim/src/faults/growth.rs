@@ -3,12 +3,11 @@
 use std::time::Duration;
 
 use kumo_chain::Role;
-use kumo_replica::ConfirmerState;
 use rand::{RngExt, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
-use super::FaultInjector;
-use super::sequences::{boot_offline, import_bundle};
+use super::sequences::{boot_offline, draw_record_interval};
+use super::{FaultInjector, has_recovered};
 use crate::config::choose;
 use crate::violation::{ensure, violation};
 use crate::workload::write_randomly;
@@ -90,7 +89,7 @@ fn enrol_nodes(
     Ok(())
 }
 
-/// Cuts the power of every confirmer. Only an epoch that restored backups could form needs the operator.
+/// Cuts the power of every confirmer.
 fn reboot_confirmers(cluster: &mut Cluster) -> Result<(), Violation> {
     cluster
         .statistics
@@ -99,8 +98,7 @@ fn reboot_confirmers(cluster: &mut Cluster) -> Result<(), Violation> {
     for &hub in &confirmers {
         cluster.stop_node(hub, true);
     }
-    let needs_operator = 2 * confirmers.len() <= cluster.config.confirmer_count;
-    recover_confirmers(cluster, needs_operator)
+    cluster.catch_up_members()
 }
 
 /// Wipes and reboots a confirmer, and restores it from a bundle. An epoch of one or two confirmers
@@ -118,31 +116,26 @@ fn replace_confirmer(cluster: &mut Cluster, random: &mut ChaCha8Rng) -> Result<(
     cluster.stop_node(hub, true);
     boot_offline(cluster, &[hub], random)?;
     for length in [random.random_range(0..=records.len()), records.len()] {
-        import_bundle(cluster, hub, &records[..length], random)?
+        cluster
+            .import_bundle(hub, &records, length, draw_record_interval(random))?
             .map_err(|error| violation!(Robustness, "node {hub} refuses its bundle: {error}"))?;
         write_randomly(cluster, hub, random)?;
     }
     cluster.heal_network();
-    recover_confirmers(cluster, confirmers.len() <= 2)
+    if confirmers.len() <= 2 {
+        trust_restored_hub(cluster, hub)?;
+    }
+    cluster.catch_up_members()?;
+    cluster.run_until(STEP_TIMEOUT, |cluster| has_recovered(cluster, hub))?;
+    cluster.nodes[hub].lost_state_at = None;
+    Ok(())
 }
 
-fn recover_confirmers(cluster: &mut Cluster, needs_operator: bool) -> Result<(), Violation> {
-    let (confirmers, deadline) = (cluster.list_confirmers(), cluster.now() + STEP_TIMEOUT);
-    confirmers
-        .iter()
-        .try_for_each(|hub| cluster.start_node(*hub))?;
-    let is_current = |cluster: &Cluster, hub: NodeId| {
-        let state = cluster
-            .get_status(hub)
-            .and_then(|status| status.confirmer_state);
-        state == Some(ConfirmerState::Current)
-    };
-    while needs_operator
-        && cluster.now() < deadline
-        && !confirmers.iter().all(|hub| is_current(cluster, *hub))
-    {
+fn trust_restored_hub(cluster: &mut Cluster, hub: NodeId) -> Result<(), Violation> {
+    let deadline = cluster.now() + STEP_TIMEOUT;
+    while cluster.now() < deadline && !has_recovered(cluster, hub) {
         cluster.run_for(POLL_INTERVAL)?;
-        cluster.trust_complete_disks()?;
+        cluster.trust_disk_on_request(hub)?;
     }
-    cluster.catch_up_members()
+    Ok(())
 }

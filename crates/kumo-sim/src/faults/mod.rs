@@ -274,7 +274,7 @@ impl FaultInjector {
         cluster.restore_disk(node, &backups[choose(random, &indexes)]);
     }
 
-    /// Wipes or restores `hub` and as many others as the fault model allows, takes their markers, and
+    /// Wipes or restores `hub` and as many others as the fault model allows, reboots them, and
     /// starts them with only the dormant devices, which know early epochs alone.
     fn boot_stale_hubs(
         &mut self,
@@ -299,10 +299,7 @@ impl FaultInjector {
                 Some(backup) => cluster.restore_disk(hub, backup),
                 None => cluster.wipe_disk(hub),
             }
-            match random.random_bool(0.3) {
-                true => cluster.install_unused_marker(hub),
-                false => cluster.stop_node(hub, true),
-            }
+            cluster.stop_node(hub, true);
             group.push(hub);
         }
         let nodes = 0..cluster.nodes.len();

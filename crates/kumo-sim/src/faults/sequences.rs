@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kumo_chain::{Change, Member, Role};
 use kumo_log::Keypair;
-use kumo_replica::RequestError;
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -17,8 +15,6 @@ use crate::{Cluster, NodeId, Violation};
 const ISOLATION_SECONDS: [u64; 8] = [0, 0, 1, 1, 6, 6, 6, 35];
 /// The pauses between two records of a bundle.
 const RECORD_INTERVALS_MS: [u64; 4] = [0, 0, 300, 6000];
-/// A slow import pauses after this many of its first records.
-const MAX_PAUSE_COUNT: usize = 3;
 
 /// Starts the nodes of `group` with no route to the others, and writes on each.
 pub(super) fn boot_offline(
@@ -39,24 +35,9 @@ pub(super) fn boot_offline(
     Ok(())
 }
 
-/// Imports `records` on `node` at a random pace, up to the first that it refuses.
-pub(super) fn import_bundle(
-    cluster: &mut Cluster,
-    node: NodeId,
-    records: &[Bytes],
-    random: &mut ChaCha8Rng,
-) -> Result<Result<(), RequestError>, Violation> {
-    let interval = Duration::from_millis(choose(random, &RECORD_INTERVALS_MS));
-    for (index, record) in records.iter().enumerate() {
-        if let Err(error) = cluster.import_record(node, record.clone())? {
-            return Ok(Err(error));
-        }
-        cluster.statistics.count_event("imported record");
-        if index < MAX_PAUSE_COUNT {
-            cluster.run_for(interval)?;
-        }
-    }
-    Ok(Ok(()))
+/// Draws the pause between two records of a bundle.
+pub(super) fn draw_record_interval(random: &mut ChaCha8Rng) -> Duration {
+    Duration::from_millis(choose(random, &RECORD_INTERVALS_MS))
 }
 
 /// Gives `node` a whole or truncated bundle of a random other node.
@@ -69,12 +50,13 @@ pub(super) fn transfer_bundle(
     let Some(source) = (0..cluster.nodes.len()).filter(is_source).choose(random) else {
         return Ok(());
     };
-    let mut records = cluster.export_bundle(source)?;
-    if random.random() {
-        records.truncate(random.random_range(0..=records.len()));
-    }
+    let records = cluster.export_bundle(source)?;
+    let counts = [records.len(), random.random_range(0..=records.len())];
+    let (record_count, interval) = (choose(random, &counts), draw_record_interval(random));
     // The source may have pruned what the node lacks, and the node's disk may be failing.
-    import_bundle(cluster, node, &records, random).map(drop)
+    cluster
+        .import_bundle(node, &records, record_count, interval)
+        .map(drop)
 }
 
 /// Removes `device` while it and one other node are cut off, and then makes that node its only peer.
