@@ -80,7 +80,13 @@ impl MemberUpdates {
 
     /// The version of the members that [`Self::get_access`] uses.
     pub fn get_version(&self, chain: Option<&ChainState>) -> MembershipVersion {
-        let (epoch, checkpoint_count) = match (&self.received, chain) {
+        // The chain may pass an update with no membership change, which is what would discard it.
+        let chain_count = chain.map_or(0, ChainState::checkpoint_count);
+        let received = self
+            .received
+            .as_ref()
+            .filter(|(update, _)| update.checkpoint_count > chain_count);
+        let (epoch, checkpoint_count) = match (received, chain) {
             (Some((update, confirmers)), _) => (confirmers.epoch, update.checkpoint_count),
             (None, Some(chain)) => (chain.confirmers().epoch, chain.checkpoint_count()),
             (None, None) => return MembershipVersion::default(),

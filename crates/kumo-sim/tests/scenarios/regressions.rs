@@ -149,3 +149,27 @@ fn a_leader_that_waits_for_heavier_anchors_proposes_after_a_short_loss_of_its_qu
     assert!(is_covered, "hub {idle} waited as the leader in no run");
     Ok(())
 }
+
+#[test]
+fn a_relay_that_passed_a_member_update_supplies_later_snapshots() -> TestResult {
+    let (hub, relay, device) = (0, 1, 2);
+    let mut config = kumo_sim::ClusterConfig::new(1, 2);
+    config.snapshots.interval = 16;
+    config.snapshots.replay_limits.margin_bytes = 0;
+    let cluster = &mut start_cluster_with(config)?;
+    cluster.stop_node(relay, false);
+    cluster.stop_node(device, false);
+    for _ in 0..2 {
+        for _ in 0..40 {
+            confirm_write(cluster, hub)?;
+        }
+        run_seconds(cluster, 3)?;
+        cluster.start_node(relay)?;
+        run_seconds(cluster, 5)?;
+    }
+    cluster.block_direction(hub, device);
+    cluster.start_node(device)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, device).checkpoint_count == cluster.chain().checkpoint_count()
+    })
+}
