@@ -64,6 +64,7 @@ impl Cluster {
             if self.config.has_single_founder {
                 self.resume_small_epoch()?;
             }
+            self.abandon_partial_imports();
             let count = self.checker.chain().checkpoint_count();
             let obstacle = self.find_obstacle();
             if obstacle.is_some() || count != idle_since.1 {

@@ -65,6 +65,8 @@ pub(crate) struct Process {
     pub is_view_published: Arc<AtomicBool>,
     pub started_at: Duration,
     pub is_readable: bool,
+    /// Whether the process was given a bundle.
+    pub has_imported: bool,
     /// The node's key, if the process started with own writes that wait for lost data.
     pub staged_writer: Option<PublicKey>,
     /// What the replica last reported to the transport.
@@ -185,6 +187,7 @@ impl Node {
             is_view_published,
             started_at: now,
             is_readable: false,
+            has_imported: false,
             members: None,
             view_delay: Duration::ZERO,
             backlog: None,

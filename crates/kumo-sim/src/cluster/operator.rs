@@ -61,6 +61,7 @@ impl Cluster {
         interval: Duration,
     ) -> Result<Result<(), RequestError>, Violation> {
         tracing::info!(now = ?self.now, "node {node} imports {record_count} of {} records", records.len());
+        self.get_process(node).has_imported = true;
         let mut is_chain_imported = false;
         for (index, record) in records[..record_count].iter().enumerate() {
             match self.run_command(node, Request::ImportRecord(record.clone()))? {
@@ -127,6 +128,22 @@ impl Cluster {
             }
         }
         Ok(())
+    }
+
+    /// Stops each hub that waits for the rest of a truncated bundle, as its status advises.
+    pub(super) fn abandon_partial_imports(&mut self) {
+        for hub in 0..self.config.hub_count {
+            let has_imported = self.nodes[hub]
+                .process
+                .as_ref()
+                .is_some_and(|process| process.has_imported);
+            let wait = has_imported
+                .then(|| self.get_status(hub)?.confirmation_wait)
+                .flatten();
+            if wait.is_some_and(|text| text.contains("partly imported")) {
+                self.stop_node(hub, false);
+            }
+        }
     }
 
     /// Vouches for the disk of `hub` if it is `recovering` and its status asks for that.

@@ -51,6 +51,9 @@ pub(super) fn transfer_bundle(
         return Ok(());
     };
     let records = cluster.export_bundle(source)?;
+    if !cluster.nodes[node].is_responsive() {
+        return Ok(());
+    }
     let counts = [records.len(), random.random_range(0..=records.len())];
     let (record_count, interval) = (choose(random, &counts), draw_record_interval(random));
     // The source may have pruned what the node lacks, and the node's disk may be failing.
