@@ -148,7 +148,7 @@ impl Admins {
         let (name, probe) = self.create_probe("reader");
         members.push(probe);
         let http_request = self.recorder.clients[admin]
-            .build_request(Method::POST, "/v1/members")
+            .build_request(Method::POST, "/v1/members?readmit=true")
             .json(&members);
         for member in &mut members {
             member["type"] = json!("member.put");

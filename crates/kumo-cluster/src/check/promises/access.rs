@@ -43,7 +43,7 @@ pub(super) fn list_removals(index: &Index<'_>, node: usize) -> Vec<Removal> {
         };
         let find_request_time = |earliest: f64| {
             let mut requests = index.membership_events.iter().filter(|event| {
-                matches!(&event.request, Request::Membership { changes: sent } if sent == changes)
+                matches!(&event.request, Request::Membership { changes: sent } if sent.last() == changes.last())
                     && !event.response.as_ref().is_err_and(Failure::is_refusal)
             });
             let request = requests.find(|event| event.interval.start >= earliest);

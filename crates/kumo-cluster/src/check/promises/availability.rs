@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::failures::parse_change;
 use super::{Index, Promise, Report, durability};
 use crate::check::fault::{FaultKind, Interval};
-use crate::check::record::{Event, Failure, ReceiptStatus, Request};
+use crate::check::record::{Entry, Event, Failure, ReceiptStatus, Request};
 
 pub(super) fn check_responses(index: &Index<'_>, report: &mut Report) {
     for event in &index.record.events {
@@ -61,10 +61,38 @@ fn check_refused_members(index: &Index<'_>, report: &mut Report) {
     }
 }
 
+/// Whether `entry` has the `requested` changes, except any that restate its admin's membership.
+fn has_changes(index: &Index<'_>, entry: &Entry, requested: &[Value]) -> bool {
+    let checkpoints = index
+        .record
+        .checkpoints
+        .iter()
+        .take(entry.checkpoint_count as usize);
+    let seen_length = checkpoints.last().map_or(0, |last| last.confirmed_length);
+    let is_restated = |change: &Value| {
+        let seen = index
+            .applied_changes
+            .iter()
+            .filter(|(position, _)| *position < seen_length);
+        let mut seen = seen.flat_map(|(_, changes)| changes);
+        match seen.rfind(|earlier| earlier["name"] == change["name"]) {
+            Some(earlier) => earlier == change,
+            // Only hubs can be members through the genesis record.
+            None => parse_change(change).0.starts_with("hub"),
+        }
+    };
+    let actual = entry.parse_changes().unwrap_or_default();
+    let expected = requested
+        .iter()
+        .filter(|change| actual.contains(change) || !is_restated(change));
+    expected.eq(&actual)
+}
+
 /// A refused change is never in the order, and an accepted one is there once.
 fn check_membership(index: &Index<'_>, report: &mut Report) {
-    let format_changes = |changes: &[Value]| Value::from(changes).to_string();
-    let mut allowed_counts: HashMap<String, usize> = HashMap::new();
+    // The last change identifies a request.
+    let format_changes = |changes: &[Value]| changes.last().map(Value::to_string);
+    let mut allowed_counts: HashMap<_, usize> = HashMap::new();
     for event in &index.record.events {
         let Request::Membership { changes } = &event.request else {
             continue;
@@ -77,7 +105,7 @@ fn check_membership(index: &Index<'_>, report: &mut Report) {
             let start = event.interval.start;
             match index.find_entry(receipt.id) {
                 None => durability::check_missing_entry(index, report, start, event, receipt),
-                Some(entry) if entry.parse_changes().as_ref() != Some(changes) => {
+                Some(entry) if !has_changes(index, entry, changes) => {
                     index.report_event(report, Promise::P1, "the entry is another change", event);
                 }
                 Some(_) => {}

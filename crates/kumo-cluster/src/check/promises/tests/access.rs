@@ -59,3 +59,20 @@ fn other_role_for_the_member_of_a_refused_change_violates_p5() {
     assert_passes(refuse_and_add("other"));
     assert_violates(Promise::P5, refuse_and_add("probe"));
 }
+
+#[test]
+fn entry_may_omit_only_the_changes_that_restate_the_membership() {
+    let omit_role = |role| {
+        move |record: &mut Record| {
+            let probe = create_put("probe", "reader");
+            confirm_change(record, &create_put("device", "reader"));
+            confirm_change(record, &probe);
+            record.history[4].checkpoint_count = 2;
+            let changes = vec![create_put("device", role), probe];
+            let receipt = create_entries(&[(create_id(HUB, 3), 4)]);
+            record.add_success(HUB, Request::Membership { changes }, [0, 5], receipt);
+        }
+    };
+    assert_passes(omit_role("reader"));
+    assert_violates(Promise::P1, omit_role("writer"));
+}
