@@ -13,7 +13,7 @@ production `Replica`, `Storage` and `ViewWorker` with the ledger in one thread, 
 | Cost of the reference | It sees only the entries after the confirmed prefix, with indexes rebased. A seed takes about 0.1 s of CPU, against a goal of tens of milliseconds. About a third is Ed25519, which stays real. |
 | Network | Links have the transport's guarantees: two ordered lanes, stalls, resets. Any message may be duplicated; only confirmers' messages are also lost or reordered within a link. The topology is a random tree plus lateral links, not the dialing protocol, which has its own simulation. |
 | Forks | Two processes start from one disk with the same randomness. Both branches then take the production path, with no hand-made entries. |
-| Which writes may be lost | Only those that were unconfirmed when their own node's disk was wiped, restored or damaged, and those of a forked process. |
+| Which writes may be lost | Only those that were unconfirmed when their own node's disk was wiped or restored or its WAL was damaged, and those of a forked process. [Any that the node still stores](test-gaps.md) must be confirmed. |
 | Fault mix | Each run enables a random subset of the fault kinds and draws tiny or production limits for segments, spilling and snapshots. |
 | Forks as a focus | Only 1 run in 16 had a fork, and forks caused two of the last three rare bugs (8023486 and 21063729). From seed 1,000,000,000 on, every run starts with one. The first 1,500 such runs found a bug that over 400,000 others had missed. Lower seeds are unchanged. |
 | Liveness | Before the faults end, an intact and connected majority of `current` confirmers must confirm a write within 30 s; about 4 runs in 10 have one. After the faults, all members must converge and go idle. Then a minority of confirmers is broken for good, and the rest must confirm a write. |

@@ -63,12 +63,14 @@ fn check_refused_members(index: &Index<'_>, report: &mut Report) {
 
 /// Whether `entry` has the `requested` changes, except any that restate its admin's membership.
 fn has_changes(index: &Index<'_>, entry: &Entry, requested: &[Value]) -> bool {
-    let checkpoints = index
+    let mut checkpoints = index
         .record
         .checkpoints
         .iter()
         .take(entry.checkpoint_count as usize);
-    let seen_length = checkpoints.last().map_or(0, |last| last.confirmed_length);
+    let seen_length = checkpoints
+        .next_back()
+        .map_or(0, |last| last.confirmed_length);
     let is_restated = |change: &Value| {
         let seen = index
             .applied_changes
