@@ -1,6 +1,10 @@
 //! A fixed set of random runs, the seeds that once failed, and proof that each checker can fail.
 
-use kumo_sim::{Defect, FIRST_FORK_SEED, Property, run_seed, run_seed_with_defect};
+use std::time::Duration;
+
+use kumo_sim::{
+    Cluster, ClusterConfig, Defect, FIRST_FORK_SEED, Property, run_seed, run_seed_with_defect,
+};
 
 /// Seeds that found a bug in `journal/simulation.md`. A change of the protocol's timing changes what
 /// a seed does, so the bugs also have scripted tests in `scenarios`.
@@ -111,7 +115,24 @@ fn a_confirmed_length_that_a_power_loss_shortens_is_caught() {
 
 #[test]
 fn a_write_before_what_was_shown_until_a_power_loss_is_caught() {
-    check_defect_is_caught(Defect::DeferredSync, Property::CausalOrder);
+    let (writer, reader) = (1, 2);
+    let write_and_run = |cluster: &mut Cluster, node| {
+        cluster.start_node(reader)?;
+        cluster.run_for(Duration::from_secs(6))?;
+        cluster.write_operations(node, &[r#"{"type":"kv.delete","key":"k"}"#], false)?;
+        cluster.run_for(Duration::from_secs(2))
+    };
+    let mut config = ClusterConfig::new(1, 2);
+    config.defect = Some(Defect::DeferredSync);
+    let cluster = &mut Cluster::start(config).unwrap();
+    cluster.converge().unwrap();
+    cluster.stop_node(0, false);
+    cluster.stop_node(reader, false);
+    write_and_run(cluster, writer).unwrap();
+    cluster.stop_node(writer, false);
+    cluster.stop_node(reader, true);
+    let violation = write_and_run(cluster, reader).unwrap_err();
+    assert_eq!(violation.property, Property::CausalOrder);
 }
 
 #[test]

@@ -147,10 +147,14 @@ impl Cluster {
 
     fn list_causes(&self, node: NodeId) -> Vec<Cause> {
         let linked = self.collect_linked_nodes(node);
+        let knows_role = |hub: NodeId| {
+            let chain = self.nodes[hub].get_chain();
+            chain.is_some_and(|chain| chain.confirmers().keys.contains(&self.nodes[hub].key))
+        };
         let has_confirmer = self
             .list_confirmers()
             .iter()
-            .any(|hub| *hub != node && linked.contains(hub));
+            .any(|hub| *hub != node && linked.contains(hub) && knows_role(*hub));
         let has_majority = self
             .find_working_majority()
             .is_some_and(|hubs| linked.contains(&hubs[0]));

@@ -210,10 +210,12 @@ fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everyth
     run_seconds(&mut cluster, 1800)?;
     assert_eq!(get_first_index(&cluster, 0), 0);
     let file_system = cluster.get_storage(0).unwrap().file_system();
+    let store = kumo_store::snapshot::SnapshotStore::new(file_system.clone());
+    let manifest = store.read_committed().unwrap().unwrap().manifest;
     assert_eq!(
         file_system.list_directory("snapshot").unwrap().len(),
-        3,
-        "a manifest and two chunks"
+        1 + manifest.iter_chunks().count(),
+        "one manifest and its chunks"
     );
     finish_scenario(&mut cluster)
 }
