@@ -49,6 +49,13 @@ pub enum Input {
         /// The newest link protocol version that both ends support.
         protocol_version: u8,
     },
+    /// The round trip of a link is first known, or has changed.
+    LinkMeasured {
+        /// The link.
+        link: LinkId,
+        /// Its round trip with empty queues.
+        round_trip: Duration,
+    },
     /// A link closed.
     LinkDown {
         /// The link.

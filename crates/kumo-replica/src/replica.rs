@@ -158,6 +158,9 @@ impl Replica {
                 kind,
                 protocol_version,
             } => self.add_link(link, peer, kind, protocol_version),
+            Input::LinkMeasured { link, round_trip } => {
+                self.peers.handle_round_trip(link, round_trip)
+            }
             Input::LinkDown { link } => self.remove_link(link),
             Input::Message { link, bytes } => self.handle_message(link, &bytes),
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),

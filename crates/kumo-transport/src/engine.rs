@@ -63,6 +63,8 @@ pub(crate) enum Input {
         bytes: Bytes,
         permit: Permit,
     },
+    /// The round trip of the link has changed.
+    Measured(LinkId),
     BulkDrained {
         link: LinkId,
         byte_count: usize,
@@ -267,6 +269,7 @@ impl Engine {
                     self.remove_link(link);
                 }
             }
+            Input::Measured(link) => self.report_round_trip(link),
             Input::BulkDrained { link, byte_count } if self.is_up(link) => {
                 (self.on_event)(Event::BulkDrained { link, byte_count });
             }
@@ -518,6 +521,13 @@ impl Engine {
         }
     }
 
+    fn report_round_trip(&mut self, link: LinkId) {
+        if let Some(state) = self.links.get(&link).filter(|_| self.is_up(link)) {
+            let round_trip = Duration::from_micros(state.round_trip_micros.load(Ordering::Relaxed));
+            (self.on_event)(Event::LinkMeasured { link, round_trip });
+        }
+    }
+
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Dial { address, is_urgent } => {
@@ -548,6 +558,7 @@ impl Engine {
                     kind,
                     protocol_version,
                 });
+                self.report_round_trip(link);
             }
             Action::LinkKindChanged(link, kind) => {
                 tracing::debug!(link = link.0, ?kind, "link kind changed");

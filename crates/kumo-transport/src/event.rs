@@ -1,6 +1,6 @@
 //! What a transport reports.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::PublicKey;
@@ -27,6 +27,13 @@ pub enum Event {
         link: LinkId,
         /// Its new kind.
         kind: LinkKind,
+    },
+    /// The round trip of a link is first known, or has changed.
+    LinkMeasured {
+        /// The link.
+        link: LinkId,
+        /// Its round trip with empty queues.
+        round_trip: Duration,
     },
     /// A link has ended, for any reason. Messages in flight may be lost.
     LinkDown {

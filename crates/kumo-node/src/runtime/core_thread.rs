@@ -173,6 +173,9 @@ impl Core {
                 self.handle_input(Input::Message { link, bytes });
                 drop(permit);
             }
+            Event::LinkMeasured { link, round_trip } => {
+                self.handle_input(Input::LinkMeasured { link, round_trip })
+            }
             Event::KeysObserved(keys) => self.handle_input(Input::KeysObserved(keys)),
             Event::BulkDrained { link, byte_count } => {
                 self.handle_input(Input::BulkDrained { link, byte_count })

@@ -5,6 +5,8 @@
 
 use std::{ops::Range, time::Duration};
 
+use super::LinkEstimate;
+
 const MIN_LIMIT_BYTES: usize = 16 << 10;
 const INITIAL_LIMIT_BYTES: usize = 64 << 10;
 const MAX_LIMIT_BYTES: usize = 1 << 20;
@@ -18,6 +20,10 @@ pub(super) struct BulkQueue {
     pub limit_bytes: usize,
     /// When the queue became full, and how many of the bytes that it had then remain.
     measurement: Option<(Duration, usize)>,
+    /// Since when the queue has had bytes that the estimate does not count yet.
+    busy_since: Duration,
+    /// How many of them have drained.
+    drained_count: usize,
 }
 
 impl Default for BulkQueue {
@@ -26,12 +32,17 @@ impl Default for BulkQueue {
             byte_count: 0,
             limit_bytes: INITIAL_LIMIT_BYTES,
             measurement: None,
+            busy_since: Duration::ZERO,
+            drained_count: 0,
         }
     }
 }
 
 impl BulkQueue {
     pub fn record_queued(&mut self, now: Duration, byte_count: usize) {
+        if self.byte_count + self.drained_count == 0 {
+            self.busy_since = now;
+        }
         self.byte_count += byte_count;
         if self.byte_count >= self.limit_bytes {
             self.measurement.get_or_insert((now, self.byte_count));
@@ -39,9 +50,18 @@ impl BulkQueue {
     }
 
     pub fn record_drained(&mut self, byte_count: usize) {
+        self.drained_count += byte_count;
         self.byte_count = self.byte_count.saturating_sub(byte_count);
         if let Some((_, remaining_count)) = &mut self.measurement {
             *remaining_count = remaining_count.saturating_sub(byte_count);
+        }
+    }
+
+    /// Reports the bytes that have drained by `now` to `estimate`.
+    pub fn update_estimate(&mut self, now: Duration, estimate: &mut LinkEstimate) {
+        if self.drained_count > 0 {
+            let started_at = std::mem::replace(&mut self.busy_since, now);
+            estimate.record_drained(started_at, now, std::mem::take(&mut self.drained_count));
         }
     }
 

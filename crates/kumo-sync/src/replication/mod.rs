@@ -8,6 +8,7 @@
 mod bulk_queue;
 mod compact_checkpoints;
 mod entries;
+mod link_estimate;
 mod message;
 mod peers;
 mod probes;
@@ -16,6 +17,7 @@ mod subscriptions;
 mod tests;
 
 pub use entries::{EntryExchange, LocalLogs};
+pub use link_estimate::LinkEstimate;
 pub use message::{
     CheckpointItem, Envelope, LINK_PROTOCOL_VERSION, LogRange, Message, PROTOCOL_VERSION, Probe,
     ProbeReply, Status,

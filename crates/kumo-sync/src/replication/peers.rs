@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kumo_chain::{Genesis, Membership};
 use kumo_log::PublicKey;
 
-use super::{Message, Status, bulk_queue::BulkQueue};
+use super::{LinkEstimate, Message, Status, bulk_queue::BulkQueue};
 use crate::topology::{Lane, LinkId, LinkKind};
 
 /// The bulk bytes on one link from which replies are dropped, and must be requested again.
@@ -55,6 +55,8 @@ pub struct Peer {
     pub access: Access,
     /// The negotiated link protocol version. The peer cannot decode messages of a later one.
     pub protocol_version: u8,
+    /// The measured speed of the link.
+    pub estimate: LinkEstimate,
     /// Its last report.
     pub status: Option<Status>,
     /// When the link opened.
@@ -166,6 +168,7 @@ impl Peers {
             kind,
             access,
             protocol_version,
+            estimate: LinkEstimate::default(),
             status: None,
             opened_at: now,
             reported_count: 0,
@@ -300,6 +303,13 @@ impl Peers {
         }
     }
 
+    /// Records the transport's measurement of `link`.
+    pub fn handle_round_trip(&mut self, link: LinkId, round_trip: Duration) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.estimate.record_round_trip(round_trip);
+        }
+    }
+
     /// Queues `message` for `link`.
     pub fn send(&mut self, link: LinkId, message: &Message) {
         self.send_encoded(link, message.lane(), message.encode());
@@ -328,6 +338,7 @@ impl Peers {
         let mut deadline = Duration::MAX;
         let mut reports = Vec::new();
         for (&link, peer) in &mut self.peers {
+            peer.bulk_queue.update_estimate(now, &mut peer.estimate);
             peer.bulk_queue.update_limit(now);
             let status = match peer.access {
                 // The route is told of no quorum, so that two nodes never route through each other.

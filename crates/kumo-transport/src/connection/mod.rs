@@ -54,6 +54,8 @@ const UNKNOWN_KEY_RECEIVE_BUDGET_BYTES: usize = 512 << 10;
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
 /// How long a closing link may take to deliver its queued control messages.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The change of the round trip from which the engine is told.
+const MIN_REPORTED_CHANGE_MICROS: u64 = 2_000;
 /// The most pings that a peer may leave unanswered.
 const MAX_UNANSWERED_PINGS: usize = 1 << 17;
 
@@ -152,6 +154,7 @@ impl Connection {
         round_trip_micros: Arc<AtomicU64>,
     ) -> Self {
         let handshake_time = session.socket().opened_at.elapsed();
+        round_trip_micros.store(handshake_time.as_micros() as u64, Ordering::Relaxed);
         let hint = resources.path_hint.load(Instant::now());
         let hint = hint.filter(|_| settings.is_to_hub);
         let mut connection = Self {
@@ -383,8 +386,11 @@ impl Connection {
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
                 self.liveness.record_round_trip(round_trip, base, is_first);
-                self.round_trip_micros
-                    .store(base.as_micros() as u64, Ordering::Relaxed);
+                let micros = base.as_micros() as u64;
+                let previous_micros = self.round_trip_micros.swap(micros, Ordering::Relaxed);
+                if micros.abs_diff(previous_micros) > MIN_REPORTED_CHANGE_MICROS {
+                    self.report(Input::Measured(self.link));
+                }
             }
             Frame::Offer(prefix) => self.outbox.add_offer(prefix),
             Frame::PathHint(hint) => self.window.hint = hint,

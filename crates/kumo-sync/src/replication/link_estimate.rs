@@ -1,0 +1,122 @@
+//! The measured round trip and send rate of one link.
+
+use std::time::Duration;
+
+/// A link with a shorter round trip is on a local network.
+const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
+/// Below this many bytes per second, a model-based codec saves more transfer time than it costs.
+const MAX_SLOW_RATE: u64 = 1 << 20;
+/// A rate sample ends after this long and two round trips, or after [`SAMPLE_BYTES`].
+const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
+/// More than the transport's first window, which leaves the queue at once on a link of any rate.
+const SAMPLE_BYTES: u64 = 1 << 20;
+
+/// What is known about the speed of a link, in the direction towards the peer.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkEstimate {
+    round_trip: Option<Duration>,
+    send_rate: Option<u64>,
+    sample: Option<RateSample>,
+}
+
+/// The bulk bytes that have left the send queue since `started_at`.
+#[derive(Clone, Copy, Debug)]
+struct RateSample {
+    started_at: Duration,
+    byte_count: u64,
+    /// For how long the queue had bytes.
+    busy_duration: Duration,
+}
+
+impl LinkEstimate {
+    /// The round trip with empty queues. The transport reports it right after the link opens.
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
+    /// The bytes per second that the link sends. `None` until bulk data has tested that.
+    pub fn send_rate(&self) -> Option<u64> {
+        self.send_rate
+    }
+
+    /// Whether the round trip is that of a local network.
+    pub fn is_local(&self) -> bool {
+        self.round_trip
+            .is_some_and(|round_trip| round_trip < MAX_LOCAL_ROUND_TRIP)
+    }
+
+    /// Whether bytes cost more time than compressing them. The round trip decides until the rate is known.
+    pub fn is_slow(&self) -> bool {
+        self.send_rate
+            .map_or(!self.is_local(), |rate| rate < MAX_SLOW_RATE)
+    }
+
+    pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = Some(round_trip);
+    }
+
+    /// Records that `byte_count` bytes were at the front of the send queue from `started_at` until `now`.
+    pub(super) fn record_drained(
+        &mut self,
+        started_at: Duration,
+        now: Duration,
+        byte_count: usize,
+    ) {
+        let sample = self.sample.get_or_insert(RateSample {
+            started_at,
+            byte_count: 0,
+            busy_duration: Duration::ZERO,
+        });
+        sample.byte_count += byte_count as u64;
+        sample.busy_duration += now.saturating_sub(started_at);
+        let duration = now.saturating_sub(sample.started_at);
+        let min_duration = MIN_SAMPLE_DURATION + 2 * self.round_trip.unwrap_or_default();
+        if duration < min_duration && sample.byte_count < SAMPLE_BYTES {
+            return;
+        }
+        let rate = sample.byte_count * 1_000_000 / (duration.as_micros() as u64).max(1);
+        // With a queue that was often empty, the sample is only a lower bound.
+        let is_saturated = sample.busy_duration >= duration * 3 / 4;
+        if is_saturated || rate > self.send_rate.unwrap_or(MAX_SLOW_RATE) {
+            self.send_rate = Some(rate);
+        }
+        self.sample = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Drains 200 messages of 20,000 bytes, one per `interval_ms`, each of which takes `busy_ms`.
+    fn measure_link(round_trip_ms: u64, interval_ms: u64, busy_ms: u64) -> LinkEstimate {
+        let mut estimate = LinkEstimate::default();
+        estimate.record_round_trip(Duration::from_millis(round_trip_ms));
+        for index in 0..200 {
+            let started_at = Duration::from_millis(index * interval_ms);
+            let now = started_at + Duration::from_millis(busy_ms);
+            estimate.record_drained(started_at, now, 20_000);
+        }
+        estimate
+    }
+
+    #[test]
+    fn the_round_trip_decides_while_the_link_is_mostly_idle() {
+        for (round_trip_ms, is_slow) in [(2, false), (600, true)] {
+            let estimate = measure_link(round_trip_ms, 500, 1);
+            assert_eq!((estimate.send_rate(), estimate.is_slow()), (None, is_slow));
+        }
+    }
+
+    #[test]
+    fn a_measured_rate_overrides_the_round_trip() {
+        for (round_trip_ms, interval_ms, busy_ms, expected) in [
+            (2, 400, 400, (Some(50_000), true)),
+            (600, 4, 4, (Some(5_000_000), false)),
+        ] {
+            let estimate = measure_link(round_trip_ms, interval_ms, busy_ms);
+            assert_eq!((estimate.send_rate(), estimate.is_slow()), expected);
+        }
+        assert!(!measure_link(600, 4, 0).is_slow());
+    }
+}
