@@ -7,6 +7,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::fixture::{ALL, APPLIED, Signed, View, build_batch, build_stock, build_transfer};
 
@@ -181,6 +182,39 @@ fn version_1_stock_is_conserved_and_equals_the_sum_of_history_in_any_order() {
     assert_eq!(outcomes.into_keys().collect::<Vec<_>>(), expected);
 }
 
+fn damage_entry(entry: &mut Signed, random: &mut ChaCha8Rng) {
+    let offset = random.random_range(0..entry.bytes.len());
+    match random.random_range(0..4) {
+        0 => entry.bytes.truncate(offset),
+        1 => entry.bytes.push(random.random()),
+        _ => entry.bytes[offset] = random.random(),
+    }
+}
+
+/// The expected values are those that release 0.1.0 computes for the same entries.
+#[test]
+fn version_1_keeps_its_outcomes_and_view_hashes() {
+    let (random, mut checksum) = (&mut ChaCha8Rng::seed_from_u64(2), Xxh3::new());
+    for index in 0..300 {
+        let mut view = View::new();
+        view.rules_version = 1;
+        for mut entry in generate_entries(random, 1 + index % 2) {
+            if random.random_bool(0.2) {
+                damage_entry(&mut entry, random);
+            }
+            checksum.update(view.merge(&entry).as_bytes());
+        }
+        checksum.update(
+            view.replay
+                .compute_digest()
+                .view_hash
+                .to_string()
+                .as_bytes(),
+        );
+    }
+    assert_eq!(checksum.digest(), 3_938_478_646_707_229_509);
+}
+
 #[test]
 fn damaged_operations_are_rejected_or_valid_and_later_writes_proceed() {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
@@ -189,12 +223,7 @@ fn damaged_operations_are_rejected_or_valid_and_later_writes_proceed() {
         .flat_map(|_| generate_entries(random, 2))
         .collect::<Vec<_>>()
     {
-        let offset = random.random_range(0..entry.bytes.len());
-        match random.random_range(0..4) {
-            0 => entry.bytes.truncate(offset),
-            1 => entry.bytes.push(random.random()),
-            _ => entry.bytes[offset] = random.random(),
-        }
+        damage_entry(&mut entry, random);
         let (outcome, json) = (view.merge(&entry), format_operation(&entry.bytes));
         if json.get().starts_with(r#"{"type":"malformed""#) {
             assert_ne!(outcome, APPLIED);
