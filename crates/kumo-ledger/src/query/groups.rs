@@ -10,8 +10,7 @@ use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
 use super::grouping::{ConflictRecord, read_groups};
 use super::items::{ConflictGroupItem, StockChangeItem};
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
-use crate::application::contains_operation;
-use crate::operation::count_operations;
+use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
 use crate::rows::{Balance, Table, decode_key};
 use crate::rules::apply_correction;
@@ -119,16 +118,30 @@ pub fn build_group_operations(
     batches.into_iter().map(encode_batch).collect()
 }
 
-/// Puts offers before acceptances and cancellations. The order matters only for conflicts that left no
-/// shipment record: those of rules version 1, and of revoked writers.
+/// Sorts by id, and puts last the acceptances and cancellations whose offer is not in their own log.
+/// The order matters only for an offer without a shipment record: one that was rejected under rules
+/// version 1, is by a revoked writer, or whose record newer ones have replaced.
 fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
-    group.sort_by_cached_key(|record| {
-        (
-            contains_operation(&record.operation, |operation| operation.is_handoff_end()),
-            record.id,
-        )
+    group.sort_by_key(|record| record.id);
+    let mut offers = BTreeSet::new();
+    let (mut records, deferred): (Vec<_>, Vec<_>) = group.into_iter().partition(|record| {
+        let mut follows_own_offers = true;
+        let _ = visit_operations::<false, Malformed>(&record.operation, |operation, _| {
+            match operation {
+                Operation::OfferHandoff(name, _) => {
+                    offers.insert((record.id.log, name.to_vec()));
+                }
+                Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
+                    follows_own_offers &= offers.remove(&(record.id.log, name.to_vec()));
+                }
+                _ => {}
+            }
+            Ok(())
+        });
+        follows_own_offers
     });
-    group
+    records.extend(deferred);
+    records
 }
 
 fn preview_correction(

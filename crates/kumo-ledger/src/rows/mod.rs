@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::balance::Balance;
 pub(crate) use self::shipment::{
-    Deliveries, MAX_SHIPMENT_COUNT, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
+    Deliveries, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
     get_base_name,
 };
 

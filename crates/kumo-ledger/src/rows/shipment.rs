@@ -7,8 +7,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{Handoff, Route, decode_record, encode_record};
 use crate::MAX_NAME_BYTES;
 
-/// The records of one name. One more replaces the oldest.
-pub(crate) const MAX_SHIPMENT_COUNT: usize = 1000;
+/// The records of one name, without the oldest ones that exceed it. Each change copies them all, so this
+/// bounds the memory that one entry can take.
+const MAX_SHIPMENT_LIST_BYTES: usize = 16 << 10;
+pub(crate) const MAX_ALIAS_NUMBER: u64 = 1000;
 /// The deliveries that each site's row lists.
 pub(crate) const RECENT_DELIVERY_COUNT: u64 = 64;
 const FINGERPRINT_BYTES: usize = 3;
@@ -41,8 +43,9 @@ pub(crate) struct Shipment {
 
 impl Shipment {
     pub fn encode_list(shipments: &[Self]) -> Vec<u8> {
-        let mut value = Vec::new();
-        for shipment in &shipments[shipments.len().saturating_sub(MAX_SHIPMENT_COUNT)..] {
+        let (mut value, mut starts) = (Vec::new(), Vec::new());
+        for shipment in shipments {
+            starts.push(value.len());
             let state = match shipment.state {
                 ShipmentState::ReceivedEarly => 0,
                 ShipmentState::OfferRejected => 1,
@@ -54,7 +57,10 @@ impl Shipment {
             write_varint(&mut value, record.len() as u64);
             value.extend_from_slice(&record);
         }
-        value
+        let start = starts
+            .into_iter()
+            .find(|start| value.len() - start <= MAX_SHIPMENT_LIST_BYTES);
+        value.split_off(start.unwrap_or_default())
     }
 
     pub fn decode_list(mut value: &[u8]) -> Result<Vec<Self>, DecodeError> {

@@ -15,7 +15,7 @@ use crate::operation::{Acceptance, Transfer};
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND};
 use crate::rows::ShipmentState::{Accepted, Cancelled, OfferRejected, Opened, ReceivedEarly};
 use crate::rows::{
-    Deliveries, Handoff, MAX_SHIPMENT_COUNT, RECENT_DELIVERY_COUNT, Route, Table, format_alias,
+    Deliveries, Handoff, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Route, Table, format_alias,
 };
 
 impl Executor<'_> {
@@ -75,7 +75,7 @@ impl Executor<'_> {
         {
             return Ok(());
         }
-        for alias_number in 1..=MAX_SHIPMENT_COUNT as u64 {
+        for alias_number in 1..=MAX_ALIAS_NUMBER {
             let slot = self.resolve_row(Table::Handoff, &[&format_alias(name, alias_number)]);
             if self.transaction.get(slot).is_none() {
                 self.transaction.put(slot, &handoff.encode());

@@ -237,3 +237,24 @@ fn revoked_writer_changes_no_row_until_a_member_corrects_its_conflict() {
     );
     assert_eq!(view.get_balance("north"), Some((70, 0)));
 }
+
+#[test]
+fn records_of_a_name_are_bounded_and_its_group_is_still_corrected() {
+    let mut hub = Device::new("hub", 2);
+    hub.write(build_receipt(900));
+    let mut tablet = hub.create_peer("tablet", 1);
+    for _ in 0..900 {
+        tablet.write(build_offer(1));
+        tablet.write(build_acceptance("h", 1));
+    }
+    hub.write(build_issue(900));
+    hub.pull_entries(&tablet);
+    assert!(
+        hub.replay
+            .rows()
+            .values()
+            .all(|value| value.len() <= 16 << 10)
+    );
+    hub.correct_group(&hub.list_groups()[0].id);
+    assert_eq!(hub.format_stock(), ["south rice 900"]);
+}
