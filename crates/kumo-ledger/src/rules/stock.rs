@@ -323,8 +323,10 @@ impl Executor<'_> {
         if count.counted != balance.quantity
             || self.has_unseen_movement(&balance, count, observed)?
         {
-            return self.request_recount(&count.stock);
+            balance.needs_recount = true;
+            balance.revision += 1;
         }
+        // Other writers may have seen this count applied, so no later count may get its stamp.
         self.stamp_count(&mut balance, observed);
         self.write_balance(slot, balance)
     }

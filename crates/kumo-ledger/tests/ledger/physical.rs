@@ -18,6 +18,8 @@ const SITES: [&str; 3] = ["depot", "north", "south"];
 const ITEMS: [&str; 2] = ["rice", "nets"];
 /// `KUMO_LEDGER_SEED_COUNT` overrides it.
 const SEED_COUNT: u64 = 400;
+/// A log's count is rejected after another device has seen it applied, and the log counts again.
+const REGRESSION_SEEDS: [u64; 1] = [3828];
 const STEP_COUNT: i64 = 150;
 
 type ShelfKey = (&'static str, &'static str);
@@ -413,7 +415,7 @@ fn books_equal_the_shelves_after_the_requested_corrections() {
     let seed_count =
         std::env::var("KUMO_LEDGER_SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
     let mut coverage = Coverage::default();
-    for seed in 0..seed_count {
+    for seed in (0..seed_count).chain(REGRESSION_SEEDS) {
         let run = std::panic::AssertUnwindSafe(|| run_seed(seed, &mut coverage));
         assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
     }
