@@ -3,11 +3,27 @@
 /**
  * @typedef {{type: string, [field: string]: any}} Operation
  * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
- * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number}} Stock
+ * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number, needs_recount?: boolean}} Stock
  * @typedef {{task: string, site: string, title: string, owner: string | null}} Task
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number}} Handoff
- * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number}} Reservation
- * @typedef {{id: string, writer: string, operation: Operation, reason: string}} Conflict
+ * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number}} Reservation
+ * @typedef {object} Conflict
+ * @property {string} id
+ * @property {string} writer
+ * @property {Operation} operation
+ * @property {string} reason
+ * @property {{type: string, from: string | null, to: string | null, item: string, lot: string, quantity: number}[]} goods
+ * @property {{task: string, title: string | null}[]} tasks
+ * @typedef {object} StockChange
+ * @property {string} site
+ * @property {string} item
+ * @property {string} lot
+ * @property {number} quantity_before
+ * @property {number} quantity_after
+ * @property {number} shortfall
+ * @property {number} reservation_shortfall
+ * @property {boolean} needs_recount
+ * @typedef {{id: string, cause: Conflict, conflict_count: number, conflicts: Conflict[], changes: StockChange[]}} ConflictGroup
  * @typedef {object} HistoryItem
  * @property {number} position
  * @property {string} id
@@ -29,6 +45,7 @@
  * @property {number | null} seconds_since_hub_contact
  * @property {string | null} confirmation_wait
  * @property {string[]} problems
+ * @property {string[]} notices
  */
 
 const TOKEN_KEY = "kumo.token";

@@ -1,109 +1,134 @@
-// The page that explains conflicts and corrects them.
+// The page that shows groups of conflicts. The node computes each group's correction.
 
-/** @import {Conflict, HistoryItem, Operation, Stock} from "./api.js" */
+/** @import {Conflict, ConflictGroup, HistoryItem, Operation, Receipt, StockChange} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
-import { getJson } from "./api.js";
-import { createActions, createBadge, createElement, createRowBadge, createTable, setKey } from "./dom.js";
-import { describeItem, describeNotes, describeOperation, describeReason } from "./text.js";
+/** @import {JoinedRow} from "./views.js" */
+import { ApiError, getJson, postJson } from "./api.js";
+import { addDetail, createActions, createBadge, createElement, createTable, setKey } from "./dom.js";
+import { createHistoryRow, HISTORY_HEADINGS } from "./history.js";
+import { recordWrite } from "./receipts.js";
+import { describeItem, describeNotes, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
-import { createOperationButton } from "./writes.js";
+import { createWriteButton } from "./writes.js";
 
-const WITHDRAWAL_TYPES = ["stock.issue", "stock.move", "handoff.offer"];
-/** Each conflict needs further requests, so its page is this many times shorter than the others. */
+/** Each group needs a further request, so its page is this many times shorter than the others. */
 const LIMIT_DIVISOR = 5;
 
-/**
- * Returns the operations that record a rejected movement of goods after all: the goods did leave, so
- * any shortfall is stock that the ledger lacked. It is empty for a conflict that moved no goods.
- *
- * @param {Conflict} conflict
- * @returns {Promise<Operation[]>}
- */
-async function buildCorrection({ id, operation }) {
-  /** @type {Operation[]} */
-  const parts = operation.type === "batch" ? operation.operations : [operation];
-  const movements = parts.filter(({ type }) => type === "stock.receive" || WITHDRAWAL_TYPES.includes(type));
-  /** Unreserved quantity of each stock row, after the correction so far. @type {Map<string, number>} */
-  const balances = new Map();
-  const changeBalance = async (/** @type {string} */ site, /** @type {Operation} */ { item, lot = "" }, delta = 0) => {
-    const key = JSON.stringify([site, item, lot]);
-    /** @type {Stock[]} */
-    const rows = balances.has(key) ? [] : (await getJson("/v1/stock", { site, item })).items;
-    const row = rows.find((candidate) => candidate.lot === lot);
-    const balance = (balances.get(key) ?? (row ? row.quantity - row.reserved : 0)) + delta;
-    balances.set(key, Math.max(balance, 0));
-    const note = `Correction of conflict ${id}`;
-    return balance < 0 ? [{ type: "stock.adjust", site, item, lot, delta: -balance, note }] : [];
-  };
-  const correction = [];
-  // A reservation belongs to the original writer, so the correction draws on unreserved stock.
-  for (const { reservation: _, ...movement } of movements) {
-    const delta = movement.type === "stock.receive" ? movement.quantity : -movement.quantity;
-    correction.push(...(await changeBalance(movement.site ?? movement.from, movement, delta)), movement);
-    if (movement.type === "stock.move") await changeBalance(movement.to, movement, movement.quantity);
+/** @param {Conflict} conflict @param {Operation} operation */
+function findTaskTitle(conflict, operation) {
+  return conflict.tasks.find(({ task }) => task === operation.task)?.title ?? undefined;
+}
+
+/** Describes `operation`, a part of `conflict`, with the goods and titles that the node found. @param {Conflict} conflict @param {Operation} operation @returns {string} */
+function describeConflict(conflict, operation = conflict.operation, unusedGoods = [...conflict.goods]) {
+  if (operation.type === "batch") {
+    return operation.operations
+      .map((/** @type {Operation} */ part) => describeConflict(conflict, part, unusedGoods))
+      .join("; ");
   }
-  return correction;
+  const goods = unusedGoods[0]?.type === operation.type ? unusedGoods.shift() : undefined;
+  const title = findTaskTitle(conflict, operation);
+  return describeOperation({ ...goods, site: goods?.from, title, ...operation });
 }
 
 /** @param {Conflict} conflict */
-async function renderCompetitors({ id }) {
-  /** @type {{items: HistoryItem[], confirmed_length: number}} */
-  const { items, confirmed_length: confirmedLength } = await getJson(`/v1/conflicts/${id}/competitors`, { limit: 3 });
-  const rows = items.map(({ writer, operation, timestamp_ms: timestampMs, position }) => ({
-    key: position,
-    cells: [
-      writer,
-      describeOperation(operation),
-      new Date(timestampMs).toLocaleString(),
-      createBadge(position < confirmedLength ? "confirmed" : "tentative"),
-    ],
-  }));
-  const emptyText = "This device's recent history has no competing entry.";
-  return createTable(["Ordered first", "Entry", "Device's time", "State"], rows, emptyText);
+async function renderCompetitors(conflict) {
+  try {
+    /** @type {{items: HistoryItem[], confirmed_length: number}} */
+    const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: 3 });
+    const rows = page.items.map((entry) => {
+const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
+return createHistoryRow({ ...entry, operation }, page.confirmed_length);});
+    return createTable(HISTORY_HEADINGS, rows, "This device's recent history has no competing entry.");
+  } catch (error) {
+    // A device that started from a snapshot lacks that history, and can still correct the group.
+    if (!(error instanceof ApiError)) throw error;
+    return createElement("p", {}, `The competing entries are not available: ${error.message}`);
+  }
 }
 
-/** @param {import("./views.js").JoinedRow<Conflict>} row */
-async function renderConflict(row) {
-  const conflict = row.value;
-  if (!row.latest)
-    return createElement("p", {}, `Closed: ${describeOperation(conflict.operation)} `, createRowBadge(row));
-  const [competitors, correction] = await Promise.all([renderCompetitors(conflict), buildCorrection(conflict)]);
-  const resolve = { type: "conflict.resolve", id: conflict.id };
-  const shortfalls = correction
-    .filter(({ type }) => type === "stock.adjust")
-    .map(
-      (adjustment) =>
-        ` It first adds the missing ${adjustment.delta} × ${describeItem(adjustment)} at ${adjustment.site}.`,
-    );
-  const batch = { type: "batch", operations: [...correction, resolve] };
-  const hasCorrection = correction.length > 0;
+/** @param {ConflictGroup} group */
+function renderRelatedConflicts({ conflicts, conflict_count: conflictCount }) {
+  if (conflictCount === 1) return [];
+  const rows = conflicts.slice(1).map((conflict) => ({
+    key: conflict.id,
+    cells: [addDetail(describeConflict(conflict), describeNotes(conflict.operation)), conflict.writer],
+  }));
+  const listedText = conflicts.length < conflictCount ? `, of which ${rows.length} are listed` : "";
+  return [
+    createElement("h3", {}, `Rejected with it: ${(conflictCount - 1).toLocaleString()} more${listedText}`),
+    createTable(["Entry", "Device"], rows, ""),
+  ];
+}
+
+/** @param {StockChange} change */
+function createChangeRow(change) {
+  const remarks = [
+    change.shortfall > 0 && `The ledger lacked ${change.shortfall.toLocaleString()}.`,
+    change.reservation_shortfall > 0 && `${change.reservation_shortfall.toLocaleString()} reserved will be missing.`,
+    change.needs_recount && "It will need a recount.",
+  ];
+  const after = addDetail(change.quantity_after.toLocaleString(), remarks.filter(Boolean).join(" "));
+  return {
+    key: [change.site, change.item, change.lot],
+    cells: [change.site, describeItem(change), change.quantity_before.toLocaleString(), after],
+  };
+}
+
+/** @param {string} label @param {ConflictGroup} group @param {"correct" | "resolve"} action */
+function createGroupButton(label, group, action) {
+  const title = `${label}: ${describeConflict(group.cause)}`;
+  /** @type {import("./writes.js").Write["save"]} */
+  const save = async (values, idempotencyKey) => {
+    /** @type {{items: Receipt[]}} */
+    const { items } = await postJson(`/v1/conflict-groups/${group.id}/${action}`, values, idempotencyKey);
+    const receipt = items.find(({ reason }) => reason) ?? items.at(-1);
+    if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
+    recordWrite(title, receipt);
+  };
+  return createWriteButton(label, { title, fields: [], save }, action === "correct" ? "primary" : "");
+}
+
+/** @param {JoinedRow<ConflictGroup>} row */
+async function renderGroup({ value: group, latest, confirmed }) {
+  const { cause, changes } = group;
+  if (!latest)
+    return createElement("p", {}, `Closed or regrouped: ${describeConflict(cause)} `, createBadge("tentative"));
+  const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
+  const preview = [
+    createElement("h3", {}, "If the goods did move, recording that gives"),
+    createTable(["Site", "Item", "Now", "Afterwards"], changes.map(createChangeRow), ""),
+  ];
   return createElement(
     "article",
     {},
-    createElement("h2", {}, `${conflict.writer}: ${describeOperation(conflict.operation)} `, createRowBadge(row)),
-    createElement("p", {}, `The ledger rejected this because ${describeReason(conflict.reason)}.`),
-    createElement("p", {}, describeNotes(conflict.operation)),
-    competitors,
-    createElement(
-      "p",
-      {},
-      hasCorrection
-        ? `If the goods did move, one step records that and closes the conflict.${shortfalls.join("")}`
-        : "",
-    ),
-    createActions(
-      hasCorrection ? createOperationButton("Record the movement", batch, { className: "primary" }) : "",
-      createOperationButton("Close without a change", resolve, {
-        title: `Close: ${describeOperation(conflict.operation)}`,
-      }),
+    createElement("h2", {}, `${isolateName(cause.writer)}: ${describeConflict(cause)} `, badge),
+    addDetail(`The ledger rejected this because ${describeReason(cause.reason)}.`, describeNotes(cause.operation)),
+    createElement("h3", {}, "Ordered before it"),
+    await renderCompetitors(cause),
+    ...renderRelatedConflicts(group),
+    ...(changes.length > 0 ? preview : []),
+    setKey(
+      createActions(
+        changes.length > 0 ? createGroupButton("Record the movement", group, "correct") : "",
+        createGroupButton("Close without a change", group, "resolve"),
+      ),
+      "actions",
     ),
   );
 }
 
 /** @type {PageRenderer} */
-export async function renderConflicts({ site, after, limit }) {
-  const getKey = (/** @type {Conflict} */ { id }) => [id.split(":")[0], Number(id.split(":")[1])];
-  const { rows, next } = await readBothViews("/v1/conflicts", { site, after, limit: limit / LIMIT_DIVISOR }, getKey);
-  const elements = await Promise.all(rows.map(async (row) => setKey(await renderConflict(row), row.key)));
-  return { elements: rows.length > 0 ? elements : [createElement("p", {}, "There is no conflict.")], next };
+export async function renderConflicts(query) {
+  const getKey = (/** @type {ConflictGroup} */ { id }) => [id.split(":")[0], Number(id.split(":")[1])];
+  const { rows, next } = await readBothViews(
+    "/v1/conflict-groups",
+    { ...query, limit: query.limit / LIMIT_DIVISOR },
+    getKey,
+  );
+  const elements = [];
+  // The node limits concurrent history searches, so the groups are read one at a time.
+  for (const row of rows) elements.push(setKey(await renderGroup(row), row.key));
+  const emptyText = `There is no conflict${query.site || query.search || query.after ? " that matches" : ""}.`;
+  return { elements: rows.length > 0 ? elements : [createElement("p", {}, emptyText)], next };
 }

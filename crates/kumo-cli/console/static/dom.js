@@ -61,6 +61,11 @@ export function createBadge(kind) {
   return createElement("span", { className: `badge ${kind}` }, kind);
 }
 
+/** A badge for a figure that needs a person's attention. @param {string} text */
+export function createWarning(text) {
+  return createElement("strong", { className: "badge warning" }, text);
+}
+
 /** A badge that says whether a row is the same in both views. @param {{latest: unknown, confirmed: unknown}} row */
 export function createRowBadge({ latest, confirmed }) {
   return createBadge(JSON.stringify(latest) === JSON.stringify(confirmed) ? "confirmed" : "tentative");

@@ -40,6 +40,7 @@ export function showStatus(status) {
     status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.",
     wait ? `Writes are saved here, and their confirmation is waiting: ${wait}.` : "",
     ...status.problems,
+    ...status.notices,
   ];
   updateNotice();
 }

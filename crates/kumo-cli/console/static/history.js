@@ -29,6 +29,7 @@ import { openDialog } from "./writes.js";
  * @property {number} balance
  */
 
+export const HISTORY_HEADINGS = ["Entry", "Device", "Device's time", "State", "Outcome"];
 const CARD_PAGE_LINE_COUNT = 50;
 /** @type {Record<string, string>} */
 const MOVEMENT_LABELS = {
@@ -40,6 +41,7 @@ const MOVEMENT_LABELS = {
   "handoff.offer": "Sent",
   "handoff.accept": "Accepted",
   "handoff.cancel": "Returned",
+  "conflict.correct": "Corrected",
 };
 
 /** @param {CardLine} line @param {number} index */
@@ -130,10 +132,6 @@ export async function renderHistory({ after, limit }, status) {
   if (!page) return { elements: [createElement("p", {}, "This device has no older history. A hub has.")], next: null };
   const operations = page.items.filter(({ kind }) => kind === "operation").reverse();
   const rows = operations.map((entry) => createHistoryRow(entry, page.confirmed_length));
-  const table = createTable(
-    ["Entry", "Device", "Device's time", "State", "Outcome"],
-    rows,
-    "This page has no operation.",
-  );
+  const table = createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
   return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
 }

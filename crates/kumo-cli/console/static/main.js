@@ -7,7 +7,7 @@ import { createActions, createButton, createElement, getElement, readForm, setKe
 import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
 import { renderHistory } from "./history.js";
 import { isKnownName, refreshNames, suggestNames, trimName } from "./names.js";
-import { renderHandoffs, renderLosses, renderReservations, renderStock, renderTasks } from "./pages.js";
+import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
 import { renderRecentWrites } from "./receipts.js";
 import { patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { setWriteListener } from "./writes.js";
@@ -22,6 +22,7 @@ const PAGES = [
   { name: "handoffs", label: "Handoffs", render: renderHandoffs, searchLabel: "Item or waybill" },
   { name: "tasks", label: "Tasks", render: renderTasks, searchLabel: "Title or owner" },
   { name: "conflicts", label: "Conflicts", render: renderConflicts, searchLabel: "Item, title or device" },
+  { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
   { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
   { name: "history", label: "History", render: renderHistory, searchLabel: null },
 ];
@@ -96,15 +97,24 @@ function createListNavigation(site, next) {
   return setKey(actions, "navigation");
 }
 
+/** Returns the suffix of a tab's label for the list `path`. @param {string} path */
+async function describeRowCount(path, query = {}) {
+  const { items, next } = await getJson(path, { ...query, limit: 99 });
+  return items.length > 0 ? ` (${items.length}${next ? "+" : ""})` : "";
+}
+
 /** @param {string} selectedName */
 async function renderTabs(selectedName) {
-  const conflicts = await getJson("/v1/conflicts", { limit: 99 });
-  const conflictCount = conflicts.items.length > 0 ? ` (${conflicts.items.length}${conflicts.next ? "+" : ""})` : "";
+  /** @type {Record<string, string>} */
+  const counts = {
+    conflicts: await describeRowCount("/v1/conflicts"),
+    recounts: await describeRowCount("/v1/stock", { needs_recount: "true" }),
+  };
   return PAGES.map(({ name, label }) =>
     createElement(
       "a",
       { href: `#${name}`, ariaCurrent: name === selectedName ? "page" : null },
-      name === "conflicts" ? label + conflictCount : label,
+      label + (counts[name] ?? ""),
     ),
   );
 }

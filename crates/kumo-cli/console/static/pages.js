@@ -2,7 +2,16 @@
 
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { addDetail, createActions, createFigure, createRowBadge, createTable } from "./dom.js";
+import { getJson } from "./api.js";
+import {
+  addDetail,
+  createActions,
+  createElement,
+  createFigure,
+  createRowBadge,
+  createTable,
+  createWarning,
+} from "./dom.js";
 import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
 import { createStockCardButton } from "./history.js";
 import { describeItem, isolateName } from "./text.js";
@@ -57,7 +66,7 @@ function createStockActions({ site, item, lot }, shownQuantity) {
   ];
   const countButton = createOperationButton(
     "Count",
-    { type: "stock.count", site, item, lot },
+    { type: "stock.count", site, item, lot, observed_quantity: shownQuantity },
     {
       title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
       fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
@@ -74,7 +83,12 @@ export async function renderStock(query) {
     cells: [
       value.site,
       describeItem(value),
-      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      createElement(
+        "div",
+        {},
+        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+        latest?.needs_recount ? createWarning("needs a recount") : "",
+      ),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
       createStockActions(value, latest?.quantity ?? 0),
     ],
@@ -90,6 +104,18 @@ export async function renderStock(query) {
   );
   const table = createTable(["Site", "Item", "On hand", "Reserved", ""], tableRows, "No stock matches.");
   return { elements: [createActions(receiveButton), table], next };
+}
+
+/** @type {PageRenderer} */
+export async function renderRecounts(query) {
+  /** @type {{items: Stock[], next: string | null}} */
+  const { items, next } = await getJson("/v1/stock", { ...query, needs_recount: "true" });
+  const tableRows = items.map((row) => ({
+    key: getStockKey(row),
+    cells: [row.site, describeItem(row), row.quantity.toLocaleString(), createStockActions(row, row.quantity)],
+  }));
+  const table = createTable(["Site", "Item", "Estimate", ""], tableRows, "No row that needs a recount matches.");
+  return { elements: [table], next };
 }
 
 /** @param {Reservation} row @param {Status} status */
@@ -117,14 +143,28 @@ export async function renderReservations(query, status) {
     ...getStockKey(row),
   ]);
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
-    const isGuaranteed = latest?.holder === status.name && confirmed;
+    const isGuaranteed = latest?.holder === status.name && confirmed && !latest?.shortfall && !confirmed.shortfall;
     const figure = createFigure(
       latest?.quantity ?? 0,
       confirmed?.quantity ?? 0,
       isGuaranteed ? "guaranteed" : undefined,
     );
     const actions = latest ? createReservationActions(latest, status) : "";
-    return { key, cells: [value.site, describeItem(value), value.holder, figure, actions] };
+    return {
+      key,
+      cells: [
+        value.site,
+        describeItem(value),
+        value.holder,
+        createElement(
+          "div",
+          {},
+          figure,
+          latest?.shortfall ? createWarning(`${latest.shortfall.toLocaleString()} missing from the shelf`) : "",
+        ),
+        actions,
+      ],
+    };
   });
   const table = createTable(["Site", "Item", "Holder", "Remaining", ""], tableRows, "No open reservation matches.");
   return { elements: [table], next };
@@ -146,29 +186,55 @@ function createHandoffActions(row) {
   );
 }
 
-/** @type {PageRenderer} */
-export async function renderHandoffs(query) {
+/** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions */
+async function readHandoffRows(path, query, createRowActions) {
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
-  const { rows, next } = await readBothViews("/v1/handoffs", query, getKey, (row) => [
-    row.from,
-    row.to,
-    row.item,
-    row.lot,
-  ]);
+  const { rows, next } = await readBothViews(path, query, getKey, (row) => [row.from, row.to, row.item, row.lot]);
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
       value.from,
       value.to,
-      addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)} `),
+      addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)}`),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
-      latest ? createHandoffActions(latest) : "",
+      latest ? createRowActions(latest) : "",
     ],
   }));
-  return {
-    elements: [createTable(["From", "To", "Item", "In transit", ""], tableRows, "Nothing is in transit.")],
-    next,
-  };
+  return { tableRows, next };
+}
+
+/** @type {PageRenderer} */
+export async function renderHandoffs(query) {
+  const { tableRows, next } = await readHandoffRows("/v1/handoffs", query, createHandoffActions);
+  const earlyReceipts = await readHandoffRows("/v1/early-receipts", {}, () => "");
+  const acceptButton = createOperationButton(
+    "Accept an unlisted waybill",
+    { type: "handoff.accept" },
+    {
+      title: "Accept goods that arrived before their handoff. Copy the names from the waybill.",
+      fields: [
+        { name: "handoff", label: "Waybill" },
+        { name: "from", label: "From site", nameKind: "site" },
+        { ...SITE_FIELD, name: "to", label: "To site" },
+        { name: "item", label: "Item" },
+        LOT_FIELD,
+        { ...QUANTITY_FIELD, label: "Quantity that arrived" },
+      ],
+      className: "primary",
+    },
+  );
+  const emptyText = `Nothing is in transit${query.site || query.search || query.after ? " that matches" : ""}.`;
+  const elements = [
+    createActions(acceptButton),
+    createTable(["From", "To", "Item", "In transit", ""], tableRows, emptyText),
+  ];
+  if (earlyReceipts.tableRows.length > 0) {
+    elements.push(
+      createElement("h2", {}, "Accepted before the sender's entry has arrived, at all sites"),
+      createTable(["From", "To", "Item", "Accepted", ""], earlyReceipts.tableRows, ""),
+    );
+  }
+  return { elements, next };
 }
 
 /** @type {PageRenderer} */

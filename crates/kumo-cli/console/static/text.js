@@ -39,14 +39,17 @@ export function describeNotes({ note, operator, operations = [] }) {
   return [...new Set([...texts, ...operations.map(describeNotes)].filter(Boolean))].join(" · ");
 }
 
-/** `operation` may also have the fields of the row that it acts on. @param {Operation} operation @returns {string} */
-export function describeOperation(operation) {
+/** `source` may also have the fields of the row that it acts on. @param {Operation} source @returns {string} */
+export function describeOperation(source) {
+  // The node records the goods of an acceptance or a cancellation in `observed_*` fields.
+  const observed = ["from", "to", "item", "lot", "quantity"].map((name) => [name, source[`observed_${name}`]]);
+  const operation = { ...Object.fromEntries(observed), ...source };
   const { type } = operation;
-  const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name));
+  const [site, from, to] = [operation.site, operation.from, operation.to].map((name) => isolateName(name ?? ""));
   const goods = `${operation.quantity} × ${describeItem(operation)}`;
   const task = operation.title === undefined ? operation.task : `“${isolateName(operation.title)}”`;
   const reservation = operation.item ? `of ${goods} at ${site}` : operation.reservation;
-  const handoff = operation.item ? `of ${goods} from ${from} to ${to}` : operation.handoff;
+  const handoff = operation.item ? `of ${goods}${from && ` from ${from}`} to ${to}` : operation.handoff;
   /** @type {Record<string, string>} */
   const descriptions = {
     "stock.receive": `Receive ${goods} at ${site}`,
@@ -64,13 +67,14 @@ export function describeOperation(operation) {
     "handoff.offer": `Send ${goods} from ${from} to ${to}`,
     "handoff.accept": `Accept handoff ${handoff}`,
     "handoff.cancel": `Cancel handoff ${handoff}`,
-    "conflict.resolve": "Close the conflict",
+    "conflict.resolve": "Close a conflict without a change",
+    "conflict.correct": "Record the movement of a conflict",
     "kv.put": `Set the key ${isolateName(operation.key)}`,
     "kv.delete": `Delete the key ${isolateName(operation.key)}`,
     "kv.transact": "Change keys in a transaction",
   };
   if (type === "batch") return operation.operations.map(describeOperation).join("; ");
-  return descriptions[type] ?? JSON.stringify(operation);
+  return descriptions[type] ?? JSON.stringify(source);
 }
 
 /** @param {number} seconds */

@@ -73,7 +73,7 @@ class TestNode {
     const [line] = await once(createInterface(child.stdout), "line");
     this.listenAddress = JSON.parse(line).listen;
     this.apiAddress = new URL(JSON.parse(line).api_url).host;
-    this.runCommand(["status", "--wait"]);
+    await waitUntil(() => this.runCommand(["status"]).state === "ready");
   }
 
   async stop() {
@@ -105,6 +105,7 @@ export async function startFixture() {
   const { database_id: databaseId } = hub.runCommand(["init", "--name", hub.name]);
   const { public_key: publicKey } = device.runCommand(["init", "--database", databaseId]);
   await hub.start();
+  hub.runCommand(["status", "--wait"]);
   hub.runCommand(["member", "add", publicKey, "--name", device.name, "--role", "writer"]);
   await device.start("--peer", hub.listenAddress);
   const executablePath = process.env.CHROMIUM_BINARY ?? execFileSync("which", ["chromium"]).toString().trim();
