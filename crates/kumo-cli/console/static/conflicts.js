@@ -37,8 +37,9 @@ async function renderCompetitors(conflict) {
     /** @type {{items: HistoryItem[], confirmed_length: number}} */
     const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: 3 });
     const rows = page.items.map((entry) => {
-const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
-return createHistoryRow({ ...entry, operation }, page.confirmed_length);});
+      const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
+      return createHistoryRow({ ...entry, operation }, page.confirmed_length);
+    });
     return createTable(HISTORY_HEADINGS, rows, "This device's recent history has no competing entry.");
   } catch (error) {
     // A device that started from a snapshot lacks that history, and can still correct the group.
