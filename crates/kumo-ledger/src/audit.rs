@@ -41,6 +41,8 @@ pub struct StockCard {
     site: String,
     item: String,
     lot_balances: BTreeMap<String, i64>,
+    /// The last written stock row of each lot.
+    lot_rows: BTreeMap<String, Balance>,
     rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
@@ -51,6 +53,7 @@ impl StockCard {
             site: normalize_name(site).into_owned(),
             item: normalize_name(item).into_owned(),
             lot_balances: BTreeMap::new(),
+            lot_rows: BTreeMap::new(),
             rows: BTreeMap::new(),
         }
     }
@@ -84,9 +87,7 @@ impl StockCard {
                 && let Ok([_, _, lot]) = decode_key(key)
             {
                 let balance = value.and_then(|value| Balance::decode(value).ok());
-                writes
-                    .borrow_mut()
-                    .push((lot, balance.unwrap_or_default().quantity as i64));
+                writes.borrow_mut().push((lot, balance.unwrap_or_default()));
             }
         };
         let mut overlay = self.begin_entry(bytes);
@@ -174,30 +175,60 @@ impl StockCard {
             .then(|| String::from_utf8_lossy(site).into_owned())
     }
 
+    /// Returns the type, lot and resulting quantity of each step of `writes`. A new or repaid shortfall
+    /// is a `stock.adjust` step of its own, so that the card shows a corrected movement's whole quantity.
+    fn split_shortfalls(
+        &mut self,
+        operation_type: &'static str,
+        writes: Vec<(String, Balance)>,
+    ) -> Vec<(&'static str, String, i64)> {
+        let mut steps = Vec::new();
+        for (lot, row) in writes {
+            let previous = self.lot_rows.insert(lot.clone(), row).unwrap_or_default();
+            let added = row.shortfall.saturating_sub(previous.shortfall);
+            let repaid = row
+                .repaid_shortfall
+                .saturating_sub(previous.repaid_shortfall);
+            if added > 0 {
+                steps.push((
+                    "stock.adjust",
+                    lot.clone(),
+                    (previous.quantity + added) as i64,
+                ));
+            }
+            steps.push((operation_type, lot.clone(), (row.quantity + repaid) as i64));
+            if repaid > 0 {
+                steps.push(("stock.adjust", lot, row.quantity as i64));
+            }
+        }
+        steps
+    }
+
     /// Appends a movement for each of `writes` that changes a lot's quantity. A count or an acceptance has
     /// one even if it changes nothing.
     fn push_movements(
         &mut self,
         operation: &Operation<'_>,
         other_site: Option<String>,
-        writes: Vec<(String, i64)>,
+        writes: Vec<(String, Balance)>,
         movements: &mut Vec<Movement>,
     ) {
         let mut needs_movement = matches!(
             operation,
             Operation::Count(_) | Operation::AcceptHandoff(..)
         );
-        let write_count = writes.len();
-        for (index, (lot, lot_balance)) in writes.into_iter().enumerate() {
+        let steps = self.split_shortfalls(operation.type_name(), writes);
+        let step_count = steps.len();
+        for (index, (operation_type, lot, lot_balance)) in steps.into_iter().enumerate() {
             let change = lot_balance
                 - self
                     .lot_balances
                     .insert(lot.clone(), lot_balance)
                     .unwrap_or(0);
-            if change != 0 || needs_movement && index + 1 == write_count {
+            if change != 0 || needs_movement && index + 1 == step_count {
                 needs_movement = false;
                 movements.push(Movement {
-                    operation_type: operation.type_name(),
+                    operation_type,
                     lot,
                     other_site: other_site.clone(),
                     change,
