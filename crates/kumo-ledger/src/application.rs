@@ -2,6 +2,7 @@
 
 use kumo_view::{Application, Context, KeyList, Outcome, Reason, Rows, Transaction, ViewError};
 
+use crate::observed::Fact;
 use crate::operation::{
     Malformed, Operation, count_operations, list_resolved_ids, visit_encoded_operations,
     visit_operations,
@@ -146,6 +147,10 @@ impl Application for Ledger {
         let verdict = visit_operations::<false, Reason>(operation, |operation, observed| {
             let withdrawal = operation.withdrawal().ok_or(reason::NOT_FOUND)?;
             let name = withdrawal.reservation.ok_or(reason::NOT_FOUND)?;
+            // Its writer knew that the reserved goods were gone, so it depends on later inflows.
+            if observed.get(Fact::Shortage).is_some() {
+                return Err(reason::INSUFFICIENT_STOCK);
+            }
             let row = confirmed.get(&Table::Reservation.encode_key(&[name]));
             let row = row.unwrap_or_else(|error| {
                 read_result = Err(error);

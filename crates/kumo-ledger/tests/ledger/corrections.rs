@@ -1,13 +1,16 @@
 //! Groups of conflicts and their corrections.
 
-use kumo_ledger::query;
+use kumo_ledger::{Ledger, query};
 use kumo_log::EntryId;
+use kumo_view::Application;
 use serde_json::{Value, json};
 
 use crate::device::{Device, run_in_both_orders};
 use crate::fixture::{ALL, APPLIED, View, build_batch, build_stock, build_transfer};
 use crate::instances::build_acceptance;
-use crate::stock::{build_count, build_issue, build_offer, build_receipt, build_reserved_issue};
+use crate::stock::{
+    build_count, build_issue, build_offer, build_receipt, build_reservation, build_reserved_issue,
+};
 
 /// Builds the batch in which a client spells out the correction of `movement`.
 fn build_resolution(id: EntryId, movement: &Value, site: &str, shortfall: u64) -> Value {
@@ -257,4 +260,24 @@ fn records_of_a_name_are_bounded_and_its_group_is_still_corrected() {
     );
     hub.correct_group(&hub.list_groups()[0].id);
     assert_eq!(hub.format_stock(), ["south rice 900"]);
+}
+
+#[test]
+fn issue_whose_writer_saw_the_reservation_short_is_never_guaranteed() {
+    let mut view = View::with_stock(10);
+    let conflict = view.sign("bo", build_issue(10));
+    view.write("ana", build_reservation(10));
+    let earlier_issue = view.sign("ana", build_reserved_issue(4));
+    view.merge(&conflict);
+    view.write(
+        "bo",
+        json!({"type": "conflict.correct", "id": conflict.id.to_string()}),
+    );
+    let later_issue = view.sign("ana", build_reserved_issue(4));
+    let guarantees = [earlier_issue, later_issue].map(|issue| {
+        Ledger
+            .is_guaranteed(&issue.bytes, &issue.context(), &view.replay)
+            .unwrap()
+    });
+    assert_eq!(guarantees, [true, false]);
 }
