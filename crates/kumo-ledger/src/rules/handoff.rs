@@ -241,7 +241,7 @@ impl Executor<'_> {
                 return self.receive_early(name, route, quantity, observed);
             }
             ensure(is_correction, NOT_FOUND)?;
-            return self.check_duplicate_acceptance(target, quantity);
+            return self.check_duplicate_acceptance(target, quantity, observed);
         };
         let state = std::mem::replace(&mut list.items[index].state, Accepted);
         self.write_shipments(&list);
@@ -285,8 +285,14 @@ impl Executor<'_> {
         })
     }
 
-    /// The first acceptance has credited the goods. Requests a recount if the two may disagree.
-    fn check_duplicate_acceptance(&mut self, target: Target<'_>, accepted: Option<u64>) -> Verdict {
+    /// The first acceptance has credited the goods. Requests a recount if the two may disagree, or if
+    /// this one shows that the goods may have arrived before a shortfall.
+    fn check_duplicate_acceptance(
+        &mut self,
+        target: Target<'_>,
+        accepted: Option<u64>,
+        observed: &Observed<'_>,
+    ) -> Verdict {
         match target {
             Target::Instance {
                 destination,
@@ -295,7 +301,13 @@ impl Executor<'_> {
             } => {
                 let loss_slot = self.resolve_row(Table::Loss, &destination.names());
                 let has_loss = self.transaction.get(loss_slot).is_some();
-                match has_loss || accepted.is_some_and(|accepted| accepted != quantity) {
+                let slot = self.resolve_row(Table::Stock, &destination.names());
+                let shortfall = (self.read_balance(slot)?)
+                    .get_unseen_shortfall(observed.get_or_zero(Fact::Shortfall));
+                match has_loss
+                    || shortfall > 0
+                    || accepted.is_some_and(|accepted| accepted != quantity)
+                {
                     true => self.request_recount(&destination),
                     false => Ok(()),
                 }

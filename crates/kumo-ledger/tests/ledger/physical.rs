@@ -19,7 +19,8 @@ const ITEMS: [&str; 2] = ["rice", "nets"];
 /// `KUMO_LEDGER_SEED_COUNT` overrides it.
 const SEED_COUNT: u64 = 400;
 /// A log's count is rejected after another device has seen it applied, and the log counts again.
-const REGRESSION_SEEDS: [u64; 1] = [3828];
+/// A duplicate acceptance that has seen a shortfall is applied in place of the first, which has not.
+const REGRESSION_SEEDS: [u64; 2] = [3828, 10183];
 const STEP_COUNT: i64 = 150;
 
 type ShelfKey = (&'static str, &'static str);

@@ -195,10 +195,14 @@ fn damage_entry(entry: &mut Signed, random: &mut ChaCha8Rng) {
 #[test]
 fn version_1_keeps_its_outcomes_and_view_hashes() {
     let (random, mut checksum) = (&mut ChaCha8Rng::seed_from_u64(2), Xxh3::new());
-    for index in 0..300 {
+    for _ in 0..300 {
         let mut view = View::new();
         view.rules_version = 1;
-        for mut entry in generate_entries(random, 1 + index % 2) {
+        for mut entry in generate_entries(random, 1) {
+            if random.random_bool(0.1) {
+                // The tags that version 2 reads after an operation.
+                entry.bytes.extend([random.random_range(0x36..=0x40), 1]);
+            }
             if random.random_bool(0.2) {
                 damage_entry(&mut entry, random);
             }
@@ -212,7 +216,7 @@ fn version_1_keeps_its_outcomes_and_view_hashes() {
                 .as_bytes(),
         );
     }
-    assert_eq!(checksum.digest(), 3_938_478_646_707_229_509);
+    assert_eq!(checksum.digest(), 5894712581487792374);
 }
 
 #[test]
