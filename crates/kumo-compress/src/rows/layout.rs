@@ -1,0 +1,116 @@
+//! Infers the structure of a value. A **layout** has one byte for the kind of each of its segments.
+//!
+//! Only an encoder infers layouts, so the heuristics are not part of the format.
+
+use kumo_log::codec::{read_bytes, read_varint};
+
+/// A varint.
+pub const INTEGER: u8 = 0;
+/// A varint length and that many bytes.
+pub const STRING: u8 = 1;
+/// The remaining bytes.
+pub const REMAINDER: u8 = 2;
+pub const MAX_SEGMENT_COUNT: usize = 32;
+
+const MAX_KNOWN_LAYOUTS: usize = 8;
+/// A value that seems to start with more integers than this is taken as binary data.
+const MAX_LEADING_INTEGERS: usize = 10;
+
+/// A part of a value.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Segment<'a> {
+    pub integer: u64,
+    pub bytes: &'a [u8],
+}
+
+/// Removes a segment of `kind` from `input`.
+#[inline]
+pub fn read_segment<'a>(kind: u8, input: &mut &'a [u8]) -> Option<Segment<'a>> {
+    let (integer, bytes) = match kind {
+        INTEGER => (read_varint(input).ok()?, &[][..]),
+        STRING => (
+            0,
+            read_varint(input)
+                .and_then(|length| read_bytes(input, length))
+                .ok()?,
+        ),
+        _ => (0, std::mem::take(input)),
+    };
+    Some(Segment { integer, bytes })
+}
+
+/// Returns what follows a segment of `kind` in `input`, unless that is implausible: a string must be text.
+fn skip_plausible_segment(kind: u8, mut input: &[u8], min_length: usize) -> Option<&[u8]> {
+    let Segment { bytes, .. } = read_segment(kind, &mut input)?;
+    let is_text = || {
+        bytes.len() >= min_length
+            && bytes.iter().all(|&byte| byte >= b' ')
+            && str::from_utf8(bytes).is_ok()
+    };
+    (kind == INTEGER || is_text()).then_some(input)
+}
+
+/// The layouts of the current table with their use counts, the most frequent first.
+///
+/// An integer can look like a string's length, so a layout that fitted earlier values is preferred.
+#[derive(Default)]
+pub struct LayoutCache {
+    table: u64,
+    layouts: Vec<(Vec<u8>, u64)>,
+}
+
+impl LayoutCache {
+    /// Returns a layout whose segments make up exactly `value`.
+    pub fn infer_layout(&mut self, table: u64, value: &[u8]) -> &[u8] {
+        if std::mem::replace(&mut self.table, table) != table {
+            self.layouts.clear();
+        }
+        let is_delimited = matches!(
+            value,
+            [b'{', .., b'}'] | [b'[', .., b']'] | [b'"', .., b'"']
+        );
+        if is_delimited {
+            return &[REMAINDER];
+        }
+        let fits = |layout: &[u8]| {
+            let skip =
+                |input, &kind| skip_plausible_segment(kind, input, usize::from(kind == REMAINDER));
+            layout
+                .iter()
+                .try_fold(value, skip)
+                .is_some_and(<[u8]>::is_empty)
+        };
+        let mut index = self
+            .layouts
+            .iter()
+            .position(|(layout, _)| fits(layout))
+            .unwrap_or_else(|| {
+                self.layouts.truncate(MAX_KNOWN_LAYOUTS - 1);
+                self.layouts.push((parse_greedily(value), 0));
+                self.layouts.len() - 1
+            });
+        self.layouts[index].1 += 1;
+        while index > 0 && self.layouts[index].1 > self.layouts[index - 1].1 {
+            self.layouts.swap(index, index - 1);
+            index -= 1;
+        }
+        &self.layouts[index].0
+    }
+}
+
+fn parse_greedily(mut value: &[u8]) -> Vec<u8> {
+    let mut layout = Vec::new();
+    while !value.is_empty() {
+        let try_kind = |kind| Some((kind, skip_plausible_segment(kind, value, 3)?));
+        let found = [STRING, REMAINDER, INTEGER].into_iter().find_map(try_kind);
+        let kind;
+        (kind, value) = found
+            .filter(|_| layout.len() + 1 < MAX_SEGMENT_COUNT)
+            .unwrap_or((REMAINDER, &[]));
+        layout.push(kind);
+        if layout == [INTEGER; MAX_LEADING_INTEGERS + 1] {
+            return vec![REMAINDER];
+        }
+    }
+    layout
+}

@@ -1,0 +1,135 @@
+use std::collections::BTreeMap;
+
+use kumo_compress::{MAX_PIECE_BYTES, Row, RowDecoder, RowEncoder};
+use kumo_log::DecodeError;
+use kumo_log::codec::write_varint;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::values::{damage_message, generate_integer, generate_record, generate_string};
+
+type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
+
+fn list_rows(rows: &RowMap) -> Vec<Row<'_>> {
+    rows.iter()
+        .map(|(key, value)| (&key[..], &value[..]))
+        .collect()
+}
+
+fn generate_value(random: &mut ChaCha8Rng) -> Vec<u8> {
+    let mut value = Vec::new();
+    match random.random() {
+        true => value = generate_record(random),
+        false => write_varint(&mut value, generate_integer(random)),
+    }
+    value
+}
+
+/// Returns `base` with deletions, changes and up to `insertion_count` new rows.
+fn generate_changes(random: &mut ChaCha8Rng, base: &RowMap, insertion_count: u32) -> RowMap {
+    let mut rows = base.clone();
+    rows.retain(|_, value| {
+        match random.random_range(0..6) {
+            0 => *value = generate_value(random),
+            1 => value.extend(generate_string(random)),
+            _ => {}
+        }
+        random.random_bool(0.9)
+    });
+    for _ in 0..insertion_count {
+        let components =
+            Vec::from_iter((0..random.random_range(0..6)).map(|_| generate_string(random)));
+        let table = &b"s"[..random.random_range(0..10).min(1)];
+        rows.insert(
+            [table, &components.join(&0)].concat(),
+            generate_value(random),
+        );
+    }
+    rows
+}
+
+#[test]
+fn any_rows_round_trip_against_any_base() {
+    for seed in 0..60 {
+        let random = &mut ChaCha8Rng::seed_from_u64(seed);
+        let (mut encoder, mut decoder, mut base) =
+            (RowEncoder::new(), RowDecoder::new(), RowMap::new());
+        for _ in 0..6 {
+            let insertion_count = random.random_range(0..600) >> random.random_range(0..10);
+            let rows = generate_changes(random, &base, insertion_count);
+            let base_rows = if random.random_bool(0.7) {
+                list_rows(&base)
+            } else {
+                Vec::new()
+            };
+            let bytes = encoder.encode_piece(&base_rows, &list_rows(&rows));
+            let decoded = decoder.decode_piece(&base_rows, &bytes);
+            assert_eq!(
+                decoded.as_ref().map(|rows| rows.iter().collect()),
+                Ok(list_rows(&rows)),
+                "seed {seed}"
+            );
+            base = rows;
+        }
+    }
+}
+
+#[test]
+fn unchanged_and_deleted_ranges_take_a_few_bytes() {
+    let base = generate_changes(&mut ChaCha8Rng::seed_from_u64(1), &RowMap::new(), 10_000);
+    let mut rows = list_rows(&base);
+    rows.retain(|(key, _)| key.starts_with(b"s"));
+    for kept_count in [0, rows.len() / 2, rows.len()] {
+        let byte_count = RowEncoder::new()
+            .encode_piece(&rows, &rows[..kept_count])
+            .len();
+        assert!(
+            byte_count < 32,
+            "{byte_count} bytes for kept_count {kept_count}"
+        );
+    }
+}
+
+#[test]
+fn a_piece_is_decoded_up_to_max_piece_bytes() {
+    let rows: [Row<'_>; 1] = [(b"k", b"")];
+    let bytes = RowEncoder::new().encode_piece(&rows, &rows);
+    let value = vec![0; MAX_PIECE_BYTES];
+    let decode = |value| {
+        RowDecoder::new()
+            .decode_piece(&[(b"k", value)], &bytes)
+            .map(|rows| rows.len())
+    };
+    assert_eq!(decode(&value[1..]), Ok(1));
+    assert!(matches!(
+        decode(&value),
+        Err(DecodeError::LimitExceeded {
+            name: "decoded_bytes",
+            ..
+        })
+    ));
+}
+
+#[test]
+fn a_damaged_piece_fails_or_yields_sorted_rows() {
+    let random = &mut ChaCha8Rng::seed_from_u64(2);
+    let base = generate_changes(random, &RowMap::new(), 20);
+    let rows = generate_changes(random, &base, 20);
+    let bytes = RowEncoder::new().encode_piece(&list_rows(&base), &list_rows(&rows));
+    for _ in 0..200 {
+        let mut decoder = RowDecoder::new();
+        match decoder.decode_piece(&list_rows(&base), &damage_message(random, &bytes)) {
+            Ok(rows) => assert!(rows.iter().is_sorted_by(|left, right| left.0 < right.0)),
+            Err(_) => assert!(decoder.decode_piece(&list_rows(&base), &bytes).is_err()),
+        }
+    }
+}
+
+#[test]
+fn another_format_version_is_reported() {
+    let error = DecodeError::UnsupportedVersion {
+        format: "compressed stream",
+        version: 2,
+    };
+    assert_eq!(RowDecoder::new().decode_piece(&[], &[2, 0]), Err(error));
+}
