@@ -10,7 +10,7 @@ use crate::{MAX_QUANTITY, tag};
 /// A recorded integer. Its tag is [`tag::FIRST_OBSERVATION`] plus its discriminant.
 #[derive(Clone, Copy)]
 pub(crate) enum Fact {
-    /// The count stamp of the row that the operation debits.
+    /// The count stamp of the row that the operation debits or counts.
     SourceCount,
     /// The count stamp of the row that the operation credits.
     DestinationCount,

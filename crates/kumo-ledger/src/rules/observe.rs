@@ -66,6 +66,7 @@ impl Executor<'_> {
         {
             write_entry_id(output, id);
         }
+        observed.set_unless_zero(Fact::SourceCount, balance.count_stamp);
         observed.set(Fact::Revision, balance.revision);
         if balance.revision == 0 {
             observed.set_unless_zero(

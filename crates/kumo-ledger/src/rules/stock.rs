@@ -264,7 +264,10 @@ impl Executor<'_> {
         let quantity = (balance.quantity + count.counted).checked_sub(observed_quantity);
         ensure(quantity.is_some() || self.is_version_2, INSUFFICIENT_STOCK)?;
         let quantity = quantity.unwrap_or_default();
-        let is_concurrent = balance.quantity != observed_quantity
+        let has_unseen_rejected_count =
+            !observed.is_empty() && observed.get_or_zero(Fact::SourceCount) != balance.count_stamp;
+        let is_concurrent = has_unseen_rejected_count
+            || balance.quantity != observed_quantity
             || self.has_unseen_movement(&balance, count, observed)?;
         // Reserved goods may be missing only after a conflict or a doubtful count, and only an exact figure shows it.
         let may_be_short = (balance.is_disputed || balance.needs_recount) && !is_concurrent;
