@@ -10,6 +10,7 @@ use crate::violation::ensure;
 use crate::{Defect, Violation, WriteId};
 
 const WAL_PREFIX: &str = "wal/";
+const INTEGRITY_PREFIX: &str = "integrity/";
 /// The lengths of the end of a file that [`Cluster::damage_newest_file`] affects.
 const TAIL_BYTE_COUNTS: [u64; 3] = [30, 300, 4096];
 
@@ -110,6 +111,7 @@ impl Cluster {
         };
         let state = &mut self.nodes[node];
         state.is_damaged = true;
+        state.may_lack_sync_record |= path.starts_with(INTEGRITY_PREFIX);
         state.latent_damage = state.latent_damage.max(Some(damage));
         self.record_latent_damage(node);
     }
@@ -124,6 +126,9 @@ impl Cluster {
                 .filter(|write| !self.is_confirmed(*write))
                 .collect(),
         };
+        for write in std::mem::take(&mut self.nodes[node].reported_losses) {
+            self.checker.ledger.writes[write.0].is_expected_on_disk = false;
+        }
         self.record_disk_loss(node, &retained_writes);
     }
 
@@ -155,7 +160,7 @@ impl Cluster {
         };
         let lost_writes: Vec<_> = ledger.iter_saved(node).filter(is_lost).collect();
         let state = &self.nodes[node];
-        let is_torn = state.has_lost_power && state.latent_damage.is_some();
+        let is_torn = state.may_lack_sync_record && state.latent_damage.is_some();
         let storage = self.get_process(node).replica.storage();
         if is_torn && !storage.recovery_report().has_lost_state() && !lost_writes.is_empty() {
             self.statistics
@@ -174,7 +179,7 @@ impl Cluster {
                 "node {node} lost the saved {write:?}, and reports no problem"
             );
             self.statistics.count_event("reported loss of a write");
-            self.checker.ledger.writes[write.0].is_expected_on_disk = false;
+            self.nodes[node].reported_losses.insert(write);
         }
         Ok(())
     }

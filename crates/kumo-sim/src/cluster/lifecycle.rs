@@ -54,7 +54,7 @@ impl Cluster {
                 state.view_disk.drop_unsynced_rows();
             }
             state.marker.clear_marker();
-            state.has_lost_power = true;
+            state.may_lack_sync_record = true;
             state.shown.is_marker_lost = true;
             if let Some(disks) = state.disks_at_start.take() {
                 (state.disk, state.view_disk) = disks;
@@ -120,7 +120,7 @@ impl Cluster {
         self.record_disk_loss(node, &backup.saved_writes);
         let state = &mut self.nodes[node];
         (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
-        state.is_damaged = backup.is_damaged;
+        (state.is_damaged, state.is_copy) = (backup.is_damaged, true);
         state.latent_damage = backup.is_damaged.then_some(LatentDamage::Anywhere);
         (state.is_disk_failing, state.is_disk_full) = (false, false);
         for write in self
@@ -173,6 +173,7 @@ impl Cluster {
             disk: original.disk.copy_disk(),
             view_disk: original.view_disk.copy_disk(),
             marker: MemoryBootMarker::new(),
+            is_copy: true,
             is_damaged: original.is_damaged,
             latent_damage: original.latent_damage,
             ..Node::new(original.name.clone(), original.keypair.clone())
@@ -225,6 +226,7 @@ impl Cluster {
                 ensure!(
                     process.staged_writer.is_none()
                         || state.is_damaged
+                        || state.is_copy
                         || has_fork
                         || self.config.defect.is_some(),
                     Robustness,
@@ -234,7 +236,7 @@ impl Cluster {
                 if !state.disk.has_crashed() {
                     self.check_losses_are_reported(node)?;
                     let state = &mut self.nodes[node];
-                    (state.latent_damage, state.has_lost_power) = (None, false);
+                    (state.latent_damage, state.may_lack_sync_record) = (None, false);
                 }
             }
             Err(_) if state.disk.has_crashed() => {}

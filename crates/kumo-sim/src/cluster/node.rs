@@ -1,6 +1,6 @@
 //! One machine, and the process that may run on it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -17,8 +17,8 @@ use super::clients::PendingRequest;
 use super::damage::LatentDamage;
 use super::events::ProcessEvent;
 use super::shown::ShownState;
-use crate::ClusterConfig;
 use crate::view_disk::ViewDisk;
+use crate::{ClusterConfig, WriteId};
 
 /// The wall clock of a node with no offset when the simulation starts.
 const START_WALL_CLOCK_MS: i64 = 1_800_000_000_000;
@@ -42,8 +42,12 @@ pub(crate) struct Node {
     pub is_damaged: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
-    /// Whether the machine lost power since then.
-    pub has_lost_power: bool,
+    /// Whether a power loss or damage since then may have taken the record of the last syncs.
+    pub may_lack_sync_record: bool,
+    /// The writes whose loss the node has reported. It must keep doing so, unless it is damaged again.
+    pub reported_losses: BTreeSet<WriteId>,
+    /// Whether the disk was restored or cloned, so that peers may have later entries of its own logs.
+    pub is_copy: bool,
     /// Whether the disk's free space is limited.
     pub is_disk_full: bool,
     /// Whether the machine stays off while faults are repaired, and so misses epochs.
@@ -100,7 +104,9 @@ impl Node {
             lost_state_at: None,
             is_damaged: false,
             latent_damage: None,
-            has_lost_power: false,
+            may_lack_sync_record: false,
+            reported_losses: BTreeSet::new(),
+            is_copy: false,
             is_disk_full: false,
             is_dormant: false,
             disks_at_start: None,
