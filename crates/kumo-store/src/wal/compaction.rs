@@ -5,6 +5,7 @@
 
 use bytes::Bytes;
 
+use super::format::DIRECTORY;
 use super::{RecordChange, Wal};
 use crate::error::{IoContext, StoreError};
 
@@ -64,6 +65,9 @@ impl Wal {
                 let new_path = format!("{path}.damaged");
                 let renaming = self.file_system.rename_file(path, &new_path);
                 renaming.context("rename", path)?;
+                // If a power loss restored the name, recovery would report the repaired damage as new.
+                let syncing = self.file_system.sync_directory(DIRECTORY);
+                syncing.context("sync", DIRECTORY)?;
             } else {
                 self.file_system.remove_file(path).context("remove", path)?;
             }

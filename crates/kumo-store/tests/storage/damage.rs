@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kumo_store::{FileSystem, MemoryFileSystem, Storage, StoreError};
+use rand::SeedableRng;
 
 use crate::fixture::*;
 
@@ -44,7 +45,6 @@ fn any_flipped_wal_bit_is_reported_or_harmless_and_later_entries_are_salvaged() 
 
 #[test]
 fn the_last_write_before_a_power_loss_survives_damage_to_the_history() {
-    use rand::SeedableRng;
     for seed in 0..8 {
         let (disk, mut storage) = create_storage();
         save_checkpoints(&mut storage, 0..2);
@@ -56,6 +56,22 @@ fn the_last_write_before_a_power_loss_survives_damage_to_the_history() {
         let mut storage = open_storage(&disk);
         save_checkpoints(&mut storage, 0..2);
         assert_eq!(get_stored_length(&storage), index + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn repaired_wal_damage_is_no_new_loss_after_a_power_loss() {
+    for seed in 0..8 {
+        let (disk, mut storage) = create_storage();
+        save_entries(&mut storage, 0..1);
+        let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+        disk.flip_bit(&path, length / 2 * 8);
+        let mut storage = open_storage(&disk);
+        assert!(storage.recovery_report().has_lost_state());
+        finish_maintenance(&mut storage);
+        disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let storage = open_storage(&disk);
+        assert!(!storage.recovery_report().has_lost_state(), "seed {seed}");
     }
 }
 
