@@ -170,8 +170,9 @@ impl TailSnapshot {
         let slice = slice.intersect(held..u64::MAX);
         let is_holdable = |entry: &Entry<'_>| {
             let mut heads = entry.heads;
+            // A write that follows staged ones is in the view although what it depends on is not.
             entry.checkpoint_count <= self.chain.checkpoint_count()
-                && heads.all(|head| self.is_held(head))
+                && (self.has_staged_writes() || heads.all(|head| self.is_held(head)))
         };
         let end = held + slice.entries.iter().take_while(is_holdable).count() as u64;
         if end == held {
