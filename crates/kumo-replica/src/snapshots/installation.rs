@@ -36,6 +36,8 @@ impl Replica {
         if get_count(&snapshot) > self.get_checkpoint_count()
             && let Err(error) = self.jump_chain(&snapshot)
         {
+            self.download_backoff
+                .record_write_failure(self.time.monotonic, &error);
             return self.postpone_snapshots(&error);
         }
         let snapshots = &self.snapshots;

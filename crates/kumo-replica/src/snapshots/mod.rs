@@ -14,6 +14,7 @@ mod transfer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     sync::Arc,
     time::Duration,
 };
@@ -343,8 +344,15 @@ impl Replica {
             return;
         };
         let pending = Some(snapshot.clone());
-        let work = move |store: SnapshotStore| store.commit(&snapshot).map(|()| snapshot);
-        self.start_chunk_job(pending, work, |replica, snapshot| {
+        let work =
+            move |store: SnapshotStore| Ok::<_, Infallible>((store.commit(&snapshot), snapshot));
+        self.start_chunk_job(pending, work, |replica, (result, snapshot)| {
+            if let Err(error) = result {
+                replica
+                    .download_backoff
+                    .record_write_failure(replica.time.monotonic, &error);
+                return replica.postpone_snapshots(&error);
+            }
             tracing::info!(
                 confirmed_length = snapshot.manifest.confirmed_length,
                 byte_count = snapshot.byte_count,
