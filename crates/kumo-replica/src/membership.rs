@@ -333,7 +333,11 @@ impl Replica {
         });
         let is_lagging = request.required_count > Some(self.get_checkpoint_count());
         let candidates: Vec<_> = match (request.has_majority, blocking) {
-            (false, _) if is_expired && is_lagging => return Err(RequestError::CatchingUp),
+            (false, _) if is_expired && is_lagging => {
+                let admin = membership.get_member(&self.key);
+                let name = admin.map(|admin| admin.name.clone()).unwrap_or_default();
+                return Err(RequestError::NotCaughtUp { name });
+            }
             (false, _) if is_expired => return Err(RequestError::NoQuorum),
             (false, _) => vec![None],
             (true, None) if awaited.is_empty() => {
