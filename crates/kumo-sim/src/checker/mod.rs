@@ -134,8 +134,11 @@ impl Checker {
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
         self.ledger.record_forked_logs(&entries);
-        self.ledger
-            .check_order(lengths.clone(), &entries, staged_writer)?;
+        self.ledger.check_order(
+            lengths.clone(),
+            &entries,
+            (staged_writer, model.chain.checkpoint_count()),
+        )?;
         let ordered = model.order_entries(entries, &[])?;
         if !items
             .iter()
@@ -252,7 +255,7 @@ impl Checker {
         }
         let ordered = model.order_entries(entries, &checkpoint.compute_cuts())?;
         self.ledger
-            .check_order(model.get_lengths(), &ordered, None)?;
+            .check_order(model.get_lengths(), &ordered, (None, index))?;
         self.ledger.record_confirmed(&ordered);
         for entry in &ordered {
             let is_change = matches!(

@@ -122,6 +122,10 @@ impl WriteLedger {
     /// Notes that the disk of `node` may have lost its writes, except those that `is_retained` accepts.
     pub fn record_disk_loss(&mut self, node: NodeId, is_retained: impl Fn(WriteId) -> bool) {
         for write in (0..self.writes.len()).map(WriteId) {
+            // Its retry may make the entry from a view that has lost what the first attempt saw.
+            if self.get(write).node == node && self.get(write).state == WriteState::Unknown {
+                self.writes[write.0].seen_lengths.clear();
+            }
             if self.get(write).node == node && !is_retained(write) {
                 self.writes[write.0].may_be_lost |= !self.is_confirmed(write);
                 self.writes[write.0].can_retry = false;
@@ -150,19 +154,21 @@ impl WriteLedger {
 
     /// Checks an order that follows `lengths` and every entry confirmed within them.
     ///
-    /// In the own view of `staged_writer`, its entries need only follow what that view has.
+    /// In the own view of `staged_writer`, its entries need not follow what its disk lost: entries
+    /// that the view lacks, and the order of the checkpoints from `checkpoint_count` on.
     pub fn check_order(
         &self,
         mut lengths: Lengths,
         ordered: &[ModelEntry],
-        staged_writer: Option<PublicKey>,
+        (staged_writer, checkpoint_count): (Option<PublicKey>, u64),
     ) -> Result<(), Violation> {
         let mut ids = BTreeMap::new();
         for (position, entry) in ordered.iter().enumerate() {
             let id = entry.id;
-            let is_absent = |log: &LogId| {
+            let is_lost = |log: &LogId| {
                 staged_writer == Some(entry.writer)
-                    && ordered[position..].iter().all(|later| later.id.log != *log)
+                    && (entry.parse().checkpoint_count > checkpoint_count
+                        || ordered[position..].iter().all(|later| later.id.log != *log))
             };
             if let Some(tag @ (write_id, offset)) = find_tag(entry) {
                 let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
@@ -178,7 +184,7 @@ impl WriteLedger {
                 let unforked = write.seen_lengths.iter();
                 for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
                     ensure!(
-                        lengths.get(log).unwrap_or(&0) >= length || is_absent(log),
+                        lengths.get(log).unwrap_or(&0) >= length || is_lost(log),
                         CausalOrder,
                         "{write_id:?} ({id}) precedes entry {} of log {log}, which its writer saw",
                         length - 1
@@ -229,12 +235,13 @@ impl WriteLedger {
         }
     }
 
-    /// Returns a saved write that must be confirmed and is not.
-    pub fn find_unconfirmed(&self) -> Option<WriteId> {
+    /// Returns a saved write that must be confirmed and is not, from a node that `can_upload`.
+    pub fn find_unconfirmed(&self, can_upload: impl Fn(NodeId) -> bool) -> Option<WriteId> {
         (0..self.writes.len()).map(WriteId).find(|id| {
             let write = self.get(*id);
             matches!(write.state, WriteState::Saved(_))
                 && !write.may_be_lost
+                && can_upload(write.node)
                 && !self.is_confirmed(*id)
         })
     }

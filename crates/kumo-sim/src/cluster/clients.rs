@@ -280,6 +280,13 @@ impl Cluster {
                 let length = lengths.entry(*log).or_default();
                 *length = *shown_length.max(length);
             }
+            // A fork withdraws entries from the view that a write extends one sync before reads see that.
+            if !self.checker.ledger.forked_keys.is_empty() {
+                let view = &self.get_process(node).view;
+                for (log, length) in &mut lengths {
+                    *length = view.get_published_log_length(log).unwrap_or(0).min(*length);
+                }
+            }
             self.checker.ledger.writes[write.0].seen_lengths = lengths;
         }
         self.send_request(write)?;
