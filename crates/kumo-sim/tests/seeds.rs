@@ -6,12 +6,41 @@ use kumo_sim::{
     Cluster, ClusterConfig, Defect, FIRST_FORK_SEED, Property, run_seed, run_seed_with_defect,
 };
 
-/// Seeds that found a bug in `journal/simulation.md`. A change of the protocol's timing changes what
+/// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
 /// a seed does, so the bugs also have scripted tests in `scenarios`.
 const REGRESSION_SEEDS: &[u64] = &[
-    26, 53, 205, 342, 1097, 1666, 1791, 2375, 2890, 3593, 6645, 7178, 17663, 101_363, 103_021,
-    104_324, 104_891, 110_832, 129_672, 155_747, 1_009_665, 1_035_401, 1_040_052, 2_000_982,
-    4_011_259, 5_037_271, 5_071_261, 5_084_952, 21_063_729,
+    26,
+    53,
+    205,
+    342,
+    1097,
+    1666,
+    1791,
+    2375,
+    2890,
+    3593,
+    6645,
+    7178,
+    17663,
+    101_363,
+    103_021,
+    104_324,
+    104_891,
+    110_832,
+    129_672,
+    155_747,
+    1_009_665,
+    1_035_401,
+    1_040_052,
+    2_000_982,
+    4_011_259,
+    5_037_271,
+    5_071_261,
+    5_084_952,
+    21_063_729,
+    22_936,
+    1_000_002_625,
+    1_000_003_091,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.

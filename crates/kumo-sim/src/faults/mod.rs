@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use kumo_chain::Role;
 use kumo_replica::ConfirmerState;
+use kumo_store::{DamagedRange, FileSystem};
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -395,7 +396,12 @@ fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
     let (Some(status), Some(storage)) = (cluster.get_status(hub), cluster.get_storage(hub)) else {
         return false;
     };
+    // Until a damaged segment is compacted, each start reports it as a loss.
+    let is_present = |damage: &DamagedRange| {
+        damage.range.end < u64::MAX && node.disk.open_file(&damage.path).is_ok()
+    };
     node.latent_damage.is_none()
+        && !storage.recovery_report().wal_damage.iter().any(is_present)
         && node
             .lost_state_at
             .is_none_or(|count| storage.history().durable_checkpoint_count() >= count)

@@ -1,0 +1,69 @@
+# Why the fault tests passed 0.1.0
+
+Reviewers broke the promises of 0.1.0 by hand, after 150,000 simulator seeds and a fault check on 27 machines had passed.
+More seeds would have found none of it: the generator could not produce the input, or no checker looked at the result.
+
+## The gaps
+
+The new generator and checkers were first run on the unchanged 0.1.0 product code: 2,583 of 6,000 seeds failed. A run stops at its
+first violation, so frequent kinds hide rare ones. The seeds are of that build only, since any change of timing changes a run.
+
+| Fault | Why it was missed | Now | Seed | Failures of the kind |
+| --- | --- | --- | --- | ---: |
+| A wiped or restored founder resumes its first epoch | Every hub and device was in the genesis record, and only the newest backup was kept. Faults were 4 s apart at most, against timeouts of 5 and 30 s. | Growth from one founder, backups from every epoch, dormant devices, isolation for up to 35 s | 3771; 41 | 46 |
+| A leftover marker of an unused key | It was modelled as a deliberate defect, to test the checker. | See below | 799 | included |
+| A wiped single hub imports a slow or truncated bundle | No bundles; no disk loss below three hubs | Both, in any epoch | 465 | included |
+| The confirmed length falls after a power loss or restart | Exempt in both checkers | Only the loss of durable data resets it. | 5 | 1,097 |
+| A write precedes what was shown before a power loss | The checker read only the present view. | It remembers what each node showed. | 1 | 894 |
+| A write precedes own writes after damage to the history | Damage to any file excused every unconfirmed write. | Only WAL damage does. Each kind of file is drawn equally often, at its end. | 23 | included |
+| A lost end of the WAL is not reported | The loss was excused, and no status was read. | Each start must store a saved write or list a problem. | 93 | 35 |
+| Writes wait for a lost dependency | The same | The status must say so, and a waiver must then confirm them. | 80 | 9 |
+| A removed device gets a newer snapshot | No check of messages | Every message to a non-member is decoded. | 131 | 54 |
+| A refused change adds a reader | Only the request's own entry was searched for; no new confirmer was a non-member. | Each granted role needs a request that was not refused. | 56 | 282 |
+| Devices blame the uplink for a missing hub | No status was read. | The named cause must be true of the simulated world. | 54 | 119 |
+| A full disk, here or on a relay, is not reported | The same | The same | 52 | 43 |
+
+`kumo check` now also grows from one founder and restores it from the first epoch. On the old election rule, its first run of 20 s
+ended with two different confirmed orders.
+
+The simulator runs the replica, not `kumo-node`, the transport, the HTTP API or the real view store. It cannot find file modes,
+CSV imports, client limits, displaced links of a clone, or unreclaimed view files, and its runs are too short for costs that grow
+with thousands of logs. A revert of a disk together with its marker is not generated. Leftover markers are now discarded in
+`kumo-node`, so that fault moved from the simulator to the even seeds of `kumo check`.
+
+## Choices
+
+| Question | Choice |
+| --- | --- |
+| Longer runs, or faults of several steps? | Sequences, such as "restore, reboot, isolate with the dormant devices, write". A seed has 15,100 events, against 12,300 before. |
+| When to check a stall | At the end of the faults, and after convergence. Time advances only while some stall is unexplained, so a correct status costs almost nothing. |
+| How to judge a cause | By phrases in the status, against facts of the simulated world. It checks the kind of cause, not the hubs that are named. |
+| Who resumes a small epoch? | A simulated operator, only where the design needs one, and only if the status asks. Vouching after any stall would hide liveness bugs. |
+
+## Bugs that the new checks found
+
+| Bug | In 0.1.0 |
+| --- | --- |
+| With a damaged history, recovery discarded the intact writes of the last sync before a power loss as torn. The first guess, a detached batch dropped by a snapshot, was wrong. | Yes |
+| A relay or hub with a full disk advertised a majority, so the devices behind it stalled silently. | Yes |
+| The rename of a damaged WAL segment was not synced. After a power loss, a recovered hub counted as having lost its data again. | Yes |
+| A full disk at the commit of a snapshot was not reported. | Yes |
+| A relay whose chain had passed a member update refused the chunks of every later snapshot. | No |
+| Two concurrent confirmer changes merged into a set that neither had requested. | No |
+| A write that followed staged writes was missing from its view's heads hash. | No |
+| A lagging admin answered `catching_up`, although it had a view. | No |
+
+## Exemptions
+
+Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in
+catch-up; `catching_up`, `not_admin` and `not_writer` for an unlimited time after a restart with an intact disk; a clock jump as the
+cause of a postponed outcome.
+
+| Kept or added | Why |
+| --- | --- |
+| An own outcome may be postponed until 60 s after a fault of its node. | A snapshot skips outcomes. The 503 is no wrong answer, and the end of the run requires the receipt. |
+| A wiped, restored or damaged node may show less than before; a hub only after a reboot. | It has no record of what it showed. |
+| A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. 5 runs in 3,000. |
+| In a damaged node's own tentative view, its stored writes need not follow what they saw through a lost checkpoint. | The dependency was that checkpoint. The confirmed order is checked in full. |
+| A removed node with a damaged history may fail to upload its last writes. | It cannot refetch the checkpoints that they follow. They would be rejected as `writer_revoked`. |
+| A write need not follow entries that a fork has withdrawn. | It takes a stolen key or a cloned process image. |
