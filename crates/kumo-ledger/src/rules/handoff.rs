@@ -15,7 +15,8 @@ use crate::operation::{Acceptance, Transfer};
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND};
 use crate::rows::ShipmentState::{Accepted, Cancelled, OfferRejected, Opened, ReceivedEarly};
 use crate::rows::{
-    Deliveries, Handoff, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Route, Table, format_alias,
+    Deliveries, Handoff, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Route, StockKey, Table,
+    format_alias,
 };
 
 impl Executor<'_> {
@@ -208,7 +209,16 @@ impl Executor<'_> {
         ensure(self.mode == Mode::Correction, NOT_FOUND)?;
         let mut list = self.read_shipments(name)?;
         let Some(index) = list.find_index(target, |state| state == OfferRejected) else {
-            return Ok(());
+            // A duplicate that is applied in its place may hide that the goods returned before a shortfall.
+            let source = observed
+                .handoff
+                .and_then(|handoff| Some(handoff.destination.with_site(handoff.from?)));
+            return match source {
+                Some(source) if self.has_unseen_shortfall(&source, observed)? => {
+                    self.request_recount(&source)
+                }
+                _ => Ok(()),
+            };
         };
         let row = list.items.remove(index).handoff;
         self.write_shipments(&list);
@@ -285,6 +295,18 @@ impl Executor<'_> {
         })
     }
 
+    fn has_unseen_shortfall(
+        &mut self,
+        stock: &StockKey<'_>,
+        observed: &Observed<'_>,
+    ) -> Verdict<bool> {
+        let slot = self.resolve_row(Table::Stock, &stock.names());
+        Ok(self
+            .read_balance(slot)?
+            .get_unseen_shortfall(observed.get_or_zero(Fact::Shortfall))
+            > 0)
+    }
+
     /// The first acceptance has credited the goods. Requests a recount if the two may disagree, or if
     /// this one shows that the goods may have arrived before a shortfall.
     fn check_duplicate_acceptance(
@@ -301,11 +323,8 @@ impl Executor<'_> {
             } => {
                 let loss_slot = self.resolve_row(Table::Loss, &destination.names());
                 let has_loss = self.transaction.get(loss_slot).is_some();
-                let slot = self.resolve_row(Table::Stock, &destination.names());
-                let shortfall = (self.read_balance(slot)?)
-                    .get_unseen_shortfall(observed.get_or_zero(Fact::Shortfall));
                 match has_loss
-                    || shortfall > 0
+                    || self.has_unseen_shortfall(&destination, observed)?
                     || accepted.is_some_and(|accepted| accepted != quantity)
                 {
                     true => self.request_recount(&destination),
