@@ -67,8 +67,8 @@ under version 2 (338 to 378). Its entries have no recorded fields.
 - The model of the physical goods found five faults that the scripted cases had missed. A camp that had seen a cancellation could not
   accept the goods (seed 2). An acceptance under an alias missed the handoff when the final order opened it under its own name (seed 245).
   A later count got the stamp of a rejected one, so a correction subtracted twice (seed 3828). A late duplicate acceptance hid
-  the one that explained a shortfall (seed 10183, and 40151 for a cancellation). A count cleared the flag without having seen a rejected count (seed 38606).
-- The first 3,000 seeds passed with the last three of those faults present. After a change, set `KUMO_LEDGER_SEED_COUNT` to 60,000 or more.
+  the one that explained a shortfall or preceded a count (seeds 10183 and 70432; 40151 for a cancellation). A count cleared the flag without having seen a rejected count (seed 38606).
+- The first 3,000 seeds passed with the last three of those faults present. After a change, set `KUMO_LEDGER_SEED_COUNT` to 100,000 or more.
 - `kumo check` found an issue that was `guaranteed` and then rejected: its writer had seen the reservation short, and a tentative inflow covered it.
 - A count with `needs_recount` could at first go below the reserved quantity. Its figure is a guess, so only an exact count may.
 - Shipment records were first limited to 1,000 per name. Each change copies them, so one batch could take over 300 MB (estimate). The limit is now 16 KiB.

@@ -209,12 +209,11 @@ impl Executor<'_> {
         ensure(self.mode == Mode::Correction, NOT_FOUND)?;
         let mut list = self.read_shipments(name)?;
         let Some(index) = list.find_index(target, |state| state == OfferRejected) else {
-            // A duplicate that is applied in its place may hide that the goods returned before a shortfall.
             let source = observed
                 .handoff
                 .and_then(|handoff| Some(handoff.destination.with_site(handoff.from?)));
             return match source {
-                Some(source) if self.has_unseen_shortfall(&source, observed)? => {
+                Some(source) if self.has_unseen_adjustment(&source, observed)? => {
                     self.request_recount(&source)
                 }
                 _ => Ok(()),
@@ -295,20 +294,27 @@ impl Executor<'_> {
         })
     }
 
-    fn has_unseen_shortfall(
+    /// Whether the row has a count or a shortfall that a duplicate acceptance or cancellation had not seen.
+    /// The goods may then have arrived before it, although the entry that credited them had seen it.
+    fn has_unseen_adjustment(
         &mut self,
         stock: &StockKey<'_>,
         observed: &Observed<'_>,
     ) -> Verdict<bool> {
         let slot = self.resolve_row(Table::Stock, &stock.names());
-        Ok(self
-            .read_balance(slot)?
-            .get_unseen_shortfall(observed.get_or_zero(Fact::Shortfall))
-            > 0)
+        let balance = self.read_balance(slot)?;
+        Ok(
+            balance.get_unseen_shortfall(observed.get_or_zero(Fact::Shortfall)) > 0
+                || !self.has_seen_count(
+                    &balance,
+                    stock,
+                    observed.get_or_zero(Fact::DestinationCount),
+                )?,
+        )
     }
 
     /// The first acceptance has credited the goods. Requests a recount if the two may disagree, or if
-    /// this one shows that the goods may have arrived before a shortfall.
+    /// this one shows that the goods may have arrived before a count or a shortfall.
     fn check_duplicate_acceptance(
         &mut self,
         target: Target<'_>,
@@ -324,7 +330,7 @@ impl Executor<'_> {
                 let loss_slot = self.resolve_row(Table::Loss, &destination.names());
                 let has_loss = self.transaction.get(loss_slot).is_some();
                 match has_loss
-                    || self.has_unseen_shortfall(&destination, observed)?
+                    || self.has_unseen_adjustment(&destination, observed)?
                     || accepted.is_some_and(|accepted| accepted != quantity)
                 {
                     true => self.request_recount(&destination),

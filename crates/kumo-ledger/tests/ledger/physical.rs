@@ -21,8 +21,8 @@ const SEED_COUNT: u64 = 400;
 /// A log's count is rejected after another device has seen it applied, and the log counts again.
 /// A duplicate acceptance that has seen a shortfall is applied in place of the first, which has not.
 /// An applied count has not seen a rejected one that agrees with the books.
-/// The second case, with a cancellation.
-const REGRESSION_SEEDS: [u64; 4] = [3828, 10183, 38606, 40151];
+/// The second case, with a cancellation, and with a count in place of the shortfall.
+const REGRESSION_SEEDS: [u64; 5] = [3828, 10183, 38606, 40151, 70432];
 const STEP_COUNT: i64 = 150;
 
 type ShelfKey = (&'static str, &'static str);
