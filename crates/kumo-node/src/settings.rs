@@ -26,6 +26,7 @@ const TEMPLATE: &str = r#"# Settings of this node. A flag of `kumo serve` overri
 # peers = ["hub=192.0.2.2:7400"]  # Known nodes, as ADDRESS or SITE=ADDRESS.
 # peers_file = "peers.txt"        # More of them, one per line. Relative to this directory.
 # discovery = true                # Find nodes on the LAN with mDNS.
+# quic = true                     # Use QUIC on long links between devices and hubs.
 # configured_peers_only = false   # Dial no learned address, for a node behind a proxy.
 # planned_hubs = 15               # Replaces the count of `kumo init --planned-hubs`. Set it on every hub.
 # durable_marker_directory = "/mnt/marker"  # On another medium. A reboot then keeps this hub `current`.
@@ -52,6 +53,8 @@ pub struct Settings {
     pub peers_file: Option<PathBuf>,
     /// Whether to find nodes on the LAN with mDNS; `true` by default.
     pub discovery: Option<bool>,
+    /// Whether uplinks use QUIC where it works; `true` by default.
+    pub quic: Option<bool>,
     /// Whether to dial only `peers` and `peers_file`, and no learned address; `false` by default.
     pub configured_peers_only: Option<bool>,
     /// Replaces the planned hub count of the genesis record. Every hub needs the same value.
@@ -75,6 +78,7 @@ impl Settings {
             peers: [self.peers, fallback.peers].concat(),
             peers_file: self.peers_file.or(fallback.peers_file),
             discovery: self.discovery.or(fallback.discovery),
+            quic: self.quic.or(fallback.quic),
             configured_peers_only: self
                 .configured_peers_only
                 .or(fallback.configured_peers_only),

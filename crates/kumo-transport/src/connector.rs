@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     sync::Arc,
     time::Duration,
 };
@@ -17,16 +17,23 @@ use tokio::{
 };
 
 use crate::{
+    carrier::Established,
     engine::Input,
     enrolment::{EnrolmentRequest, serve_enrolment},
+    quic::Quic,
+    race::RaceState,
     socket::{self, ByteCounters, Socket},
-    tls::{Session, Tls},
+    tls::Tls,
 };
 
 /// The time for TCP's and TLS's handshakes together. It allows a round trip of 20 s.
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(45);
-/// The most inbound handshakes in progress. A new one replaces the oldest.
+/// The most inbound handshakes in progress, for TCP and for QUIC each. A new one replaces the oldest.
 const MAX_INBOUND_HANDSHAKES: usize = 256;
+/// With more QUIC handshakes in progress, a client must first prove that it receives at its address.
+const MAX_UNVALIDATED_HANDSHAKES: usize = 64;
+/// The pause between attempts to open the UDP port.
+const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -39,10 +46,30 @@ impl Drop for TaskGuard {
     }
 }
 
+/// The inbound handshakes in progress, newest first.
+#[derive(Default)]
+struct Handshakes(VecDeque<TaskGuard>);
+
+impl Handshakes {
+    fn count_running(&mut self) -> usize {
+        self.0.retain(|task| !task.0.is_finished());
+        self.0.len()
+    }
+
+    fn spawn(&mut self, handshake: impl Future<Output = ()> + Send + 'static) {
+        if self.count_running() == MAX_INBOUND_HANDSHAKES {
+            self.0.pop_back();
+        }
+        (self.0).push_front(TaskGuard(tokio::spawn(handshake).abort_handle()));
+    }
+}
+
 /// Performs handshakes and reports them to the engine.
 #[derive(Clone)]
 pub(crate) struct Connector {
     pub tls: Tls,
+    pub quic: Quic,
+    pub race: Arc<RaceState>,
     pub source_ip: IpAddr,
     pub counters: Arc<ByteCounters>,
     pub inputs: mpsc::UnboundedSender<Input>,
@@ -52,15 +79,10 @@ pub(crate) struct Connector {
 impl Connector {
     /// Reports [`Input::Accepted`] for each inbound connection that completes its handshake.
     pub async fn accept_connections(self, listener: TcpListener) {
-        let mut handshakes = VecDeque::<TaskGuard>::new();
+        let mut handshakes = Handshakes::default();
         loop {
             match listener.accept().await {
-                Ok((stream, _)) => {
-                    handshakes.retain(|task| !task.0.is_finished());
-                    handshakes.truncate(MAX_INBOUND_HANDSHAKES - 1);
-                    let task = tokio::spawn(self.clone().accept_connection(stream));
-                    handshakes.push_front(TaskGuard(task.abort_handle()));
-                }
+                Ok((stream, _)) => handshakes.spawn(self.clone().accept_connection(stream)),
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     sleep(ACCEPT_RETRY_DELAY).await;
@@ -80,34 +102,78 @@ impl Connector {
                     tracing::debug!(%error, "enrolment connection failed");
                 }
             }
-            Ok(session) => drop(self.inputs.send(Input::Accepted(session))),
+            Ok(session) => drop(self.inputs.send(Input::Accepted(session.into()))),
             Err(error) => tracing::debug!(%error, "inbound handshake failed"),
         }
     }
 
-    async fn dial(&self, address: &Address, is_urgent: bool) -> io::Result<Session> {
+    /// Like [`Self::accept_connections`], for QUIC on the UDP port of `address`.
+    pub async fn accept_quic_connections(self, address: SocketAddr) {
+        let bind_endpoint = || self.quic.bind_endpoint(address, noq::Side::Server);
+        let mut result = bind_endpoint().inspect_err(|error| {
+            tracing::warn!(%address, %error, "cannot listen on UDP; uplinks use TCP until that succeeds");
+        });
+        while result.is_err() {
+            sleep(BIND_RETRY_DELAY).await;
+            result = bind_endpoint();
+        }
+        let mut handshakes = Handshakes::default();
+        while let Ok(endpoint) = &result
+            && let Some(incoming) = endpoint.accept().await
+        {
+            if handshakes.count_running() < MAX_UNVALIDATED_HANDSHAKES
+                || incoming.remote_address_validated()
+            {
+                handshakes.spawn(self.clone().accept_quic_connection(incoming));
+            } else if let Err(error) = incoming.retry() {
+                tracing::debug!(%error, "inbound QUIC handshake failed");
+            }
+        }
+    }
+
+    async fn accept_quic_connection(self, incoming: noq::Incoming) {
+        match async { timeout(HANDSHAKE_TIMEOUT, self.quic.accept(incoming)).await? }.await {
+            Ok(established) => drop(self.inputs.send(Input::Accepted(established))),
+            Err(error) => tracing::debug!(%error, "inbound QUIC handshake failed"),
+        }
+    }
+
+    pub async fn connect_socket(&self, address: &Address, is_urgent: bool) -> io::Result<Socket> {
+        let stream = socket::connect(address, self.source_ip, is_urgent).await?;
+        Socket::new(stream, self.counters.clone())
+    }
+
+    async fn dial(&self, address: &Address, options: DialOptions) -> io::Result<Established> {
+        // The state of a handshake is large, and most dials in flight never reach it, so it is boxed.
         let handshake = async {
-            let stream = socket::connect(address, self.source_ip, is_urgent).await?;
-            let socket = Socket::new(stream, self.counters.clone())?;
-            // The state of a handshake is large, and most dials in flight never reach it.
-            Box::pin(self.tls.connect(socket)).await
+            if options.tries_quic {
+                return Box::pin(self.race_handshakes(address, options.is_urgent)).await;
+            }
+            let socket = self.connect_socket(address, options.is_urgent).await?;
+            Ok(Box::pin(self.tls.connect(socket)).await?.into())
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await?
     }
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct DialOptions {
+    pub is_urgent: bool,
+    pub tries_quic: bool,
+}
+
 /// The dials in flight.
 #[derive(Default)]
 pub(crate) struct Dials {
-    tasks: JoinSet<(Address, io::Result<Session>)>,
+    tasks: JoinSet<(Address, io::Result<Established>)>,
     by_address: BTreeMap<Address, TaskGuard>,
 }
 
 impl Dials {
-    pub fn start(&mut self, connector: &Connector, address: Address, is_urgent: bool) {
+    pub fn start(&mut self, connector: &Connector, address: Address, options: DialOptions) {
         let (connector, dialed) = (connector.clone(), address.clone());
         let task = self.tasks.spawn(async move {
-            let result = connector.dial(&dialed, is_urgent).await;
+            let result = connector.dial(&dialed, options).await;
             (dialed, result)
         });
         self.by_address.insert(address, TaskGuard(task));
@@ -121,7 +187,7 @@ impl Dials {
     ///
     /// A dial that connected before it was cancelled is still returned: its peer may have chosen
     /// that connection over another.
-    pub async fn wait_for_result(&mut self) -> Option<(Address, io::Result<Session>)> {
+    pub async fn wait_for_result(&mut self) -> Option<(Address, io::Result<Established>)> {
         loop {
             let Ok((id, (address, result))) = self.tasks.join_next_with_id().await? else {
                 continue;

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, SocketAddr, UdpSocket},
+    net::{IpAddr, SocketAddr},
     pin::pin,
     sync::{
         Arc,
@@ -27,13 +27,14 @@ use tokio::{
 
 use crate::{
     Event, LinkInfo, MAX_MESSAGE_BYTES, Permit, TransportConfig,
+    carrier::Established,
     connection::{Channel, Command, Connection, LinkError, Resources, Settings, SharedPathHint},
-    connector::{Connector, Dials, TaskGuard},
+    connector::{Connector, DialOptions, Dials, TaskGuard},
     discovery::start_discovery,
     gossip::Gossip,
     handle::Statistics,
     resume::PartialMessage,
-    tls::{LINK_PROTOCOL, Session},
+    socket::is_assigned,
 };
 
 /// The heartbeat interval within a site and between hubs.
@@ -55,7 +56,7 @@ pub(crate) enum Input {
     CloseLink(LinkId),
     SetMembers(MemberSet),
     Shutdown,
-    Accepted(Session),
+    Accepted(Established),
     Discovered(Address, SiteId),
     Message {
         link: LinkId,
@@ -95,6 +96,7 @@ struct Link {
     commands: mpsc::UnboundedSender<Command>,
     peer: PublicKey,
     protocol_version: u8,
+    is_quic: bool,
     is_outbound: bool,
     has_sent_status: bool,
     remote_address: SocketAddr,
@@ -184,7 +186,15 @@ impl Engine {
         let _acceptor = TaskGuard(acceptor.abort_handle());
         let _discovery = start_discovery(&self.config, self.resources.inputs.clone());
         let mut timer = pin!(sleep_until(self.started_at));
+        let mut quic_acceptor = None;
         loop {
+            if quic_acceptor.is_none() && self.config.quic && self.is_confirmer() {
+                let acceptor = self
+                    .connector
+                    .clone()
+                    .accept_quic_connections(self.config.listen);
+                quic_acceptor = Some(TaskGuard(tokio::spawn(acceptor).abort_handle()));
+            }
             self.perform_due_actions();
             let deadlines = [
                 self.topology.next_deadline(),
@@ -213,6 +223,11 @@ impl Engine {
 
     fn get_time(&self) -> Duration {
         self.started_at.elapsed()
+    }
+
+    fn is_confirmer(&self) -> bool {
+        let own_key = self.config.keypair.public_key();
+        self.topology.members().confirmers.contains(&own_key)
     }
 
     fn send_command(&self, link: LinkId, command: Command) {
@@ -306,7 +321,7 @@ impl Engine {
         }
     }
 
-    fn handle_dial_result(&mut self, address: Address, result: io::Result<Session>) {
+    fn handle_dial_result(&mut self, address: Address, result: io::Result<Established>) {
         match result {
             Ok(session) => self.add_link(session, Some(address)),
             Err(error) => {
@@ -377,23 +392,26 @@ impl Engine {
         })
     }
 
-    fn add_link(&mut self, session: Session, dialed: Option<Address>) {
+    fn add_link(&mut self, session: Established, dialed: Option<Address>) {
         let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
         self.next_link.0 += 1;
         self.statistics
             .connection_count
             .fetch_add(1, Ordering::Relaxed);
-        self.detect_own_address(session.socket().local_address.ip().to_canonical());
+        if let Some(ip) = session.local_ip {
+            self.detect_own_address(ip.to_canonical());
+        }
         self.topology
             .handle_connected(self.get_time(), link, peer, dialed);
         let (commands, receiver) = mpsc::unbounded_channel();
         let state = Link {
             commands,
             peer,
-            protocol_version: session.find_version(LINK_PROTOCOL).unwrap_or(1),
+            protocol_version: session.protocol_version,
+            is_quic: session.carrier.as_quic().is_some(),
             is_outbound,
             has_sent_status: false,
-            remote_address: session.socket().remote_address,
+            remote_address: session.remote_address,
             round_trip_micros: Arc::default(),
             settings: self.compute_settings(link, peer, is_outbound),
             kind: None,
@@ -411,8 +429,7 @@ impl Engine {
 
     fn compute_settings(&self, link: LinkId, peer: PublicKey, is_outbound: bool) -> Settings {
         let members = self.topology.members();
-        let own_key = self.config.keypair.public_key();
-        let is_mesh = members.confirmers.contains(&peer) && members.confirmers.contains(&own_key);
+        let is_mesh = members.confirmers.contains(&peer) && self.is_confirmer();
         let interval = match is_mesh || self.topology.get_peer_site(link) == Some(self.site) {
             true => LOCAL_HEARTBEAT_INTERVAL,
             false => UPLINK_HEARTBEAT_INTERVAL,
@@ -457,9 +474,7 @@ impl Engine {
             return;
         }
         let is_better = self.detected_ip.is_none_or(|old| {
-            old != ip
-                && !ip.is_loopback()
-                && (old.is_loopback() || UdpSocket::bind((old, 0)).is_err())
+            old != ip && !ip.is_loopback() && (old.is_loopback() || !is_assigned(old))
         });
         if is_better && (ip.is_ipv4() || self.config.listen.is_ipv6()) {
             self.detected_ip = Some(ip);
@@ -531,7 +546,14 @@ impl Engine {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Dial { address, is_urgent } => {
-                self.dials.start(&self.connector, address, is_urgent)
+                let tries_quic = self.config.quic
+                    && !self.is_confirmer()
+                    && self.topology.is_hub_address(&address);
+                let options = DialOptions {
+                    is_urgent,
+                    tries_quic,
+                };
+                self.dials.start(&self.connector, address, options);
             }
             Action::CancelDial(address) => self.dials.cancel(&address),
             Action::SendStatus(link, status) => {
@@ -545,7 +567,8 @@ impl Engine {
             }
             Action::Close(link) => drop(self.links.remove(&link)),
             Action::LinkUp { link, peer, kind } => {
-                tracing::debug!(link = link.0, ?peer, ?kind, "link up");
+                let is_quic = self.links.get(&link).is_some_and(|state| state.is_quic);
+                tracing::debug!(link = link.0, ?peer, ?kind, is_quic, "link up");
                 self.set_kind(link, kind);
                 self.offer_partial_messages(link);
                 let protocol_version = self
@@ -584,6 +607,7 @@ impl Engine {
             peer: state.peer,
             kind,
             remote_address: state.remote_address,
+            is_quic: state.is_quic,
             round_trip: Duration::ZERO,
         };
         let round_trip_micros = state.round_trip_micros.clone();

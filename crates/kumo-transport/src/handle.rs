@@ -24,6 +24,7 @@ use crate::{
     connector::Connector,
     engine::{Engine, Input},
     enrolment::{EnrolmentRequest, MAX_QUEUED_ENROLMENTS},
+    quic::Quic,
     socket::{self, ByteCounters},
     tls::{ENROLMENT_PROTOCOL, LINK_PROTOCOL, Tls},
 };
@@ -55,6 +56,8 @@ pub struct LinkInfo {
     pub kind: LinkKind,
     /// The remote end of the socket.
     pub remote_address: SocketAddr,
+    /// Whether the link runs on QUIC, and not on TCP.
+    pub is_quic: bool,
     /// The smallest recent round-trip time.
     pub round_trip: Duration,
 }
@@ -112,12 +115,15 @@ impl Transport {
         let (inputs, receiver) = mpsc::unbounded_channel();
         let on_event = Box::new(on_event);
         let (enrolment_requests, enrolment_receiver) = mpsc::channel(MAX_QUEUED_ENROLMENTS);
+        let tls = Tls::new(
+            &config.keypair,
+            &config.database,
+            &[LINK_PROTOCOL, ENROLMENT_PROTOCOL],
+        );
         let connector = Connector {
-            tls: Tls::new(
-                &config.keypair,
-                &config.database,
-                &[LINK_PROTOCOL, ENROLMENT_PROTOCOL],
-            ),
+            quic: Quic::new(&tls, &config.keypair, statistics.bytes.clone()),
+            tls,
+            race: Arc::default(),
             source_ip: local_address.ip(),
             counters: statistics.bytes.clone(),
             inputs: inputs.clone(),

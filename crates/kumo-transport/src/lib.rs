@@ -1,9 +1,10 @@
-//! TCP and mutual TLS links between members.
+//! QUIC and TCP links, with mutual TLS, between members.
 //!
 //! [`Transport::start`] listens, dials the peers that [`kumo_sync::topology`] selects, and reports
 //! each link and its messages as [`Event`] values.
 
 mod address_book;
+mod carrier;
 mod config;
 mod connection;
 mod connector;
@@ -15,6 +16,8 @@ mod event;
 pub mod fuzzing;
 mod gossip;
 mod handle;
+mod quic;
+mod race;
 mod resume;
 mod socket;
 mod tls;

@@ -5,7 +5,7 @@ use std::{
     net::{IpAddr, Ipv4Addr, SocketAddr},
     pin::{Pin, pin},
     sync::{
-        Arc,
+        Arc, Once,
         atomic::{AtomicU64, Ordering},
     },
     task::{Context, Poll, ready},
@@ -26,6 +26,8 @@ const LISTEN_BACKLOG: u32 = 1024;
 const SYN_RESTART_INTERVAL: Duration = Duration::from_secs(4);
 /// The most addresses of one host name that are tried, all at once.
 const MAX_RESOLVED_ADDRESSES: usize = 4;
+/// The kernel closes a connection after 15 timeouts in a row, which must take longer than a link's own timeout.
+const MIN_RETRANSMISSION_CAP: Duration = Duration::from_millis(1_500);
 /// The size of a read during a bulk transfer. TLS itself asks for only 4 KiB per system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 
@@ -68,6 +70,15 @@ impl Socket {
         })
     }
 
+    /// Stops the retransmission timeout from doubling beyond a few round trips, so that the connection resumes
+    /// soon after a short outage. It has no effect before Linux 6.15, or on other systems.
+    pub fn cap_retransmission_timeout(&self, round_trip: Duration) {
+        let timeout = (3 * round_trip).max(MIN_RETRANSMISSION_CAP);
+        if let Err(error) = set_max_retransmission_timeout(&self.stream, timeout) {
+            tracing::debug!(%error, ?timeout, "cannot cap the retransmission timeout");
+        }
+    }
+
     fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         self.read_ahead.reserve(READ_AHEAD_BYTES);
         let result = pin!(self.stream.read_buf(&mut self.read_ahead)).poll(context);
@@ -78,17 +89,49 @@ impl Socket {
     }
 }
 
-/// Requests BBR and a short send queue. Both are optional, so errors are ignored.
+/// Requests BBR and a short send queue. A connection works without them.
 #[cfg(target_os = "linux")]
 fn request_low_latency(stream: &TcpStream) {
     const MAX_UNSENT_BYTES: u32 = 64 << 10;
     let socket = socket2::SockRef::from(stream);
-    socket.set_tcp_congestion(b"bbr").ok();
+    if let Err(error) = socket.set_tcp_congestion(b"bbr") {
+        static WARNING: Once = Once::new();
+        WARNING.call_once(|| {
+            tracing::warn!(
+                %error,
+                "the kernel refuses BBR, so an uplink that cannot use QUIC may be twice as slow; \
+                 load tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control"
+            );
+        });
+    }
     socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
 }
 
 #[cfg(not(target_os = "linux"))]
 fn request_low_latency(_: &TcpStream) {}
+
+#[cfg(target_os = "linux")]
+fn set_max_retransmission_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
+    const TCP_RTO_MAX_MS: libc::c_int = 44;
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
+    let timeout_ms = timeout.as_millis() as libc::c_int;
+    let (value, length) = (
+        (&raw const timeout_ms).cast(),
+        size_of_val(&timeout_ms) as _,
+    );
+    // SAFETY: `stream` keeps the descriptor open, and `value` points to `length` readable bytes.
+    #[allow(unsafe_code)]
+    let result =
+        unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) };
+    (result == 0)
+        .then_some(())
+        .ok_or_else(io::Error::last_os_error)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_max_retransmission_timeout(_: &TcpStream, _: Duration) -> io::Result<()> {
+    Ok(())
+}
 
 fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = match address {
@@ -165,12 +208,24 @@ async fn reconnect_periodically(remote: SocketAddr, source: IpAddr) -> io::Resul
     }
 }
 
-async fn connect_once(remote: SocketAddr, source: IpAddr) -> io::Result<TcpStream> {
-    let socket = create_socket(remote)?;
+/// Returns `source` if it is a specific IP that can reach `remote`.
+pub(crate) fn select_source_ip(source: IpAddr, remote: SocketAddr) -> Option<IpAddr> {
     let is_usable = !source.is_unspecified()
         && source.is_ipv4() == remote.is_ipv4()
-        && source.is_loopback() == remote.ip().is_loopback();
-    if is_usable {
+        && source.is_loopback() == remote.ip().is_loopback()
+        && is_assigned(source);
+    is_usable.then_some(source)
+}
+
+/// Whether an interface of this machine has `ip`.
+pub(crate) fn is_assigned(ip: IpAddr) -> bool {
+    let result = std::net::UdpSocket::bind((ip, 0));
+    !result.is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
+}
+
+async fn connect_once(remote: SocketAddr, source: IpAddr) -> io::Result<TcpStream> {
+    let socket = create_socket(remote)?;
+    if let Some(source) = select_source_ip(source, remote) {
         // With this option, the port does not stop a restarted node from listening on it.
         #[cfg(unix)]
         socket.set_reuseaddr(true)?;

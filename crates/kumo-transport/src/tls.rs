@@ -43,8 +43,8 @@ pub(crate) struct Session {
 /// Performs the handshakes of one node.
 #[derive(Clone)]
 pub(crate) struct Tls {
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
 }
 
 /// The names of the versions of the protocol of links, newest first.
@@ -130,9 +130,7 @@ impl Session {
         if state.alpn_protocol().is_none() {
             return Err(io::Error::other("the peer named no protocol"));
         }
-        let key = state.peer_certificates().and_then(|keys| keys.first());
-        let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
-        let peer = parse_public_key(key).map_err(io::Error::other)?;
+        let peer = identify_peer(state.peer_certificates())?;
         let stream = Box::new(stream);
         Ok(Self { stream, peer })
     }
@@ -143,17 +141,28 @@ impl Session {
 
     /// The negotiated version of `protocol`, or `None` if another protocol was negotiated.
     pub fn find_version(&self, protocol: &[&str]) -> Option<u8> {
-        let negotiated = self.stream.get_ref().1.alpn_protocol()?;
-        let mut versions = protocol.iter().rev().zip(1..);
-        versions.find_map(|(name, version)| {
-            let suffix = negotiated.strip_prefix(name.as_bytes())?;
-            suffix.starts_with(b"/").then_some(version)
-        })
+        find_protocol_version(self.stream.get_ref().1.alpn_protocol()?, protocol)
     }
 
     pub fn socket(&self) -> &Socket {
         self.stream.get_ref().0
     }
+}
+
+/// The version of `protocol` that the ALPN name `negotiated` stands for, if it is one of its names.
+pub(crate) fn find_protocol_version(negotiated: &[u8], protocol: &[&str]) -> Option<u8> {
+    let mut versions = protocol.iter().rev().zip(1..);
+    versions.find_map(|(name, version)| {
+        let suffix = negotiated.strip_prefix(name.as_bytes())?;
+        suffix.starts_with(b"/").then_some(version)
+    })
+}
+
+/// The key that the peer proved to hold, given what it presented in a completed handshake.
+pub(crate) fn identify_peer(keys: Option<&[CertificateDer<'_>]>) -> io::Result<PublicKey> {
+    let key = keys.and_then(|keys| keys.first());
+    let key = key.ok_or_else(|| io::Error::other("the peer presented no key"))?;
+    parse_public_key(key).map_err(io::Error::other)
 }
 
 fn parse_public_key(der: &[u8]) -> Result<PublicKey, rustls::Error> {

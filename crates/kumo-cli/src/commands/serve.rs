@@ -55,6 +55,9 @@ pub struct NetworkArguments {
     /// Do not announce this node or look for others on the LAN (mDNS).
     #[arg(long)]
     no_discovery: bool,
+    /// Use only TCP between devices and hubs.
+    #[arg(long, env = "KUMO_NO_QUIC")]
+    no_quic: bool,
 }
 
 impl NetworkArguments {
@@ -67,6 +70,7 @@ impl NetworkArguments {
             peers: self.peers,
             peers_file: self.peers_file.map(std::path::absolute).transpose()?,
             discovery: self.no_discovery.then_some(false),
+            quic: self.no_quic.then_some(false),
             ..Settings::default()
         })
     }

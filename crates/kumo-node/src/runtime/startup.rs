@@ -105,6 +105,7 @@ fn build_transport_config(
     }
     config.address_file = Some(data_path.join("addresses"));
     config.configured_peers_only = settings.configured_peers_only.unwrap_or(false);
+    config.quic = settings.quic.unwrap_or(true);
     config.lan_discovery = settings.discovery.unwrap_or(true);
     Ok(config)
 }

@@ -187,6 +187,11 @@ impl Topology {
         route.path.last().map(|hop| hop.site)
     }
 
+    /// Whether the node at `address` is known or assumed to be a hub.
+    pub fn is_hub_address(&self, address: &Address) -> bool {
+        (self.targets.by_address.get(address)).is_some_and(|target| target.is_hub)
+    }
+
     /// Reports an authenticated connection: the result of the dial to `dialed`, or an inbound one.
     pub fn handle_connected(
         &mut self,

@@ -68,6 +68,9 @@ pub(crate) enum Frame {
     Offer(Prefix),
     /// What the sender measured on its previous uplink.
     PathHint(PathHint),
+    /// On QUIC's bulk stream: the frames after this one follow the first `control_offset` bytes of the
+    /// control stream. A bulk message thus never overtakes a status or a control message.
+    Barrier { control_offset: u64 },
 }
 
 impl Frame {

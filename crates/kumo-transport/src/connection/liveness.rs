@@ -14,6 +14,15 @@ const MAX_DELAY: Duration = Duration::from_secs(20);
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(750);
 /// A timer that fires later than this shows that the machine is overloaded or was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
+/// How long a QUIC connection may be silent in the middle of a transfer, besides its usual timeout. A new connection
+/// would lose the bytes in flight and several round trips. A relay dials other hubs meanwhile.
+const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(12);
+/// A transfer is in progress if this many bulk bytes have passed within this time.
+const TRANSFER_THRESHOLD: (usize, Duration) = (24 << 10, Duration::from_secs(5));
+/// With a shorter round trip, a new connection costs too little for that allowance.
+const MIN_OUTAGE_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// The time between keepalives to a QUIC peer that is late. They find the end of an outage.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The failure detector of one connection.
 #[derive(Debug)]
@@ -24,10 +33,17 @@ pub(super) struct Liveness {
     last_heard_at: Duration,
     /// When the first ping since the peer's last byte was sent.
     pinged_at: Option<Duration>,
-    /// Whether messages were exchanged since the last ping.
+    /// Whether messages were exchanged over TCP since the last ping.
     is_active: bool,
     /// A decaying maximum of round trips and of this process's own scheduling delays.
     peak_delay: Duration,
+    base_round_trip: Duration,
+    /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
+    pub is_quic: bool,
+    last_keepalive_at: Duration,
+    /// The bulk bytes on QUIC in the current period of `TRANSFER_THRESHOLD`, and the period's end.
+    transfer_period: (usize, Duration),
+    transferring_until: Duration,
 }
 
 impl Liveness {
@@ -41,15 +57,54 @@ impl Liveness {
             pinged_at: None,
             is_active: false,
             peak_delay: handshake_time.min(MAX_DELAY),
+            base_round_trip: handshake_time,
+            is_quic: false,
+            last_keepalive_at: Duration::ZERO,
+            transfer_period: (0, Duration::ZERO),
+            transferring_until: Duration::ZERO,
         }
     }
 
     pub fn record_sent(&mut self, now: Duration) {
         self.last_sent_at = now;
+        if self.is_quic {
+            self.pinged_at.get_or_insert(now);
+        }
+    }
+
+    /// Counts bytes that were sent or received on QUIC's bulk stream.
+    pub fn record_transfer(&mut self, now: Duration, byte_count: usize) {
+        let (min_byte_count, period) = TRANSFER_THRESHOLD;
+        if now >= self.transfer_period.1 {
+            self.transfer_period = (0, now + period);
+        }
+        self.transfer_period.0 += byte_count;
+        if byte_count > 0 && self.transfer_period.0 >= min_byte_count {
+            self.transferring_until = now + period;
+        }
+    }
+
+    fn is_transferring(&self) -> bool {
+        self.last_heard_at < self.transferring_until
+    }
+
+    pub fn record_keepalive(&mut self, now: Duration) {
+        self.last_keepalive_at = now;
+        self.pinged_at.get_or_insert(now);
+    }
+
+    /// When to send a QUIC keepalive: as soon as a transfer stalls, and otherwise once an answer is late.
+    pub fn get_keepalive_time(&self) -> Duration {
+        let silent_since = match (self.is_quic, self.is_transferring()) {
+            (false, _) => return Duration::MAX,
+            (true, true) => self.last_heard_at,
+            (true, false) => self.get_expected_time() + self.peak_delay,
+        };
+        silent_since.max(self.last_keepalive_at) + KEEPALIVE_INTERVAL
     }
 
     pub fn record_message(&mut self) {
-        self.is_active = true;
+        self.is_active = !self.is_quic;
     }
 
     pub fn record_heard(&mut self, time: Duration) {
@@ -72,6 +127,7 @@ impl Liveness {
         } else {
             self.peak_delay * 7 / 8
         };
+        self.base_round_trip = base;
         let limit = (2 * base + MIN_TIMEOUT).min(MAX_DELAY);
         self.peak_delay = round_trip.min(limit).max(previous);
     }
@@ -89,7 +145,12 @@ impl Liveness {
         if !is_reading {
             return self.last_sent_at + ACTIVE_PING_DELAY;
         }
-        let heartbeat_time = self.last_sent_at + self.interval;
+        // On QUIC, the acknowledgment of a pong also shows the peer that this end is alive.
+        let acknowledged_at = self.last_heard_at.min(self.last_sent_at + self.peak_delay);
+        let heartbeat_time = self
+            .last_sent_at
+            .max(acknowledged_at * u32::from(self.is_quic))
+            + self.interval;
         // An end that keeps sending attaches the ping to its data, which wakes the peer only once.
         let active_time = self
             .get_active_ping_time()
@@ -104,12 +165,20 @@ impl Liveness {
 
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
-        self.get_expected_time() + MIN_TIMEOUT + 3 * self.peak_delay
+        let has_allowance = self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
+        let allowance = OUTAGE_ALLOWANCE * u32::from(has_allowance);
+        self.get_expected_time() + MIN_TIMEOUT + 3 * self.peak_delay + allowance
     }
 
     /// When the peer's silence is long enough to prepare for its failure.
     pub fn get_overdue_time(&self) -> Duration {
-        self.get_expected_time() + MIN_TIMEOUT / 2 + self.peak_delay
+        // During a transfer, a lost packet does not explain silence, since others follow it.
+        let margin = if self.is_transferring() {
+            KEEPALIVE_INTERVAL
+        } else {
+            MIN_TIMEOUT / 2
+        };
+        self.get_expected_time() + margin + self.peak_delay
     }
 
     fn get_expected_time(&self) -> Duration {

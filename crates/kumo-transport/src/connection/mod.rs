@@ -5,59 +5,50 @@ pub(crate) mod inbox;
 mod liveness;
 mod outbox;
 mod path_hint;
+mod read;
 #[cfg(test)]
 mod tests;
 mod window;
+mod write;
 
 use std::{
     future::poll_fn,
     io,
-    pin::{Pin, pin},
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    task::{Context, Poll, ready},
+    task::{Context, Poll},
     time::Duration,
 };
 
 use bytes::Bytes;
-use kumo_log::DecodeError;
+use kumo_log::{DecodeError, PublicKey};
 use kumo_sync::topology::LinkId;
 use tokio::{
-    io::{AsyncBufRead, AsyncWrite, AsyncWriteExt},
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    time::{Instant, sleep_until, timeout},
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep_until},
 };
 
 pub(crate) use frame::Channel;
 pub(crate) use path_hint::SharedPathHint;
 
 use crate::{
-    Permit,
+    carrier::{BULK_STREAM, CONTROL_STREAM, Carrier, Established},
     engine::Input,
     resume::{PartialMessage, SharedPartialMessages},
-    tls::Session,
 };
 use frame::Frame;
-use inbox::{Inbox, Item, Message};
 use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
 use outbox::{MAX_QUEUED_BYTES, Outbox};
 use path_hint::PathMeter;
+use read::Reader;
 use window::Window;
+use write::Writer;
 
-/// The bytes of one link that may be reported and not yet processed.
-const RECEIVE_BUDGET_BYTES: usize = 4 << 20;
-/// The same for an inbound unknown key, besides its share of the budget for large messages.
-const UNKNOWN_KEY_RECEIVE_BUDGET_BYTES: usize = 512 << 10;
-/// The share of that budget that a message takes besides its bytes.
-const MESSAGE_OVERHEAD_BYTES: usize = 512;
-/// How long a closing link may take to deliver its queued control messages.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The change of the round trip from which the engine is told.
 const MIN_REPORTED_CHANGE_MICROS: u64 = 2_000;
-/// The most pings that a peer may leave unanswered.
-const MAX_UNANSWERED_PINGS: usize = 1 << 17;
 
 /// Why a connection ended.
 #[derive(Debug, thiserror::Error)]
@@ -121,19 +112,19 @@ pub(crate) struct Resources {
 
 pub(crate) struct Connection {
     link: LinkId,
-    session: Session,
+    peer: PublicKey,
+    carrier: Carrier,
     resources: Resources,
     started_at: Instant,
     round_trip_micros: Arc<AtomicU64>,
     outbox: Outbox,
-    inbox: Inbox,
     window: Window,
     liveness: Liveness,
-    receive_budget: Arc<Semaphore>,
-    /// A message that waits for its share of `receive_budget`. Nothing is read meanwhile.
-    blocked_message: Option<Message>,
-    output: Vec<u8>,
-    written_count: usize,
+    /// By stream index. TCP uses only the first of each.
+    readers: [Reader; 2],
+    writers: [Writer; 2],
+    /// The end of the last status or control message on the control stream, until a barrier announces it.
+    unsent_barrier: Option<u64>,
     is_ping_needed: bool,
     owed_pong_count: u32,
     last_ping_arrival: Duration,
@@ -148,29 +139,29 @@ pub(crate) struct Connection {
 impl Connection {
     pub fn new(
         link: LinkId,
-        session: Session,
+        session: Established,
         settings: Settings,
         resources: Resources,
         round_trip_micros: Arc<AtomicU64>,
     ) -> Self {
-        let handshake_time = session.socket().opened_at.elapsed();
+        let handshake_time = session.handshake_time;
         round_trip_micros.store(handshake_time.as_micros() as u64, Ordering::Relaxed);
+        let is_quic = session.carrier.as_quic().is_some();
         let hint = resources.path_hint.load(Instant::now());
-        let hint = hint.filter(|_| settings.is_to_hub);
+        let hint = hint.filter(|_| settings.is_to_hub && !is_quic);
         let mut connection = Self {
             link,
-            session,
+            peer: session.peer,
+            carrier: session.carrier,
             started_at: Instant::now(),
             round_trip_micros,
             outbox: Outbox::default(),
-            inbox: Inbox::new(resources.partial_messages.clone()),
+            readers: [(); 2].map(|()| Reader::new(resources.partial_messages.clone())),
             resources,
             window: Window::default(),
             liveness: Liveness::new(settings.heartbeat_interval, handshake_time),
-            receive_budget: Arc::new(Semaphore::new(RECEIVE_BUDGET_BYTES)),
-            blocked_message: None,
-            output: Vec::new(),
-            written_count: 0,
+            writers: Default::default(),
+            unsent_barrier: None,
             is_ping_needed: true,
             owed_pong_count: 0,
             last_ping_arrival: Duration::ZERO,
@@ -178,6 +169,7 @@ impl Connection {
             path_meter: settings.is_to_hub.then(PathMeter::default),
             is_overdue: false,
         };
+        connection.liveness.is_quic = is_quic;
         connection.configure(settings);
         connection
     }
@@ -185,13 +177,14 @@ impl Connection {
     /// Runs until the connection ends, and then reports [`Input::Closed`].
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let error = self.exchange_frames(&mut commands).await.err();
-        let partial_message = self.inbox.take_partial_message();
+        let inbox = &mut self.readers[self.carrier.get_bulk_index()].inbox;
+        let partial_message = inbox.take_partial_message();
         if let Some(meter) = &self.path_meter {
             self.resources.path_hint.store(Instant::now(), meter.hint);
         }
         self.report(Input::Closed {
             link: self.link,
-            peer: self.session.peer,
+            peer: self.peer,
             error,
             partial_message,
         });
@@ -207,23 +200,21 @@ impl Connection {
             if deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }
-            let share = self
-                .blocked_message
-                .as_ref()
-                .map(|message| self.compute_share(message));
-            let budget = self.receive_budget.clone();
             tokio::select! {
                 biased;
                 command = commands.recv() => match command {
                     Some(Command::Send(channel, message)) => self.outbox.push(channel, message)?,
-                    Some(Command::Offer(message)) => self.signals.extend(self.inbox.pin_offer(message).map(Frame::Offer)),
+                    Some(Command::Offer(message)) => self.offer_message(message),
                     Some(Command::Configure(settings)) => self.configure(settings),
                     Some(Command::Close) => return self.close_gracefully().await,
                     None => return Ok(()),
                 },
-                Ok(share) = budget.acquire_many_owned(share.unwrap_or(0)), if share.is_some() => {
+                Some(share) = self.readers[CONTROL_STREAM].wait_for_share() => {
                     self.liveness.record_heard(self.started_at.elapsed());
-                    self.deliver_blocked_message(share);
+                    self.deliver_blocked_message(CONTROL_STREAM, share);
+                }
+                Some(share) = self.readers[BULK_STREAM].wait_for_share() => {
+                    self.deliver_blocked_message(BULK_STREAM, share);
                 }
                 result = poll_fn(|context| self.poll_io(context)) => result?,
                 () = &mut timer => {
@@ -239,7 +230,18 @@ impl Connection {
         self.liveness.interval = settings.heartbeat_interval;
         self.window.is_mesh = settings.is_mesh;
         let budget = &self.resources.unknown_key_budget;
-        self.inbox.unknown_key_budget = settings.is_unknown_key.then(|| budget.clone());
+        for reader in &mut self.readers {
+            reader.inbox.unknown_key_budget = settings.is_unknown_key.then(|| budget.clone());
+        }
+        if let Some(streams) = self.carrier.as_quic() {
+            streams.set_receive_window(settings.is_unknown_key);
+        }
+    }
+
+    fn offer_message(&mut self, message: PartialMessage) {
+        let inbox = &mut self.readers[self.carrier.get_bulk_index()].inbox;
+        self.signals
+            .extend(inbox.pin_offer(message).map(Frame::Offer));
     }
 
     fn report(&self, input: Input) {
@@ -247,8 +249,13 @@ impl Connection {
         self.resources.inputs.send(input).ok();
     }
 
+    /// Whether the peer's packets are noticed. On QUIC they are, even while no stream is read.
+    fn is_listening(&self) -> bool {
+        self.liveness.is_quic || !self.readers[CONTROL_STREAM].is_blocked()
+    }
+
     fn get_ping_time(&self) -> Duration {
-        self.liveness.get_ping_time(self.blocked_message.is_none())
+        self.liveness.get_ping_time(self.is_listening())
     }
 
     fn get_deadline(&self) -> Instant {
@@ -260,15 +267,15 @@ impl Connection {
             true => silence_time,
             false => silence_time.min(self.get_ping_time()),
         };
-        self.started_at + time
+        self.started_at + time.min(self.liveness.get_keepalive_time())
     }
 
     fn update_last_heard(&mut self, now: Duration) {
-        let last_read_at = self.session.socket().last_read_at;
+        let last_read_at = self.carrier.get_last_heard_time();
         // While this end does not read, silence says nothing about the peer.
-        self.liveness.record_heard(match self.blocked_message {
-            Some(_) => now,
-            None => last_read_at.saturating_duration_since(self.started_at),
+        self.liveness.record_heard(match self.is_listening() {
+            false => now,
+            true => last_read_at.saturating_duration_since(self.started_at),
         });
     }
 
@@ -280,6 +287,12 @@ impl Connection {
             return Err(LinkError::Timeout);
         }
         self.is_ping_needed |= now >= self.get_ping_time();
+        if let Some(streams) = self.carrier.as_quic()
+            && now >= self.liveness.get_keepalive_time()
+        {
+            streams.send_keepalive();
+            self.liveness.record_keepalive(now);
+        }
         self.update_overdue(now);
         Ok(())
     }
@@ -294,73 +307,14 @@ impl Connection {
 
     /// Writes and reads what is possible. Ready if either made progress.
     fn poll_io(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
-        let read = self.poll_read(context)?;
-        let written = self.poll_write(context)?;
-        match read.is_ready() || written.is_ready() {
+        let mut has_progress = false;
+        for stream_index in 0..=self.carrier.get_bulk_index() {
+            has_progress |= self.poll_read(context, stream_index)?.is_ready();
+            has_progress |= self.poll_write(context, stream_index)?.is_ready();
+        }
+        match has_progress {
             true => Poll::Ready(Ok(())),
             false => Poll::Pending,
-        }
-    }
-
-    fn poll_read(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
-        if self.blocked_message.is_some() {
-            return Poll::Pending;
-        }
-        let stream = Pin::new(&mut *self.session.stream);
-        let mut input = match ready!(stream.poll_fill_buf(context)) {
-            Ok([]) => return Poll::Ready(Err(LinkError::Closed)),
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
-                return Poll::Ready(Err(LinkError::Closed));
-            }
-            result => result?,
-        };
-        let available_count = input.len();
-        let item = self.inbox.parse(&mut input)?;
-        let consumed_count = available_count - input.len();
-        Pin::new(&mut *self.session.stream).consume(consumed_count);
-        match item {
-            Some(Item::Signal(frame)) => self.handle_signal(frame)?,
-            Some(Item::Message(message)) => {
-                self.liveness.record_message();
-                let budget = self.receive_budget.clone();
-                let share = budget.try_acquire_many_owned(self.compute_share(&message));
-                self.blocked_message = Some(message);
-                if let Ok(share) = share {
-                    self.deliver_blocked_message(share);
-                }
-            }
-            None => {}
-        }
-        let now = self.started_at.elapsed();
-        if let (Some(meter), Some(round_trip)) =
-            (&mut self.path_meter, self.window.base_round_trip())
-        {
-            meter.record_received(now, round_trip, consumed_count);
-        }
-        self.update_last_heard(now);
-        self.update_overdue(now);
-        Poll::Ready(Ok(()))
-    }
-
-    fn compute_share(&self, message: &Message) -> u32 {
-        let weight = match self.inbox.unknown_key_budget {
-            Some(_) => RECEIVE_BUDGET_BYTES / UNKNOWN_KEY_RECEIVE_BUDGET_BYTES,
-            None => 1,
-        };
-        (weight * (message.bytes.len() + MESSAGE_OVERHEAD_BYTES)).min(RECEIVE_BUDGET_BYTES) as u32
-    }
-
-    fn deliver_blocked_message(&mut self, share: OwnedSemaphorePermit) {
-        if let Some(message) = self.blocked_message.take() {
-            self.report(Input::Message {
-                link: self.link,
-                channel: message.channel,
-                bytes: message.bytes,
-                permit: Permit {
-                    _link_share: share,
-                    _unknown_key_share: message.unknown_key_share,
-                },
-            });
         }
     }
 
@@ -386,6 +340,11 @@ impl Connection {
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
                 self.liveness.record_round_trip(round_trip, base, is_first);
+                if let Carrier::Tcp(session) = &self.carrier
+                    && is_first
+                {
+                    session.socket().cap_retransmission_timeout(base);
+                }
                 let micros = base.as_micros() as u64;
                 let previous_micros = self.round_trip_micros.swap(micros, Ordering::Relaxed);
                 if micros.abs_diff(previous_micros) > MIN_REPORTED_CHANGE_MICROS {
@@ -394,97 +353,11 @@ impl Connection {
             }
             Frame::Offer(prefix) => self.outbox.add_offer(prefix),
             Frame::PathHint(hint) => self.window.hint = hint,
+            Frame::Barrier { .. } => {
+                return Err(LinkError::Protocol("a barrier is not on the bulk stream"));
+            }
             Frame::Start { .. } | Frame::Continue { .. } => {}
         }
-        Ok(())
-    }
-
-    fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<Result<(), LinkError>> {
-        // A new batch is built only once the last has left TLS, so that it is as fresh as possible.
-        ready!(Pin::new(&mut *self.session.stream).poll_flush(context))?;
-        if self.written_count == self.output.len() {
-            self.build_batch()?;
-        }
-        if self.output.is_empty() {
-            // An idle link keeps no large buffer.
-            self.output.shrink_to(1 << 10);
-            return Poll::Pending;
-        }
-        let stream = Pin::new(&mut *self.session.stream);
-        self.written_count +=
-            ready!(stream.poll_write(context, &self.output[self.written_count..]))?;
-        Poll::Ready(Ok(()))
-    }
-
-    /// Replaces `output` with the frames that are due, by priority.
-    fn build_batch(&mut self) -> Result<(), LinkError> {
-        self.output.clear();
-        self.written_count = 0;
-        if self.owed_pong_count > 0 {
-            let ping_count = std::mem::take(&mut self.owed_pong_count);
-            let arrival_ms = self.last_ping_arrival.as_millis() as u64;
-            Frame::Pong {
-                ping_count,
-                arrival_ms,
-            }
-            .encode(&mut self.output);
-        }
-        for frame in self.signals.drain(..) {
-            frame.encode(&mut self.output);
-        }
-        let signal_length = self.output.len();
-        let batch_end = signal_length + self.window.compute_batch_length();
-        while self.output.len() < batch_end
-            && let Some(channel) = self.outbox.find_next_channel()
-            && (channel != Channel::Bulk || self.window.is_open())
-        {
-            self.liveness.record_message();
-            let max_length = batch_end - self.output.len();
-            let completed = self
-                .outbox
-                .write_frame(channel, max_length, &mut self.output);
-            if let (Channel::Bulk, Some(byte_count)) = (channel, completed) {
-                let link = self.link;
-                self.report(Input::BulkDrained { link, byte_count });
-            }
-        }
-        self.is_ping_needed |= self.window.record_sent(self.output.len() - signal_length);
-        if self.output.is_empty() && !self.is_ping_needed {
-            return Ok(());
-        }
-        let now = self.started_at.elapsed();
-        self.liveness.record_sent(now);
-        self.is_ping_needed |= self
-            .liveness
-            .get_active_ping_time()
-            .is_some_and(|time| time <= now);
-        if std::mem::take(&mut self.is_ping_needed) {
-            let interval_ms = self.liveness.interval.as_millis() as u16;
-            Frame::Ping { interval_ms }.encode(&mut self.output);
-            self.window.record_ping(now);
-            self.liveness.record_ping(now);
-        }
-        match self.window.unanswered_ping_count() > MAX_UNANSWERED_PINGS {
-            true => Err(LinkError::Protocol("pings are not answered")),
-            false => Ok(()),
-        }
-    }
-
-    async fn close_gracefully(&mut self) -> Result<(), LinkError> {
-        while let Some(channel @ (Channel::Status | Channel::Control)) =
-            self.outbox.find_next_channel()
-        {
-            self.outbox
-                .write_frame(channel, channel.max_message_bytes(), &mut self.output);
-        }
-        let stream = &mut self.session.stream;
-        let close = async {
-            stream.write_all(&self.output[self.written_count..]).await?;
-            stream.shutdown().await?;
-            // Closing a socket with unread bytes would reset it and discard the ones just written.
-            tokio::io::copy_buf(stream, &mut tokio::io::sink()).await
-        };
-        timeout(CLOSE_TIMEOUT, close).await.ok();
         Ok(())
     }
 }

@@ -2,7 +2,11 @@
 
 use proptest::{collection::vec, prelude::*};
 
-use super::{frame::Prefix, *};
+use super::{
+    frame::Prefix,
+    inbox::{Inbox, Item, Message},
+    *,
+};
 use crate::MAX_MESSAGE_BYTES;
 
 fn parse_all(inbox: &mut Inbox, mut input: &[u8]) -> Result<Vec<Message>, LinkError> {

@@ -3,5 +3,6 @@
 mod admission;
 mod links;
 mod measurements;
+mod quic;
 mod routes;
 mod support;

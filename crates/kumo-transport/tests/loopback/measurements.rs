@@ -94,9 +94,10 @@ async fn measure_idle_uplink_traffic() {
 }
 
 /// Downloads 4 MiB over the link of `scripts/lossy-link.py` with `port`, while uploading.
-async fn measure_lossy_download(port: u16, upload_length: usize) {
+async fn measure_lossy_download(port: u16, upload_length: usize, quic: bool) {
     let reflected_address = ([192, 0, 2, 2], port).into();
     let mut config = create_config(0, "hub", &[]);
+    config.quic = quic;
     config.listen = ([192, 0, 2, 1], port).into();
     config.advertise = Some(kumo_transport::Address::from(reflected_address));
     let mut hub = Node::start(config, create_members(1, 2));
@@ -117,15 +118,18 @@ async fn measure_lossy_download(port: u16, upload_length: usize) {
     };
     let (down_time, up_time) =
         tokio::join!(receive(&mut device, download), receive(&mut hub, upload));
-    println!("4 MiB down in {down_time:.1?}, {upload_length} B up in {up_time:.1?}");
+    let is_quic = hub.transport.list_links()[0].is_quic;
+    println!(
+        "QUIC {is_quic}: 4 MiB down in {down_time:.1?}, {upload_length} B up in {up_time:.1?}"
+    );
 }
 
 #[tokio::test]
 #[ignore = "a measurement that runs only under scripts/lossy-link.py"]
 async fn measure_throughput_with_packet_loss() {
     let mut tasks = tokio::task::JoinSet::new();
-    for (port, upload_length) in (7400..).zip([0, 0, 0, 2 << 20, 2 << 20, 2 << 20]) {
-        tasks.spawn(measure_lossy_download(port, upload_length));
+    for (port, upload_length) in (7400..).zip([0, 0, 0, 2 << 20, 2 << 20, 2 << 20].repeat(2)) {
+        tasks.spawn(measure_lossy_download(port, upload_length, port < 7406));
     }
-    assert_eq!(tasks.join_all().await.len(), 6);
+    assert_eq!(tasks.join_all().await.len(), 12);
 }

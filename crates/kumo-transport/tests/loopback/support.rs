@@ -1,6 +1,7 @@
 //! Transports on loopback with recorded events, and a proxy that shapes, stalls and cuts a link.
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{
         Arc,
@@ -17,7 +18,7 @@ use kumo_transport::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{
-        TcpListener, TcpStream,
+        TcpListener, TcpStream, UdpSocket,
         tcp::{OwnedReadHalf, OwnedWriteHalf},
     },
     sync::{mpsc, watch},
@@ -140,12 +141,35 @@ pub struct Pair {
 }
 
 impl Pair {
+    /// Starts a proxy that forwards only TCP.
     pub async fn start(shape: Shape) -> Self {
+        Self::start_with(shape, false).await
+    }
+
+    /// Starts a proxy that forwards UDP at once and delays TCP, so that the link runs on QUIC.
+    pub async fn start_quic() -> Self {
+        Self::start_with(
+            Shape {
+                round_trip: TEST_TIMEOUT,
+                ..Shape::UNSHAPED
+            },
+            true,
+        )
+        .await
+    }
+
+    async fn start_with(shape: Shape, forwards_udp: bool) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let mut config = create_config(0, "hub", &[]);
         config.advertise = Some(address.into());
         let hub = Node::start(config, create_members(1, 2));
+        if forwards_udp {
+            tokio::spawn(forward_datagrams(
+                UdpSocket::bind(address).await.unwrap(),
+                hub.address(),
+            ));
+        }
         let proxy = Proxy::start(listener, hub.address(), shape);
         let device = Node::start(create_config(1, "camp", &[address]), create_members(1, 2));
         Self { hub, device, proxy }
@@ -157,6 +181,21 @@ impl Pair {
             self.hub.wait_for_link().await.0,
             self.device.wait_for_link().await.0,
         )
+    }
+}
+
+/// Forwards datagrams to `target`, and its answers to every client so far.
+async fn forward_datagrams(socket: UdpSocket, target: SocketAddr) {
+    let (mut buffer, mut clients) = ([0; 1_500], BTreeSet::new());
+    while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
+        if source != target {
+            clients.insert(source);
+            socket.send_to(&buffer[..length], target).await.ok();
+            continue;
+        }
+        for client in &clients {
+            socket.send_to(&buffer[..length], client).await.ok();
+        }
     }
 }
 

@@ -1,0 +1,126 @@
+//! The byte streams under a link: one TLS stream on TCP, or a control and a bulk stream on QUIC.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    pin::Pin,
+    task::{Context, Poll},
+    time::Duration,
+};
+
+use kumo_log::PublicKey;
+use tokio::{
+    io::{AsyncBufRead, AsyncWrite, AsyncWriteExt},
+    time::Instant,
+};
+
+use crate::{
+    quic::QuicStreams,
+    tls::{LINK_PROTOCOL, Session},
+};
+
+/// The index of the stream of all frames, except those of bulk messages on QUIC.
+pub(crate) const CONTROL_STREAM: usize = 0;
+pub(crate) const BULK_STREAM: usize = 1;
+
+/// An authenticated connection that speaks the link protocol.
+pub(crate) struct Established {
+    pub carrier: Carrier,
+    pub peer: PublicKey,
+    pub protocol_version: u8,
+    pub local_ip: Option<IpAddr>,
+    pub remote_address: SocketAddr,
+    pub handshake_time: Duration,
+}
+
+impl From<Session> for Established {
+    fn from(session: Session) -> Self {
+        Self {
+            peer: session.peer,
+            protocol_version: session.find_version(LINK_PROTOCOL).unwrap_or(1),
+            local_ip: Some(session.socket().local_address.ip()),
+            remote_address: session.socket().remote_address,
+            handshake_time: session.socket().opened_at.elapsed(),
+            carrier: Carrier::Tcp(session),
+        }
+    }
+}
+
+pub(crate) enum Carrier {
+    Tcp(Session),
+    Quic(Box<QuicStreams>),
+}
+
+impl Carrier {
+    pub fn as_quic(&self) -> Option<&QuicStreams> {
+        match self {
+            Self::Tcp(_) => None,
+            Self::Quic(streams) => Some(streams),
+        }
+    }
+
+    /// The index of the stream that carries bulk messages. It is the last stream.
+    pub fn get_bulk_index(&self) -> usize {
+        self.as_quic().map_or(CONTROL_STREAM, |_| BULK_STREAM)
+    }
+
+    pub fn get_last_heard_time(&self) -> Instant {
+        match self {
+            Self::Tcp(session) => session.socket().last_read_at,
+            Self::Quic(streams) => streams.get_last_heard_time(),
+        }
+    }
+
+    /// Returns the next bytes of a stream, or none at its end.
+    pub fn poll_fill_buffer(
+        &mut self,
+        context: &mut Context<'_>,
+        stream_index: usize,
+    ) -> Poll<io::Result<&[u8]>> {
+        match self {
+            Self::Tcp(session) => Pin::new(&mut *session.stream).poll_fill_buf(context),
+            Self::Quic(streams) => streams.poll_fill_buffer(context, stream_index),
+        }
+    }
+
+    pub fn consume_bytes(&mut self, stream_index: usize, byte_count: usize) {
+        match self {
+            Self::Tcp(session) => Pin::new(&mut *session.stream).consume(byte_count),
+            Self::Quic(streams) => streams.consume_bytes(stream_index, byte_count),
+        }
+    }
+
+    /// `is_urgent` marks bytes with a control message.
+    pub fn poll_write(
+        &mut self,
+        context: &mut Context<'_>,
+        stream_index: usize,
+        bytes: &[u8],
+        is_urgent: bool,
+    ) -> Poll<io::Result<usize>> {
+        match self {
+            Self::Tcp(session) => Pin::new(&mut *session.stream).poll_write(context, bytes),
+            Self::Quic(streams) => streams.poll_write(context, stream_index, bytes, is_urgent),
+        }
+    }
+
+    pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match self {
+            Self::Tcp(session) => Pin::new(&mut *session.stream).poll_flush(context),
+            Self::Quic(_) => Poll::Ready(Ok(())),
+        }
+    }
+
+    /// Ends the control stream, and waits for the peer to close the connection.
+    pub async fn shut_down(&mut self) -> io::Result<()> {
+        match self {
+            Self::Tcp(Session { stream, .. }) => {
+                stream.shutdown().await?;
+                // Closing a socket with unread bytes would reset it and discard the ones just written.
+                tokio::io::copy_buf(stream, &mut tokio::io::sink()).await?;
+                Ok(())
+            }
+            Self::Quic(streams) => streams.shut_down().await,
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Reads a connection's streams, within the budget for messages that are not yet processed.
+
+use std::{
+    io,
+    sync::Arc,
+    task::{Context, Poll, ready},
+};
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::{
+    Connection, LinkError,
+    frame::Frame,
+    inbox::{Inbox, Item, Message},
+};
+use crate::{
+    Permit,
+    carrier::{BULK_STREAM, CONTROL_STREAM},
+    engine::Input,
+    resume::SharedPartialMessages,
+};
+
+/// The bytes of one stream that may be reported and not yet processed.
+const RECEIVE_BUDGET_BYTES: usize = 4 << 20;
+/// The same for all streams of an inbound unknown key, besides its share of the budget for large messages.
+const UNKNOWN_KEY_RECEIVE_BUDGET_BYTES: usize = 512 << 10;
+/// The share of that budget that a message takes besides its bytes.
+const MESSAGE_OVERHEAD_BYTES: usize = 512;
+
+/// The receiving state of one stream.
+pub(super) struct Reader {
+    pub inbox: Inbox,
+    budget: Arc<Semaphore>,
+    /// A message that waits for the given share of `budget`. Nothing is read meanwhile.
+    blocked_message: Option<(Message, u32)>,
+    consumed_count: u64,
+    /// Nothing is read until this many bytes of the control stream are consumed.
+    barrier: u64,
+}
+
+impl Reader {
+    pub fn new(partial_messages: SharedPartialMessages) -> Self {
+        Self {
+            inbox: Inbox::new(partial_messages),
+            budget: Arc::new(Semaphore::new(RECEIVE_BUDGET_BYTES)),
+            blocked_message: None,
+            consumed_count: 0,
+            barrier: 0,
+        }
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.blocked_message.is_some()
+    }
+
+    /// Waits for the share of the blocked message, or returns `None` if there is none.
+    pub fn wait_for_share(&self) -> impl Future<Output = Option<OwnedSemaphorePermit>> + use<> {
+        let request =
+            (self.blocked_message.as_ref()).map(|(_, share)| (self.budget.clone(), *share));
+        async move {
+            let (budget, share) = request?;
+            budget.acquire_many_owned(share).await.ok()
+        }
+    }
+}
+
+impl Connection {
+    pub(super) fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        stream_index: usize,
+    ) -> Poll<Result<(), LinkError>> {
+        let (reader, control) = (&self.readers[stream_index], &self.readers[CONTROL_STREAM]);
+        if reader.is_blocked() || control.is_blocked() || reader.barrier > control.consumed_count {
+            return Poll::Pending;
+        }
+        let mut input = match ready!(self.carrier.poll_fill_buffer(context, stream_index)) {
+            // The control stream may still have messages, and reports the end after them.
+            Ok([]) | Err(_) if stream_index == BULK_STREAM => return Poll::Pending,
+            Ok([]) => return Poll::Ready(Err(LinkError::Closed)),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                return Poll::Ready(Err(LinkError::Closed));
+            }
+            result => result?,
+        };
+        let (reader, available_count) = (&mut self.readers[stream_index], input.len());
+        let item = reader.inbox.parse(&mut input)?;
+        let consumed_count = available_count - input.len();
+        self.carrier.consume_bytes(stream_index, consumed_count);
+        reader.consumed_count += consumed_count as u64;
+        match item {
+            Some(Item::Signal(Frame::Barrier { control_offset }))
+                if stream_index == BULK_STREAM =>
+            {
+                reader.barrier = control_offset;
+            }
+            Some(Item::Signal(frame)) => self.handle_signal(frame)?,
+            Some(Item::Message(message)) => self.handle_message(stream_index, message),
+            None => {}
+        }
+        let now = self.started_at.elapsed();
+        if let (Some(meter), Some(round_trip)) =
+            (&mut self.path_meter, self.window.base_round_trip())
+        {
+            meter.record_received(now, round_trip, consumed_count);
+        }
+        if stream_index == BULK_STREAM {
+            self.liveness.record_transfer(now, consumed_count);
+        }
+        self.update_last_heard(now);
+        self.update_overdue(now);
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle_message(&mut self, stream_index: usize, message: Message) {
+        self.liveness.record_message();
+        let stream_count = self.carrier.get_bulk_index() + 1;
+        let reader = &mut self.readers[stream_index];
+        let weight = match reader.inbox.unknown_key_budget {
+            Some(_) => stream_count * RECEIVE_BUDGET_BYTES / UNKNOWN_KEY_RECEIVE_BUDGET_BYTES,
+            None => 1,
+        };
+        let share = weight * (message.bytes.len() + MESSAGE_OVERHEAD_BYTES);
+        let share = share.min(RECEIVE_BUDGET_BYTES) as u32;
+        reader.blocked_message = Some((message, share));
+        if let Ok(share) = reader.budget.clone().try_acquire_many_owned(share) {
+            self.deliver_blocked_message(stream_index, share);
+        }
+    }
+
+    pub(super) fn deliver_blocked_message(
+        &mut self,
+        stream_index: usize,
+        share: OwnedSemaphorePermit,
+    ) {
+        if let Some((message, _)) = self.readers[stream_index].blocked_message.take() {
+            self.report(Input::Message {
+                link: self.link,
+                channel: message.channel,
+                bytes: message.bytes,
+                permit: Permit {
+                    _link_share: share,
+                    _unknown_key_share: message.unknown_key_share,
+                },
+            });
+        }
+    }
+}

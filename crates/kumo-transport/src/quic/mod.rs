@@ -1,0 +1,169 @@
+//! QUIC connections for uplinks: endpoints, handshakes and their settings.
+
+pub(crate) mod datagram;
+mod path;
+mod rate;
+#[cfg(test)]
+mod simulation;
+mod socket;
+mod streams;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    io,
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
+    sync::Arc,
+    time::Duration,
+};
+
+use kumo_log::{Hash, Keypair};
+use noq::{
+    AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Connecting, Endpoint, EndpointConfig,
+    Incoming, ServerConfig, Side, TokioRuntime, TransportConfig,
+    crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig},
+};
+use noq_proto::RandomConnectionIdGenerator;
+use ring::hmac;
+use rustls::pki_types::CertificateDer;
+use tokio::time::Instant;
+
+pub(crate) use streams::QuicStreams;
+
+use crate::{
+    carrier::{Carrier, Established},
+    socket::{ByteCounters, select_source_ip},
+    tls::{LINK_PROTOCOL, Tls, find_protocol_version, identify_peer},
+};
+use path::SharedPath;
+
+/// The bytes that a peer may send ahead of this end's reads until its key is known as a member's.
+const UNKNOWN_KEY_WINDOW_BYTES: u32 = 256 << 10;
+/// The round trip that is assumed until it is measured. The first packet is repeated after three.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// An acknowledgment is sent after more than this many packets, or after this time.
+const ACKNOWLEDGMENT_THRESHOLD: (u8, Duration) = (15, Duration::from_millis(80));
+const CONNECTION_ID_BYTES: usize = 4;
+const DATAGRAM_BUFFER_BYTES: usize = 32 << 10;
+
+/// Performs the QUIC handshakes of one node.
+#[derive(Clone)]
+pub(crate) struct Quic {
+    endpoint: EndpointConfig,
+    client: ClientConfig,
+    server: ServerConfig,
+    counters: Arc<ByteCounters>,
+}
+
+impl Quic {
+    pub fn new(tls: &Tls, keypair: &Keypair, counters: Arc<ByteCounters>) -> Self {
+        const SUITE_ERROR: &str = "the TLS settings include AES-128-GCM";
+        // With a stable key, a restarted hub resets the connections of its previous process at once.
+        let reset_key = Hash::compute("kumo quic reset 1", &[&keypair.seed()]);
+        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0);
+        let mut endpoint = EndpointConfig::new(Arc::new(reset_key));
+        endpoint.cid_generator(Arc::new(|| {
+            Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
+        }));
+        let client = QuicClientConfig::try_from(tls.connector.config().clone());
+        let server = QuicServerConfig::try_from(tls.acceptor.config().clone());
+        let mut server = ServerConfig::with_crypto(Arc::new(server.expect(SUITE_ERROR)));
+        server.max_incoming(256).incoming_buffer_size(8 << 10);
+        Self {
+            endpoint,
+            client: ClientConfig::new(Arc::new(client.expect(SUITE_ERROR))),
+            server,
+            counters,
+        }
+    }
+
+    fn create_endpoint(&self, socket: Box<dyn AsyncUdpSocket>, side: Side) -> io::Result<Endpoint> {
+        let server = side.is_server().then(|| self.server.clone());
+        let runtime = Arc::new(TokioRuntime);
+        Endpoint::new_with_abstract_socket(self.endpoint.clone(), server, socket, runtime)
+    }
+
+    pub fn bind_endpoint(&self, address: SocketAddr, side: Side) -> io::Result<Endpoint> {
+        let socket = socket::bind_socket(address, side, self.counters.clone())?;
+        self.create_endpoint(socket, side)
+    }
+
+    /// Connects from a new socket, on `source` if that IP can reach `remote`. The caller sets the timeout.
+    pub async fn connect(&self, remote: SocketAddr, source: IpAddr) -> io::Result<Established> {
+        let source = select_source_ip(source, remote).unwrap_or(match remote {
+            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+        // Connecting a UDP socket sends nothing, and reveals the source IP of the route.
+        let route = UdpSocket::bind((source, 0))?;
+        route.connect(remote)?;
+        let endpoint = self.bind_endpoint((source, 0).into(), Side::Client)?;
+        (self.connect_from(&endpoint, route.local_addr()?.ip(), remote)).await
+    }
+
+    async fn connect_from(
+        &self,
+        endpoint: &Endpoint,
+        local_ip: IpAddr,
+        remote: SocketAddr,
+    ) -> io::Result<Established> {
+        let (path, mut config) = (SharedPath::new(), self.client.clone());
+        config.transport_config(create_transport_config(&path));
+        // An IP address as the name makes rustls omit the server name extension.
+        let connecting = endpoint.connect_with(config, remote, "0.0.0.0");
+        finish_handshake(connecting.map_err(io::Error::other)?, Some(local_ip), path).await
+    }
+
+    pub async fn accept(&self, incoming: Incoming) -> io::Result<Established> {
+        let (path, mut config) = (SharedPath::new(), self.server.clone());
+        config.transport_config(create_transport_config(&path));
+        let local_ip = incoming.local_ip();
+        finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await
+    }
+}
+
+fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
+    let mut acknowledgments = AckFrequencyConfig::default();
+    acknowledgments
+        .ack_eliciting_threshold(ACKNOWLEDGMENT_THRESHOLD.0.into())
+        .max_ack_delay(Some(ACKNOWLEDGMENT_THRESHOLD.1));
+    let mut config = TransportConfig::default();
+    config
+        .max_concurrent_bidi_streams(0_u8.into())
+        .max_concurrent_uni_streams(2_u8.into())
+        // The link's own failure detector ends a silent connection.
+        .max_idle_timeout(None)
+        .stream_receive_window(rate::MAX_WINDOW_BYTES.into())
+        .receive_window(UNKNOWN_KEY_WINDOW_BYTES.into())
+        .initial_rtt(INITIAL_ROUND_TRIP)
+        // Larger packets would save 0.8% of the bytes, and finding their size costs 6 KB per connection.
+        .mtu_discovery_config(None)
+        .ack_frequency_config(Some(acknowledgments))
+        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+        .congestion_controller_factory(Arc::new(path.clone()));
+    Arc::new(config)
+}
+
+async fn finish_handshake(
+    connecting: Connecting,
+    local_ip: Option<IpAddr>,
+    path: SharedPath,
+) -> io::Result<Established> {
+    let (started_at, remote_address) = (Instant::now(), connecting.remote_address());
+    let connection = connecting.await?;
+    let protocol = (connection.handshake_data())
+        .and_then(|data| data.downcast::<HandshakeData>().ok()?.protocol);
+    let protocol_version = protocol.and_then(|name| find_protocol_version(&name, LINK_PROTOCOL));
+    let keys =
+        (connection.peer_identity()).and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
+    Ok(Established {
+        peer: identify_peer(keys.as_deref().map(Vec::as_slice))?,
+        protocol_version: protocol_version
+            .ok_or_else(|| io::Error::other("the peer named no link protocol"))?,
+        local_ip,
+        remote_address,
+        handshake_time: started_at.elapsed(),
+        carrier: Carrier::Quic(Box::new(QuicStreams::open(connection, path).await?)),
+    })
+}

@@ -1,0 +1,212 @@
+//! The sending state of one connection, shared by noq's congestion hooks, the streams and the datagram task.
+
+use std::{any::Any, collections::VecDeque, sync::Arc, time::Duration};
+
+use noq::congestion::{Controller, ControllerFactory, ControllerMetrics};
+use noq_proto::RttEstimator;
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time::Instant};
+
+use super::rate::{MAX_WINDOW_BYTES, PACKET_BYTES, RateController, Sample};
+
+/// The most probes that wait for their reports.
+const MAX_PENDING_PROBES: usize = 256;
+/// With more bytes in flight, a transfer is in progress and probes are also sent on a timer.
+const MIN_TRANSFER_BYTES: u64 = 4 << 10;
+/// The shortest and the longest time between those probes, in seconds. Their acknowledgments reveal lost
+/// packets and the end of an outage sooner than QUIC's probe timeout, which backs off.
+const PROBE_INTERVAL: (f64, f64) = (0.12, 2.0);
+
+#[derive(Debug)]
+pub(super) struct PathState {
+    pub controller: RateController,
+    /// When an acknowledgment, a datagram or stream data last arrived.
+    pub last_heard_at: Instant,
+    pub packets_since_loss: u64,
+    started_at: Instant,
+    in_flight_bytes: u64,
+    allowed_bytes: f64,
+    last_sent_at: f64,
+    probes: VecDeque<Sample>,
+    last_probe: Sample,
+    /// Whether `last_probe` leaves in the next packet.
+    is_probe_queued: bool,
+}
+
+impl PathState {
+    fn convert_time(&self, time: impl Into<Instant>) -> f64 {
+        (time.into() - self.started_at).as_secs_f64()
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.in_flight_bytes > MIN_TRANSFER_BYTES
+    }
+
+    fn is_probe_due(&self) -> bool {
+        let byte_count = self.controller.sent_bytes - self.last_probe.sent_bytes;
+        !self.is_probe_queued
+            && self.in_flight_bytes as f64 >= PACKET_BYTES
+            && byte_count >= self.controller.compute_probe_spacing()
+    }
+
+    /// When to send the next probe, unless more packets are sent first.
+    pub fn get_probe_time(&self) -> Option<Instant> {
+        if self.is_probe_due() {
+            return Some(self.started_at);
+        }
+        let interval = 4.0 * PACKET_BYTES / self.controller.get_delivery_rate();
+        let time = self.last_probe.sent_at + interval.clamp(PROBE_INTERVAL.0, PROBE_INTERVAL.1);
+        (self.is_transferring()).then(|| self.started_at + Duration::from_secs_f64(time))
+    }
+
+    /// Returns the sequence number of a new probe, which the caller must send at once.
+    pub fn start_probe(&mut self) -> u64 {
+        self.is_probe_queued = true;
+        self.last_probe.sent_at = self.convert_time(Instant::now());
+        self.last_probe.sequence += 1;
+        self.last_probe.sequence
+    }
+
+    /// Ignores a report that is repeated, overtaken, or for no probe.
+    pub fn record_report(&mut self, sequence: u64, clock_micros: u64, received_bytes: u64) {
+        while let Some(probe) = (self.probes).pop_front_if(|probe| probe.sequence <= sequence) {
+            if probe.sequence == sequence {
+                let sample = Sample {
+                    received_at: clock_micros as f64 / 1e6,
+                    received_bytes: received_bytes as f64,
+                    ..probe
+                };
+                let now = self.convert_time(Instant::now());
+                self.controller.record_sample(now, sample);
+            }
+        }
+    }
+
+    fn record_packet(&mut self, now: f64, byte_count: u16) {
+        let elapsed = (now - std::mem::replace(&mut self.last_sent_at, now)).max(0.0);
+        self.allowed_bytes += elapsed * self.controller.compute_pacing_rate();
+        self.in_flight_bytes += u64::from(byte_count);
+        self.controller.sent_bytes += f64::from(byte_count);
+        self.packets_since_loss += 1;
+        if std::mem::take(&mut self.is_probe_queued) {
+            self.last_probe.sent_at = now;
+            self.last_probe.sent_bytes = self.controller.sent_bytes;
+            self.last_probe.allowed_bytes = self.allowed_bytes;
+            if self.probes.len() == MAX_PENDING_PROBES {
+                self.probes.pop_front();
+            }
+            self.probes.push_back(self.last_probe);
+        }
+    }
+}
+
+/// noq locks `state` while it holds its own lock, so no method of noq may be called with `state` locked.
+#[derive(Clone, Debug)]
+pub(super) struct SharedPath {
+    pub state: Arc<Mutex<PathState>>,
+    /// Signals that a datagram may be due earlier than before.
+    pub schedule_changed: Arc<Notify>,
+}
+
+impl SharedPath {
+    pub fn new() -> Self {
+        let state = PathState {
+            controller: RateController::default(),
+            last_heard_at: Instant::now(),
+            packets_since_loss: 0,
+            started_at: Instant::now(),
+            in_flight_bytes: 0,
+            allowed_bytes: 0.0,
+            last_sent_at: 0.0,
+            probes: VecDeque::new(),
+            last_probe: Sample::default(),
+            is_probe_queued: false,
+        };
+        Self {
+            state: Arc::new(Mutex::new(state)),
+            schedule_changed: Arc::default(),
+        }
+    }
+}
+
+/// The estimates outlive a change of address, which is usually a new NAT mapping of the same link.
+impl ControllerFactory for SharedPath {
+    fn build(self: Arc<Self>, _: std::time::Instant, _: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}
+
+impl Controller for SharedPath {
+    fn on_packet_sent(&mut self, now: std::time::Instant, byte_count: u16, _: u64) {
+        let mut state = self.state.lock();
+        let (now, was_transferring) = (state.convert_time(now), state.is_transferring());
+        state.record_packet(now, byte_count);
+        if state.is_probe_due() || state.is_transferring() != was_transferring {
+            self.schedule_changed.notify_one();
+        }
+    }
+
+    fn on_ack(
+        &mut self,
+        now: std::time::Instant,
+        sent_at: std::time::Instant,
+        byte_count: u64,
+        _: u64,
+        _: bool,
+        _: &RttEstimator,
+    ) {
+        let mut state = self.state.lock();
+        state.last_heard_at = now.into();
+        let (now, sent_at) = (state.convert_time(now), state.convert_time(sent_at));
+        (state.controller).record_acknowledgment(now, sent_at, byte_count as f64);
+    }
+
+    fn on_end_acks(&mut self, _: std::time::Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.state.lock().in_flight_bytes = in_flight;
+    }
+
+    fn on_packet_lost(&mut self, byte_count: u16, _: u64, _: std::time::Instant) {
+        let mut state = self.state.lock();
+        state.in_flight_bytes = state.in_flight_bytes.saturating_sub(byte_count.into());
+        state.packets_since_loss = 0;
+        state.controller.record_loss(byte_count.into());
+    }
+
+    fn on_congestion_event(
+        &mut self,
+        _: std::time::Instant,
+        _: std::time::Instant,
+        _: bool,
+        _: bool,
+        _: u64,
+        _: u64,
+    ) {
+    }
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// noq sends neither acknowledgments nor control messages while this window is full. The
+    /// controller's window is therefore applied to writes on the bulk stream.
+    fn window(&self) -> u64 {
+        2 * u64::from(MAX_WINDOW_BYTES)
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let mut metrics = ControllerMetrics::default();
+        metrics.congestion_window = self.window();
+        metrics.pacing_rate = Some(self.state.lock().controller.compute_pacing_rate() as u64);
+        metrics
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}

@@ -1,0 +1,311 @@
+//! Sets the pacing rate and the send window of one direction of a QUIC connection. It does no I/O.
+//!
+//! The sender paces at the rate that the receiver measures, corrected so that a short queue stays at the
+//! bottleneck. Random loss, outages and a queue in the other direction change neither measurement.
+//! Rates are in bytes per second and times in seconds. `journal/quic.md` has the alternatives.
+
+use std::collections::VecDeque;
+
+/// The size of a full packet. Every path that carries QUIC carries this.
+pub(super) const PACKET_BYTES: f64 = 1200.0;
+const INITIAL_WINDOW_BYTES: f64 = 32_768.0;
+const MIN_WINDOW_BYTES: f64 = 6.0 * PACKET_BYTES;
+pub(super) const MAX_WINDOW_BYTES: u32 = 12 << 20;
+/// Startup can lose every other packet of a window, and noq closes a stream that has 1,024 gaps.
+const MAX_STARTUP_WINDOW_BYTES: f64 = 1_900.0 * PACKET_BYTES;
+const MIN_RATE: f64 = 500.0;
+/// A shorter round trip is below the resolution of timers and scheduling.
+const MIN_ROUND_TRIP: f64 = 0.02;
+/// During startup a window is sent in this many times less than a round trip, to test a higher rate.
+const STARTUP_GAIN: f64 = 4.0;
+/// A round that loses a larger share of its bytes has overflowed a queue, or has met an outage.
+const MAX_RANDOM_LOSS: f64 = 0.15;
+/// The share of the highest measured rate that is defended against flows that fill the queue.
+const COMPETITIVE_SHARE: f64 = 0.45;
+/// The smallest one-way delay expires after one to two periods of this length, for clock drift and route changes.
+const BASE_DELAY_PERIOD: f64 = 20.0;
+
+/// One probe's passage over the path.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub sequence: u64,
+    pub sent_at: f64,
+    /// The bytes sent up to the probe.
+    pub sent_bytes: f64,
+    /// The bytes that pacing would have allowed up to the probe.
+    pub allowed_bytes: f64,
+    /// On the receiver's clock.
+    pub received_at: f64,
+    pub received_bytes: f64,
+}
+
+/// The bytes of one round trip.
+#[derive(Clone, Copy, Debug, Default)]
+struct Round {
+    started_at: f64,
+    acknowledged_bytes: f64,
+    lost_bytes: f64,
+    /// The samples with no queue, minus those with one.
+    empty_queue_balance: i32,
+    is_busy: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RateController {
+    pub sent_bytes: f64,
+    base_round_trip: Option<f64>,
+    /// The time from a probe to its report.
+    feedback_delay: f64,
+    queue_delay: f64,
+    /// `queue_delay` without its jitter: it falls at once and rises slowly.
+    standing_delay: f64,
+    /// The smallest one-way delays of the current and the previous period, with the clocks' offset.
+    base_delays: Option<[f64; 2]>,
+    period_end: f64,
+    /// Consecutive samples between which the sender had data.
+    samples: VecDeque<Sample>,
+    delivery_rate: f64,
+    peak_rate: f64,
+    /// The pacing rate as a multiple of `delivery_rate`. It is `None` during startup.
+    gain: Option<f64>,
+    /// The window that a loss-based flow would have.
+    competitive_window: f64,
+    round: Round,
+    /// Busy rounds with no queue. Each sample above the target delay subtracts one.
+    underused_round_count: i32,
+    lossy_round_count: u32,
+}
+
+impl RateController {
+    pub fn get_round_trip(&self) -> f64 {
+        self.base_round_trip.unwrap_or(0.1).max(MIN_ROUND_TRIP)
+    }
+
+    /// The rate at which the path delivers this connection's bytes.
+    pub fn get_delivery_rate(&self) -> f64 {
+        match self.gain {
+            Some(_) => self.delivery_rate.max(MIN_RATE),
+            None => (self.delivery_rate).max(INITIAL_WINDOW_BYTES / self.get_round_trip()),
+        }
+    }
+
+    fn compute_competitive_rate(&self) -> f64 {
+        let round_trip = self.feedback_delay.max(self.get_round_trip());
+        (self.competitive_window / round_trip).min(COMPETITIVE_SHARE * self.peak_rate)
+    }
+
+    pub fn compute_pacing_rate(&self) -> f64 {
+        let rate = self.get_delivery_rate();
+        match self.gain {
+            Some(gain) => (gain * rate).max(self.compute_competitive_rate()),
+            None if self.lossy_round_count > 0 => 1.5 * rate,
+            None => STARTUP_GAIN * rate.max(2.0 * INITIAL_WINDOW_BYTES / self.get_round_trip()),
+        }
+    }
+
+    /// The most unacknowledged bulk bytes. After startup, it binds only when reports stop.
+    pub fn compute_window(&self) -> u64 {
+        let round_trip = (self.feedback_delay - self.queue_delay).max(self.get_round_trip());
+        let window = match self.gain {
+            Some(_) => {
+                let duration = 1.5 * round_trip + 2.0 * self.compute_allowed_delay();
+                let competitive_window = self.compute_competitive_rate() * self.feedback_delay;
+                (self.delivery_rate * duration).max(1.25 * competitive_window)
+            }
+            None => (self.delivery_rate * (1.25 * round_trip + MIN_ROUND_TRIP))
+                .clamp(INITIAL_WINDOW_BYTES, MAX_STARTUP_WINDOW_BYTES),
+        };
+        window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES.into()) as u64
+    }
+
+    /// The bytes between two probes.
+    pub fn compute_probe_spacing(&self) -> f64 {
+        let (probes_per_round, min_packet_count) = if self.gain.is_some() {
+            (6.0, 2.0)
+        } else {
+            (16.0, 1.0)
+        };
+        (self.get_delivery_rate() * self.get_round_trip() / probes_per_round)
+            .max(min_packet_count * PACKET_BYTES)
+    }
+
+    /// A slower flow aims at a longer queue, which makes flows on one link converge to equal rates.
+    fn compute_target_delay(&self) -> f64 {
+        (self.get_round_trip() / 10.0).max(0.04) + 1.5 * PACKET_BYTES / self.get_delivery_rate()
+    }
+
+    /// The target, raised exponentially while the path takes all that is sent with no queue.
+    fn compute_allowed_delay(&self) -> f64 {
+        let target = self.compute_target_delay();
+        (target * 2_f64.powi(self.underused_round_count)).min(target + 2.0 * self.get_round_trip())
+    }
+
+    fn is_congested(&self) -> bool {
+        self.standing_delay > 2.0 * self.compute_target_delay()
+    }
+
+    pub fn record_loss(&mut self, byte_count: f64) {
+        self.round.lost_bytes += byte_count;
+    }
+
+    pub fn record_acknowledgment(&mut self, now: f64, sent_at: f64, byte_count: f64) {
+        let round_trip = now - sent_at;
+        self.base_round_trip = Some(round_trip.min(self.base_round_trip.unwrap_or(round_trip)));
+        self.round.acknowledged_bytes += byte_count;
+        if sent_at > self.round.started_at && now > self.round.started_at + MIN_ROUND_TRIP {
+            self.finish_round(now);
+        }
+    }
+
+    fn finish_round(&mut self, now: f64) {
+        let round = std::mem::take(&mut self.round);
+        self.round.started_at = now;
+        let loss = round.lost_bytes / (round.lost_bytes + round.acknowledged_bytes);
+        let is_overflow = loss > MAX_RANDOM_LOSS && round.lost_bytes > 4.0 * PACKET_BYTES;
+        self.lossy_round_count = (self.lossy_round_count + 1) * u32::from(is_overflow);
+        // The losses of an outage fall into at most two rounds.
+        if self.lossy_round_count > 2 {
+            let rate = round.acknowledged_bytes / (now - round.started_at);
+            self.delivery_rate = rate.max(0.7 * self.delivery_rate);
+            self.gain = Some(1.0);
+        }
+        if round.is_busy {
+            let max_window = COMPETITIVE_SHARE * self.peak_rate * self.feedback_delay;
+            self.competitive_window =
+                (1.15 * self.competitive_window + PACKET_BYTES / 4.0).min(max_window);
+        }
+        if is_overflow || self.is_congested() {
+            self.competitive_window *= (1.0 - 3.0 * loss).max(0.7);
+        }
+        if is_overflow {
+            self.underused_round_count = 0;
+        } else if round.is_busy && round.empty_queue_balance > 0 && self.gain.is_some() {
+            self.underused_round_count = (self.underused_round_count + 1).min(4);
+        }
+    }
+
+    /// Updates the rates from a probe whose report has arrived at `now`.
+    pub fn record_sample(&mut self, now: f64, sample: Sample) {
+        self.feedback_delay = now - sample.sent_at;
+        self.update_queue_delay(now, sample.received_at - sample.sent_at);
+        // A probe in a full packet takes longer than the fastest one did, even with no queue.
+        let empty_delay =
+            self.compute_target_delay() / 6.0 + PACKET_BYTES / self.get_delivery_rate();
+        self.round.empty_queue_balance += if self.standing_delay < empty_delay {
+            1
+        } else {
+            -1
+        };
+        if self.standing_delay > self.compute_target_delay() {
+            self.underused_round_count = (self.underused_round_count - 1).max(0);
+        }
+        let previous = self.samples.back().copied();
+        let is_busy = previous.is_some_and(|previous| self.is_busy_between(previous, sample));
+        self.round.is_busy |= is_busy;
+        if !is_busy {
+            self.samples.clear();
+            let rate = previous.map_or(0.0, |previous| {
+                let duration = compute_duration(previous, sample).max(MIN_ROUND_TRIP / 4.0);
+                (sample.sent_bytes - previous.sent_bytes)
+                    .min(sample.received_bytes - previous.received_bytes)
+                    / duration
+            });
+            self.delivery_rate = self.delivery_rate.max(rate);
+        }
+        self.samples.push_back(sample);
+        self.update_delivery_rate(sample);
+        if self.gain.is_some() {
+            self.gain = Some(self.compute_gain(now, sample));
+        }
+    }
+
+    fn update_queue_delay(&mut self, now: f64, delay: f64) {
+        let [mut current, mut previous] = self.base_delays.unwrap_or([delay; 2]);
+        if now > self.period_end {
+            let period = BASE_DELAY_PERIOD.max(20.0 * self.get_round_trip());
+            let is_expired = now > self.period_end + period;
+            (current, previous) = (delay, if is_expired { delay } else { current });
+            self.period_end = now + period;
+            self.peak_rate *= 0.9;
+        }
+        current = current.min(delay);
+        self.base_delays = Some([current, previous]);
+        self.queue_delay = delay - current.min(previous);
+        self.standing_delay =
+            (0.75 * self.standing_delay + 0.25 * self.queue_delay).min(self.queue_delay);
+    }
+
+    /// Whether the pacing rate or the path limited the bytes between two samples. Otherwise the
+    /// application or an outage did, and they say nothing about the path's rate.
+    fn is_busy_between(&self, first: Sample, last: Sample) -> bool {
+        let sent_bytes = last.sent_bytes - first.sent_bytes;
+        let is_paced = sent_bytes > 0.5 * (last.allowed_bytes - first.allowed_bytes);
+        let is_queued = self.queue_delay > (last.sent_at - first.sent_at).max(MIN_ROUND_TRIP);
+        (is_paced && last.sequence - first.sequence < 4) || (is_queued && sent_bytes > PACKET_BYTES)
+    }
+
+    fn update_delivery_rate(&mut self, last: Sample) {
+        let min_duration = 0.75 * self.get_round_trip().max(0.1);
+        while self.samples.get(1).is_some_and(|next| {
+            last.received_at - next.received_at > min_duration
+                && last.received_bytes - next.received_bytes > 8.0 * PACKET_BYTES
+        }) || self.samples.len() > 256
+        {
+            self.samples.pop_front();
+        }
+        let first = self.samples[0];
+        let sent_bytes = last.sent_bytes - first.sent_bytes;
+        let received_bytes = (last.received_bytes - first.received_bytes).clamp(0.0, sent_bytes);
+        let duration = compute_duration(first, last);
+        let is_significant = match self.gain {
+            Some(_) => duration > min_duration / 2.0,
+            None => duration > self.get_round_trip() / 16.0,
+        };
+        if !is_significant || received_bytes < 2.0 * PACKET_BYTES {
+            return;
+        }
+        let rate = received_bytes / duration;
+        if self.gain.is_none() {
+            let send_duration = last.sent_at - first.sent_at + MIN_ROUND_TRIP / 2.0;
+            if rate > 0.75 * (sent_bytes - PACKET_BYTES) / send_duration
+                && sent_bytes < MAX_STARTUP_WINDOW_BYTES / 2.0
+            {
+                self.delivery_rate = self.delivery_rate.max(rate);
+                return;
+            }
+            self.gain = Some(1.0);
+            self.competitive_window = COMPETITIVE_SHARE * rate * self.get_round_trip();
+            self.delivery_rate = rate;
+        }
+        // With a short queue, a lower rate mostly echoes this sender's own correction of a round trip ago.
+        let smoothing_rounds = match rate < self.delivery_rate {
+            true if self.is_congested() => 0.25,
+            true if received_bytes < (1.0 - MAX_RANDOM_LOSS) * sent_bytes => 2.0,
+            true => 6.0,
+            false => 0.4,
+        };
+        let elapsed = last.received_at - self.samples[self.samples.len() - 2].received_at;
+        let weight = (elapsed / (smoothing_rounds * min_duration)).clamp(0.0, 1.0);
+        self.delivery_rate += weight * (rate - self.delivery_rate);
+        self.peak_rate = self.peak_rate.max(self.delivery_rate);
+    }
+
+    /// A report is a round trip old, so the bytes sent since its probe are added to its queue.
+    fn compute_gain(&self, now: f64, sample: Sample) -> f64 {
+        let sent_duration = (self.sent_bytes - sample.sent_bytes) / self.get_delivery_rate();
+        let predicted_delay = (self.queue_delay + sent_duration - self.feedback_delay).max(0.0);
+        let round_trip = self.feedback_delay.max(0.1);
+        // The queue is emptied once per period, or it would become part of the base delay.
+        let target =
+            match now > self.period_end - 2.5 * round_trip && now < self.period_end - round_trip {
+                true => -round_trip / 32.0,
+                false => self.compute_allowed_delay(),
+            };
+        (1.0 + (target - predicted_delay) / (round_trip / 2.0)).clamp(0.5, 3.0)
+    }
+}
+
+/// Bytes cannot arrive faster than they were sent, except from a queue that a stall has built.
+fn compute_duration(first: Sample, last: Sample) -> f64 {
+    (last.received_at - first.received_at).max(last.sent_at - first.sent_at)
+}

@@ -1,0 +1,95 @@
+//! A UDP socket that counts its bytes.
+
+use std::{
+    io::{self, IoSliceMut},
+    net::{SocketAddr, UdpSocket},
+    num::NonZeroUsize,
+    pin::Pin,
+    sync::{Arc, atomic::Ordering},
+    task::{Context, Poll, ready},
+};
+
+use noq::{
+    AsyncUdpSocket, Runtime, Side, TokioRuntime, UdpSender,
+    udp::{RecvMeta, Transmit},
+};
+
+use crate::socket::ByteCounters;
+
+/// The requested receive buffer, for packets that arrive while the process is not scheduled.
+const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
+
+#[derive(Debug)]
+struct Counted<T> {
+    inner: T,
+    side: Side,
+    counters: Arc<ByteCounters>,
+}
+
+pub(super) fn bind_socket(
+    address: SocketAddr,
+    side: Side,
+    counters: Arc<ByteCounters>,
+) -> io::Result<Box<dyn AsyncUdpSocket>> {
+    let socket = UdpSocket::bind(address)?;
+    // A smaller buffer only loses more packets.
+    (socket2::SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)).ok();
+    Ok(Box::new(Counted {
+        inner: TokioRuntime.wrap_udp_socket(socket)?,
+        side,
+        counters,
+    }))
+}
+
+impl AsyncUdpSocket for Counted<Box<dyn AsyncUdpSocket>> {
+    fn create_sender(&self) -> Pin<Box<dyn UdpSender>> {
+        Box::pin(Counted {
+            inner: self.inner.create_sender(),
+            side: self.side,
+            counters: self.counters.clone(),
+        })
+    }
+
+    fn poll_recv(
+        &mut self,
+        context: &mut Context<'_>,
+        buffers: &mut [IoSliceMut<'_>],
+        metadata: &mut [RecvMeta],
+    ) -> Poll<io::Result<usize>> {
+        let buffer_count = ready!(self.inner.poll_recv(context, buffers, metadata))?;
+        let lengths = metadata[..buffer_count].iter().map(|item| item.len as u64);
+        (self.counters.received).fetch_add(lengths.sum(), Ordering::Relaxed);
+        Poll::Ready(Ok(buffer_count))
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.inner.local_addr()
+    }
+
+    fn max_receive_segments(&self) -> NonZeroUsize {
+        self.inner.max_receive_segments()
+    }
+}
+
+impl UdpSender for Counted<Pin<Box<dyn UdpSender>>> {
+    fn poll_send(
+        mut self: Pin<&mut Self>,
+        transmit: &Transmit<'_>,
+        context: &mut Context<'_>,
+    ) -> Poll<io::Result<()>> {
+        let transmit = Transmit {
+            // The kernel selects a client's source IP for each packet, so that it follows a change of address.
+            src_ip: transmit.src_ip.filter(|_| self.side.is_server()),
+            // The controller does not react to congestion marks, so it must not request them.
+            ecn: None,
+            ..*transmit
+        };
+        ready!(self.inner.as_mut().poll_send(&transmit, context))?;
+        (self.counters.sent).fetch_add(transmit.contents.len() as u64, Ordering::Relaxed);
+        Poll::Ready(Ok(()))
+    }
+
+    fn max_transmit_segments(&self) -> NonZeroUsize {
+        self.inner.max_transmit_segments()
+    }
+}

@@ -1,0 +1,308 @@
+//! Whole links over QUIC on a simulated network. All times are virtual.
+
+use bytes::Bytes;
+use kumo_log::DatabaseId;
+use kumo_sync::topology::LinkId;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    task::JoinSet,
+    time::{sleep, timeout},
+};
+
+use super::{
+    simulation::{HUB_ADDRESS, Network, Shape},
+    *,
+};
+use crate::{
+    connection::{Channel, Command, Connection, Resources, Settings},
+    engine::Input,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MESSAGE_BYTES: usize = 50_000;
+
+/// One end of a link.
+struct End {
+    commands: mpsc::UnboundedSender<Command>,
+    inputs: mpsc::UnboundedReceiver<Input>,
+}
+
+impl End {
+    fn start(session: Established, is_to_hub: bool) -> Self {
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let (sender, inputs) = mpsc::unbounded_channel();
+        let settings = Settings {
+            heartbeat_interval: Duration::from_millis(if is_to_hub { 3_000 } else { 3_500 }),
+            is_mesh: false,
+            is_to_hub,
+            is_unknown_key: false,
+        };
+        let resources = Resources {
+            inputs: sender,
+            partial_messages: Arc::default(),
+            path_hint: Default::default(),
+            unknown_key_budget: Arc::new(Semaphore::new(0)),
+        };
+        let connection = Connection::new(LinkId(0), session, settings, resources, Arc::default());
+        tokio::spawn(connection.run(receiver));
+        Self { commands, inputs }
+    }
+
+    fn send_message(&self, channel: Channel, message: impl Into<Bytes>) {
+        self.commands
+            .send(Command::Send(channel, message.into()))
+            .unwrap();
+    }
+
+    fn send_bulk(&self, byte_count: usize) {
+        let message = Bytes::from(vec![7; MESSAGE_BYTES]);
+        for _ in 0..byte_count / MESSAGE_BYTES {
+            self.send_message(Channel::Bulk, message.clone());
+        }
+    }
+
+    async fn receive_message(&mut self) -> (Channel, Bytes) {
+        loop {
+            match self.inputs.recv().await.unwrap() {
+                Input::Message { channel, bytes, .. } => return (channel, bytes),
+                Input::Closed { error, .. } => panic!("the link ended: {error:?}"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the seconds until `byte_count` bytes have arrived.
+    async fn receive_bulk(&mut self, byte_count: usize) -> f64 {
+        let started_at = Instant::now();
+        for _ in 0..byte_count / MESSAGE_BYTES {
+            assert!(self.receive_message().await.1 == [7; MESSAGE_BYTES][..]);
+        }
+        started_at.elapsed().as_secs_f64()
+    }
+}
+
+/// Returns the network, and the device's and the hub's end of each of `link_count` links.
+async fn connect_links(shape: Shape, seed: u64, link_count: usize) -> (Network, Vec<[End; 2]>) {
+    let [device, hub] = [1, 2].map(|index| {
+        let keypair = Keypair::from_seed([index; 32]);
+        let tls = Tls::new(&keypair, &DatabaseId([0; 32]), &[LINK_PROTOCOL]);
+        Quic::new(&tls, &keypair, Arc::default())
+    });
+    let (network, mut links) = (Network::new(shape, seed), Vec::new());
+    let server = hub
+        .create_endpoint(network.bind_socket(), Side::Server)
+        .unwrap();
+    for _ in 0..link_count {
+        let client = device
+            .create_endpoint(network.bind_socket(), Side::Client)
+            .unwrap();
+        let connect = device.connect_from(&client, HUB_ADDRESS.ip(), HUB_ADDRESS);
+        let accept = async { hub.accept(server.accept().await.unwrap()).await };
+        let ends = tokio::join!(async { End::start(connect.await.unwrap(), true) }, async {
+            End::start(accept.await.unwrap(), false)
+        },);
+        links.push(ends.into());
+    }
+    (network, links)
+}
+
+async fn connect_link(shape: Shape) -> (Network, [End; 2]) {
+    let (network, mut links) = connect_links(shape, 1, 1).await;
+    (network, links.remove(0))
+}
+
+/// Uploads and downloads `byte_counts` at once on each link. Returns the seconds of the slowest upload
+/// and download, and the IP bytes per message byte.
+async fn run_transfers(
+    shape: Shape,
+    seed: u64,
+    link_count: usize,
+    byte_counts: [usize; 2],
+) -> [f64; 3] {
+    let (network, links) = connect_links(shape, seed, link_count).await;
+    let ([upload_bytes, download_bytes], mut transfers) = (byte_counts, JoinSet::new());
+    for [mut device, mut hub] in links {
+        transfers.spawn(async move {
+            device.send_bulk(upload_bytes);
+            hub.send_bulk(download_bytes);
+            tokio::join!(
+                hub.receive_bulk(upload_bytes),
+                device.receive_bulk(download_bytes)
+            )
+        });
+    }
+    let times = transfers.join_all().await.into_iter();
+    let (upload, download) = times.fold((0.0, 0.0), |max, time| {
+        (time.0.max(max.0), time.1.max(max.1))
+    });
+    let message_bytes = link_count * (upload_bytes + download_bytes);
+    [
+        upload,
+        download,
+        network.0.lock().byte_count as f64 / message_bytes as f64,
+    ]
+}
+
+/// A name, a link, the number of connections, and the kilobytes that each uploads and downloads.
+#[rustfmt::skip]
+fn list_scenarios() -> Vec<(&'static str, Shape, usize, [usize; 2])> {
+    let field = Shape::FIELD;
+    vec![
+        ("field", field, 1, [1_800, 5_000]),
+        ("short", field, 1, [150, 500]),
+        ("outages", Shape { compute_rate_share: |time| f64::from(time % 12.0 < 4.0), ..field }, 1, [1_800, 5_000]),
+        ("5% loss", Shape { loss: 0.05, ..field }, 1, [1_800, 5_000]),
+        ("15% loss", Shape { loss: 0.15, ..field }, 1, [1_800, 5_000]),
+        ("jitter", Shape { max_jitter: 0.1, ..field }, 1, [1_800, 5_000]),
+        ("50 ms queue", Shape { max_queue_delay: 0.05, ..field }, 1, [1_800, 5_000]),
+        ("rate drop", Shape { compute_rate_share: |time| if (8.0..28.0).contains(&time) { 0.25 } else { 1.0 }, ..field }, 1, [1_800, 5_000]),
+        ("20 kbit/s", Shape { bytes_per_second: [2.5e3; 2], round_trip: 2.0, max_queue_delay: 4.0, ..field }, 1, [150, 150]),
+        ("3 connections", field, 3, [1_800, 5_000]),
+        ("30 connections", field, 30, [0, 500]),
+        ("100 Mbit/s", Shape { bytes_per_second: [12.5e6; 2], max_queue_delay: 0.1, ..field }, 1, [2_000, 60_000]),
+        ("100 Mbit/s, 40 ms", Shape { bytes_per_second: [12.5e6; 2], round_trip: 0.04, ..field }, 1, [2_000, 11_000]),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_transfers() {
+    for (name, shape, link_count, kilobytes) in list_scenarios() {
+        if std::env::var("SCENARIO").is_ok_and(|selected| selected != name) {
+            continue;
+        }
+        let byte_counts = kilobytes.map(|count| count * 1_000);
+        let floors = [0, 1]
+            .map(|index| (link_count * byte_counts[index]) as f64 / shape.bytes_per_second[index]);
+        print!("{name}: floors without headers {floors:.1?};");
+        for seed in 1..=4 {
+            print!(
+                " {:.2?}",
+                run_transfers(shape, seed, link_count, byte_counts).await
+            );
+        }
+        println!();
+    }
+}
+
+/// Returns the download rates of a link and of a Cubic flow that starts `lead_time` earlier.
+async fn share_link_with_cubic(loss: f64, lead_time: Duration) -> [f64; 2] {
+    let (network, [mut device, hub]) = connect_link(Shape {
+        loss,
+        ..Shape::FIELD
+    })
+    .await;
+    let cubic = tokio::spawn(network.run_cubic_download(lead_time + 90 * SECOND));
+    sleep(lead_time).await;
+    hub.send_bulk(30_000_000);
+    let mut byte_count = 0;
+    while !cubic.is_finished() {
+        byte_count += device.receive_message().await.1.len();
+    }
+    [byte_count as f64 / 90.0, cubic.await.unwrap()]
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_link_nor_a_cubic_download_beside_it_starves() {
+    for (loss, lead_seconds) in [(0.01, 0), (0.01, 15), (0.0, 0), (0.0, 15)] {
+        let rates = share_link_with_cubic(loss, lead_seconds * SECOND).await;
+        println!("loss {loss}, lead {lead_seconds} s: rates {rates:.0?}");
+        assert!(rates.iter().all(|rate| *rate > 35e3));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_link_uses_under_100_bytes_per_second() {
+    let (network, [mut device, _hub]) = connect_link(Shape::FIELD).await;
+    assert!(
+        timeout(600 * SECOND, device.receive_message())
+            .await
+            .is_err()
+    );
+    let rate = network.0.lock().byte_count / 600;
+    println!("idle: {rate} bytes per second");
+    assert!(rate < 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_survives_an_outage_with_a_change_of_address() {
+    let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
+    hub.send_bulk(2_000_000);
+    device.receive_bulk(500_000).await;
+    network.0.lock().shape.loss = 1.0;
+    sleep(10 * SECOND).await;
+    network.0.lock().public_ip = [192, 0, 2, 3];
+    network.0.lock().shape.loss = 0.01;
+    device.receive_bulk(1_500_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_hub_is_overdue_within_two_seconds_and_its_link_ends() {
+    let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
+    device.send_bulk(2_000_000);
+    hub.send_bulk(5_000_000);
+    device.receive_bulk(2_000_000).await;
+    network.0.lock().shape.loss = 1.0;
+    let (failed_at, mut overdue_time) = (Instant::now() + SECOND * 3 / 10, None);
+    loop {
+        match device.inputs.recv().await.unwrap() {
+            Input::Overdue { .. } => overdue_time = Some(failed_at.elapsed()),
+            Input::Closed { .. } => break,
+            _ => {}
+        }
+    }
+    println!(
+        "overdue after {overdue_time:?}, closed after {:?}",
+        failed_at.elapsed()
+    );
+    assert!(overdue_time.unwrap() < 2 * SECOND && failed_at.elapsed() < 20 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_message_never_overtakes_a_control_message() {
+    let (_, [device, mut hub]) = connect_link(Shape {
+        loss: 0.1,
+        ..Shape::FIELD
+    })
+    .await;
+    for index in 0..=u8::MAX {
+        device.send_message(Channel::Control, vec![index; usize::from(index) * 6 + 1]);
+        sleep(SECOND / 50).await;
+        device.send_message(Channel::Bulk, vec![index; usize::from(index) * 6 + 1]);
+        sleep(SECOND / 5).await;
+    }
+    let mut counts = [0, 0];
+    while counts != [256, 256] {
+        let (channel, bytes) = hub.receive_message().await;
+        let count = &mut counts[usize::from(channel == Channel::Bulk)];
+        assert_eq!(bytes, vec![*count as u8; *count * 6 + 1]);
+        *count += 1;
+        assert!(counts[1] <= counts[0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn control_messages_wait_neither_for_bulk_data_nor_for_retransmissions() {
+    for bulk_bytes in [0, 15_000_000] {
+        let (_, [device, mut hub]) = connect_link(Shape {
+            loss: 0.03,
+            ..Shape::FIELD
+        })
+        .await;
+        device.send_bulk(bulk_bytes);
+        let mut delays = Vec::new();
+        for _ in 0..400 {
+            let sent_at = Instant::now();
+            device.send_message(Channel::Control, vec![0; 200]);
+            while hub.receive_message().await.0 != Channel::Control {}
+            delays.push(sent_at.elapsed());
+        }
+        delays.sort();
+        println!(
+            "{bulk_bytes} bulk bytes: p50 {:?}, p99 {:?}",
+            delays[200], delays[395]
+        );
+        // A retransmission takes three one-way delays.
+        assert!(delays[395] < SECOND * 9 / 10);
+    }
+}
