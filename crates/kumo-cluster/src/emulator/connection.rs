@@ -9,11 +9,14 @@ use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
+use super::packet::sleep_if_future;
 use super::route::{MAX_CHUNK_SIZE, Route, SEGMENT_SIZE};
 use super::{Network, Permit};
 
+/// The IPv4 and TCP headers of a segment, with timestamps.
+const HEADER_SIZE: usize = 52;
 /// How far ahead of a bottleneck a connection queues. It hides late timers, so the link stays full.
 const QUEUE_DURATION: Duration = Duration::from_millis(20);
 /// The window covers the one-way delay and two retransmissions.
@@ -76,7 +79,7 @@ pub(super) async fn forward_connection(
     };
     tokio::select! {
         result = forward_both => result.map(drop),
-        () = network.wait_until_disconnected(&outbound) => Ok(()),
+        () = network.wait_until_disconnected(source, target) => Ok(()),
     }
 }
 
@@ -149,7 +152,8 @@ async fn forward_direction(
                 .await
                 .map_err(io::Error::other)?;
             is_shaped = network.wait_until_open(route).await;
-            let transmission_end = is_shaped.then(|| route.reserve(Instant::now(), size));
+            let link_size = size + size.div_ceil(SEGMENT_SIZE) * HEADER_SIZE;
+            let transmission_end = is_shaped.then(|| route.reserve(Instant::now(), link_size));
             let arrival =
                 transmission_end.map(|end| end + delay + route.sample_retransmission_delay(size));
             if sender
@@ -176,11 +180,4 @@ async fn forward_direction(
         writer.shutdown().await
     };
     tokio::try_join!(transmit, deliver).map(drop)
-}
-
-/// A timer for a past instant would still wait for the next millisecond tick.
-async fn sleep_if_future(deadline: Option<Instant>) {
-    if let Some(deadline) = deadline.filter(|&deadline| deadline > Instant::now()) {
-        sleep_until(deadline).await;
-    }
 }

@@ -1,20 +1,22 @@
-//! The link emulator: a userspace TCP proxy that partitions, delays and rate-limits connections.
+//! The link emulator: a userspace TCP and UDP proxy that partitions, delays and rate-limits traffic.
 //!
 //! Every node listens on its own loopback IP address and advertises a port of the emulator, which
-//! identifies the source of a connection by its IP address. A partition is silent: bytes, closes and
-//! new connections stall, and continue after the heal if both ends are still open. The emulator does
-//! not model congestion control, retransmission backoff or header overhead.
+//! identifies a source by its IP address. A partition is silent. It drops datagrams; TCP bytes, closes
+//! and new connections stall, and continue after the heal if both ends are still open. The TCP proxy
+//! does not model congestion control, acknowledgments or retransmission backoff.
 
 mod connection;
+mod packet;
 mod profile;
 mod route;
 #[cfg(test)]
 mod tests;
+mod udp;
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -30,7 +32,9 @@ use route::{Bottleneck, Route};
 use crate::names::SiteKind;
 
 const MAX_THREAD_COUNT: usize = 8;
-const RESERVED_FILES_PER_NODE: usize = 5;
+const RESERVED_FILES_PER_NODE: usize = 6;
+/// The limit on UDP flows, each of which has a socket, is this or the number of nodes.
+const MIN_FLOW_LIMIT: usize = 512;
 const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -47,13 +51,24 @@ pub struct Endpoint {
     pub is_local: bool,
 }
 
-/// Payload bytes that the emulator has delivered, TLS framing included.
+/// TCP and UDP payload that the emulator has delivered, TLS and QUIC framing included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ByteCounts {
     /// From the node or site.
     pub sent: u64,
     /// To the node or site.
     pub received: u64,
+}
+
+/// The packet-level traffic of one direction of a link while shaping is on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct PacketCounts {
+    /// The bytes that have used the link's rate, with headers and lost packets.
+    pub transmitted_bytes: u64,
+    /// The packets that were lost at random.
+    pub lost_count: u64,
+    /// The packets that a full queue has dropped.
+    pub overflow_count: u64,
 }
 
 /// A running emulator with its own threads. Nodes are identified by their index in `endpoints`.
@@ -86,6 +101,12 @@ impl Emulator {
                 .bind_listener(target, address)
                 .with_context(|| format!("the link emulator cannot listen on {address}"))?;
             handle.spawn(accept_connections(network.clone(), listener, target));
+            // Nodes dial only hubs over UDP, so a socket for each device would only use up open files.
+            if !network.uplinks.contains_key(&endpoint.site) {
+                let socket = udp::bind_socket(address)
+                    .with_context(|| format!("the link emulator cannot bind UDP {address}"))?;
+                handle.spawn(udp::forward_datagrams(network.clone(), socket, target));
+            }
         }
         Ok(emulator)
     }
@@ -140,6 +161,17 @@ impl Emulator {
                 received: uplink.down.get_byte_count(),
             })
     }
+
+    /// Returns the packet-level traffic over the uplink of `site`: from the site, then to it.
+    pub fn get_uplink_packets(&self, site: &str) -> [PacketCounts; 2] {
+        let get_counts =
+            |link: &Uplink| [&link.up, &link.down].map(|link| link.get_packet_counts());
+        self.network
+            .uplinks
+            .get(site)
+            .map(get_counts)
+            .unwrap_or_default()
+    }
 }
 
 impl Drop for Emulator {
@@ -181,10 +213,13 @@ struct Network {
     sources: HashMap<IpAddr, usize>,
     profile: LinkProfile,
     uplinks: BTreeMap<String, Uplink>,
+    /// Numbers the links of single connections, so that a redial does not repeat the same losses.
+    private_link_count: AtomicUsize,
     counters: Vec<NodeCounters>,
     connection_permits: Arc<Semaphore>,
     /// For dials into a partition. A real network keeps no state for them, so they must not delay others.
     stalled_dial_permits: Arc<Semaphore>,
+    flow_permits: Arc<Semaphore>,
     conditions: watch::Sender<Conditions>,
     /// The side of each node at the last call of `disconnect_partitioned`.
     disconnections: watch::Sender<Vec<usize>>,
@@ -192,14 +227,14 @@ struct Network {
 
 impl Network {
     fn new(nodes: Vec<Endpoint>, profile: LinkProfile) -> Network {
-        let create_uplink = |node: &Endpoint| {
+        let create_uplink = |(index, node): (usize, &Endpoint)| {
             let shape = match SiteKind::classify(&node.site) {
                 SiteKind::Hub => return None,
                 SiteKind::Camp => profile.camp_uplink,
                 SiteKind::Truck => profile.truck_uplink,
             };
-            let [up, down] =
-                [shape.up_rate, shape.down_rate].map(|rate| Bottleneck::new(shape, rate));
+            let up = Bottleneck::new(shape, shape.up_rate, 2 * index);
+            let down = Bottleneck::new(shape, shape.down_rate, 2 * index + 1);
             Some((node.site.clone(), Uplink { up, down }))
         };
         let local_nodes = nodes.iter().enumerate().filter(|(_, node)| node.is_local);
@@ -211,8 +246,10 @@ impl Network {
                 .collect(),
             connection_permits: Arc::new(Semaphore::new(connection_limit)),
             stalled_dial_permits: Arc::new(Semaphore::new(connection_limit / 2)),
+            flow_permits: Arc::new(Semaphore::new(nodes.len().max(MIN_FLOW_LIMIT))),
+            private_link_count: AtomicUsize::new(0),
             profile,
-            uplinks: nodes.iter().filter_map(create_uplink).collect(),
+            uplinks: nodes.iter().enumerate().filter_map(create_uplink).collect(),
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
             disconnections: watch::Sender::new(side_indexes.clone()),
             conditions: watch::Sender::new(Conditions {
@@ -237,7 +274,10 @@ impl Network {
 
     fn build_route(&self, source: usize, target: usize) -> Route {
         let (source_site, target_site) = (&self.nodes[source].site, &self.nodes[target].site);
-        let create_private = |shape: LinkShape| vec![Bottleneck::new(shape, shape.up_rate)];
+        let create_private = |shape: LinkShape| {
+            let link_id = self.private_link_count.fetch_add(1, Ordering::Relaxed);
+            vec![Bottleneck::new(shape, shape.up_rate, link_id)]
+        };
         let bottlenecks = match (self.uplinks.get(source_site), self.uplinks.get(target_site)) {
             (None, None) => create_private(self.profile.hub_link),
             _ if source_site == target_site => create_private(self.profile.site_link),
@@ -255,35 +295,39 @@ impl Network {
         }
     }
 
+    fn is_partitioned(&self, source: usize, target: usize) -> bool {
+        let side_indexes = &self.conditions.borrow().side_indexes;
+        side_indexes[source] != side_indexes[target]
+    }
+
+    /// Returns whether shaping is on, or else for how long a partition or an outage blocks `route`.
+    fn check_route(&self, route: &Route) -> Result<bool, Duration> {
+        if self.is_partitioned(route.source, route.target) {
+            return Err(Duration::MAX);
+        }
+        let Some(start) = self.conditions.borrow().shaping_start else {
+            return Ok(false);
+        };
+        route
+            .compute_remaining_outage(start.elapsed())
+            .map_or(Ok(true), Err)
+    }
+
     /// Waits until `route` is neither partitioned nor in an outage. Returns whether shaping is on.
     async fn wait_until_open(&self, route: &Route) -> bool {
         let mut receiver = self.conditions.subscribe();
         loop {
-            let blocked_duration = {
-                let Conditions {
-                    side_indexes,
-                    shaping_start,
-                } = &*receiver.borrow_and_update();
-                let outage =
-                    shaping_start.and_then(|start| route.compute_remaining_outage(start.elapsed()));
-                match outage {
-                    _ if side_indexes[route.source] != side_indexes[route.target] => Duration::MAX,
-                    Some(duration) => duration,
-                    None => return shaping_start.is_some(),
-                }
-            };
-            // A change and the end of an outage both lead to a new check.
-            let _ = timeout(blocked_duration, receiver.changed()).await;
+            match self.check_route(route) {
+                Ok(is_shaped) => return is_shaped,
+                // A change and the end of an outage both lead to a new check.
+                Err(duration) => drop(timeout(duration, receiver.changed()).await),
+            }
         }
     }
 
     /// Returns the permit for a new connection, or `None` if too many dials are stalled.
     async fn admit_connection(&self, source: usize, target: usize) -> Option<Permit> {
-        let is_partitioned = {
-            let side_indexes = &self.conditions.borrow().side_indexes;
-            side_indexes[source] != side_indexes[target]
-        };
-        if is_partitioned {
+        if self.is_partitioned(source, target) {
             let permit = self.stalled_dial_permits.clone().try_acquire_owned();
             return permit.ok().map(Permit::StalledDial);
         }
@@ -291,11 +335,11 @@ impl Network {
         permit.ok().map(Permit::Connection)
     }
 
-    async fn wait_until_disconnected(&self, route: &Route) {
+    async fn wait_until_disconnected(&self, source: usize, target: usize) {
         let mut receiver = self.disconnections.subscribe();
         while receiver.changed().await.is_ok() {
             let side_indexes = receiver.borrow_and_update();
-            if side_indexes[route.source] != side_indexes[route.target] {
+            if side_indexes[source] != side_indexes[target] {
                 return;
             }
         }

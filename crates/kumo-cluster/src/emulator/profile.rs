@@ -18,9 +18,13 @@ pub struct LinkShape {
     pub up_rate: Option<f64>,
     /// Bytes per second towards a site.
     pub down_rate: Option<f64>,
-    /// The probability that a packet is lost. It then arrives one round trip late, and so does
-    /// everything behind it. The sender does not slow down, as with BBR.
+    /// The probability that a packet is lost. In a proxied TCP connection, it arrives one round trip
+    /// late instead, with everything behind it, and the sender does not slow down.
     pub loss_probability: f64,
+    /// Determines which packets are lost.
+    pub loss_seed: u64,
+    /// The longest wait in the link's queue; a packet that would wait longer is dropped. `None` is 1 s.
+    pub max_queue_delay: Option<Duration>,
     /// How long a flapping link works in each period.
     pub online_duration: Duration,
     /// How long a flapping link silently passes nothing in each period. Zero disables flapping.
@@ -84,7 +88,7 @@ pub struct LinkArgs {
     #[arg(long, value_enum, default_value_t)]
     pub links: ProfileName,
     /// Overrides for every uplink, as KEY=NUMBER,... with the keys rtt_ms, kbit, up_kbit,
-    /// down_kbit, loss_percent, and online_s with offline_s for a link that flaps.
+    /// down_kbit, loss_percent, seed, queue_ms, and online_s with offline_s for a link that flaps.
     #[arg(long, value_name = "OVERRIDES")]
     pub uplink: Option<LinkOverride>,
     /// Overrides for the uplinks of trucks, applied after --uplink.
@@ -128,6 +132,8 @@ pub struct LinkOverride {
     up_rate: Option<f64>,
     down_rate: Option<f64>,
     loss_probability: Option<f64>,
+    loss_seed: Option<u64>,
+    max_queue_delay: Option<Duration>,
     online_duration: Option<Duration>,
     offline_duration: Option<Duration>,
 }
@@ -139,6 +145,8 @@ impl LinkOverride {
             up_rate: self.up_rate.or(shape.up_rate),
             down_rate: self.down_rate.or(shape.down_rate),
             loss_probability: self.loss_probability.unwrap_or(shape.loss_probability),
+            loss_seed: self.loss_seed.unwrap_or(shape.loss_seed),
+            max_queue_delay: self.max_queue_delay.or(shape.max_queue_delay),
             online_duration: self.online_duration.unwrap_or(shape.online_duration),
             offline_duration: self.offline_duration.unwrap_or(shape.offline_duration),
         }
@@ -175,10 +183,12 @@ impl FromStr for LinkOverride {
                 "loss_percent" => {
                     bail!("loss_percent is {value}; expected at most {MAX_LOSS_PERCENT}")
                 }
+                "seed" => result.loss_seed = Some(value as u64),
+                "queue_ms" => result.max_queue_delay = Some(duration / 1_000),
                 "online_s" => result.online_duration = Some(duration),
                 "offline_s" => result.offline_duration = Some(duration),
                 _ => bail!(
-                    "unknown key {key:?}; expected rtt_ms, kbit, up_kbit, down_kbit, loss_percent, online_s or offline_s"
+                    "unknown key {key:?}; expected rtt_ms, kbit, up_kbit, down_kbit, loss_percent, seed, queue_ms, online_s or offline_s"
                 ),
             }
         }

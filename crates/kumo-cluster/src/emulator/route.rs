@@ -5,8 +5,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::Instant;
 
+use super::PacketCounts;
 use super::profile::LinkShape;
 
 /// The TCP payload of a 1,500-byte packet.
@@ -18,21 +21,35 @@ const CHUNK_DURATION: Duration = Duration::from_millis(4);
 const BUFFER_DURATION: Duration = Duration::from_millis(100);
 const MIN_BUFFER_SIZE: usize = 8 << 10;
 const MAX_BUFFER_SIZE: usize = 64 << 10;
+const DEFAULT_MAX_QUEUE_DELAY: Duration = Duration::from_secs(1);
 
-/// One direction of a link. All connections that cross it share its rate.
+/// One direction of a link. All connections that cross it share its rate and its FIFO queue.
 pub(super) struct Bottleneck {
     shape: LinkShape,
     rate: Option<f64>,
-    busy_until: Mutex<Option<Instant>>,
+    state: Mutex<BottleneckState>,
     byte_count: AtomicU64,
 }
 
+struct BottleneckState {
+    busy_until: Option<Instant>,
+    loss_generator: ChaCha8Rng,
+    counts: PacketCounts,
+}
+
 impl Bottleneck {
-    pub(super) fn new(shape: LinkShape, rate: Option<f64>) -> Arc<Bottleneck> {
+    /// Links with one seed and different values of `link_id` lose packets independently.
+    pub(super) fn new(shape: LinkShape, rate: Option<f64>, link_id: usize) -> Arc<Bottleneck> {
+        let mut loss_generator = ChaCha8Rng::seed_from_u64(shape.loss_seed);
+        loss_generator.set_stream(link_id as u64);
         Arc::new(Bottleneck {
             shape,
             rate,
-            busy_until: Mutex::new(None),
+            state: Mutex::new(BottleneckState {
+                busy_until: None,
+                loss_generator,
+                counts: PacketCounts::default(),
+            }),
             byte_count: AtomicU64::new(0),
         })
     }
@@ -41,16 +58,42 @@ impl Bottleneck {
         self.byte_count.load(Ordering::Relaxed)
     }
 
-    /// Queues `size` bytes at `now`, and returns when their transmission ends.
-    fn reserve(&self, now: Instant, size: usize) -> Instant {
-        let Some(rate) = self.rate else { return now };
-        let mut busy_until = self.busy_until.lock();
-        let start = busy_until.map_or(now, |instant| instant.max(now));
-        *busy_until.insert(start + Duration::from_secs_f64(size as f64 / rate))
+    pub(super) fn get_packet_counts(&self) -> PacketCounts {
+        self.state.lock().counts
+    }
+
+    /// Queues `size` bytes at `now`, unless they would wait longer than `max_delay`, and returns when
+    /// their transmission ends.
+    fn reserve(&self, now: Instant, size: usize, max_delay: Duration) -> Option<Instant> {
+        let mut state = self.state.lock();
+        let start = state.busy_until.map_or(now, |instant| instant.max(now));
+        if start - now > max_delay {
+            state.counts.overflow_count += 1;
+            return None;
+        }
+        state.counts.transmitted_bytes += size as u64;
+        let duration = self
+            .rate
+            .map(|rate| Duration::from_secs_f64(size as f64 / rate));
+        state.busy_until = duration.map(|duration| start + duration);
+        state.busy_until.or(Some(now))
+    }
+
+    /// Returns whether one of `packet_count` packets is lost.
+    fn sample_loss(&self, packet_count: usize) -> bool {
+        if self.shape.loss_probability == 0.0 {
+            return false;
+        }
+        let probability = 1.0 - (1.0 - self.shape.loss_probability).powi(packet_count as i32);
+        let mut state = self.state.lock();
+        let is_lost = state.loss_generator.random_bool(probability);
+        state.counts.lost_count += u64::from(is_lost);
+        is_lost
     }
 }
 
 /// The links from node `source` to node `target`.
+#[derive(Clone)]
 pub(super) struct Route {
     pub(super) source: usize,
     pub(super) target: usize,
@@ -100,22 +143,29 @@ impl Route {
     pub(super) fn reserve(&self, now: Instant, size: usize) -> Instant {
         self.bottlenecks
             .iter()
-            .map(|bottleneck| bottleneck.reserve(now, size))
+            .filter_map(|bottleneck| bottleneck.reserve(now, size, Duration::MAX))
             .max()
             .unwrap_or(now)
     }
 
+    /// Like `reserve`, but returns `None` if a full queue drops the packet or a link loses it. A lost
+    /// packet has used its transmission time.
+    pub(super) fn enqueue_packet(&self, now: Instant, size: usize) -> Option<Instant> {
+        self.bottlenecks.iter().try_fold(now, |latest_end, link| {
+            let max_delay = link.shape.max_queue_delay;
+            let end = link.reserve(now, size, max_delay.unwrap_or(DEFAULT_MAX_QUEUE_DELAY))?;
+            (!link.sample_loss(1)).then_some(latest_end.max(end))
+        })
+    }
+
     /// Returns the time that retransmissions add to a chunk of `size` bytes.
     pub(super) fn sample_retransmission_delay(&self, size: usize) -> Duration {
-        let packet_count = size.div_ceil(SEGMENT_SIZE) as i32;
         let mut round_trip_count = 0;
         for bottleneck in &self.bottlenecks {
-            let probability = bottleneck.shape.loss_probability;
-            let mut is_lost =
-                probability > 0.0 && !rand::random_bool((1.0 - probability).powi(packet_count));
+            let mut is_lost = bottleneck.sample_loss(size.div_ceil(SEGMENT_SIZE));
             while is_lost {
                 round_trip_count += 1;
-                is_lost = rand::random_bool(probability);
+                is_lost = bottleneck.sample_loss(1);
             }
         }
         2 * self.compute_delay() * round_trip_count
@@ -146,7 +196,7 @@ mod tests {
             let route = Route {
                 source: 0,
                 target: 1,
-                bottlenecks: vec![Bottleneck::new(shape, None)],
+                bottlenecks: vec![Bottleneck::new(shape, None, 0)],
             };
             (0..10_000)
                 .map(|_| route.sample_retransmission_delay(SEGMENT_SIZE))
@@ -159,7 +209,7 @@ mod tests {
 
     #[test]
     fn routes_share_a_bottleneck_and_idle_time_is_not_credited() {
-        let uplink = Bottleneck::new(LinkShape::default(), Some(1_000.0));
+        let uplink = Bottleneck::new(LinkShape::default(), Some(1_000.0), 0);
         let create_route = |source| Route {
             source,
             target: 9,

@@ -1,5 +1,7 @@
 //! Tests on real sockets. Durations are checked only as lower bounds, which load cannot break.
 
+mod udp;
+
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 
