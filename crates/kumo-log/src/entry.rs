@@ -22,6 +22,8 @@ use crate::{
 pub const MAX_ENTRY_BYTES: usize = crate::MAX_RUN_BYTES;
 /// The most heads in one entry.
 pub const MAX_HEADS: usize = 16_384;
+/// New entries' timestamps are multiples of this. Milliseconds would add 10 random bits to each entry.
+pub const TIMESTAMP_UNIT_MS: i64 = 1_000;
 
 /// An entry, borrowed from its canonical bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -20,6 +20,7 @@ pub use codec::DecodeError;
 pub use crypto::{Domain, Keypair, PublicKey, Signature, verify_confirmer_signatures};
 pub use entry::{
     Anchor, Entry, EntryFields, ForkProof, Heads, MAX_ENTRY_BYTES, MAX_HEADS, Payload, SignedHead,
+    TIMESTAMP_UNIT_MS,
 };
 pub use id::{DatabaseId, EntryId, Hash, Head, LogHeader, LogId, ParseIdError};
 pub use run::{LogWriter, MAX_RUN_BYTES, Run, RunError, extend_chain};

@@ -35,6 +35,13 @@ pub struct Time {
     pub wall_clock_ms: i64,
 }
 
+impl Time {
+    /// The timestamp of an entry that is written now.
+    pub(crate) fn compute_timestamp_ms(&self) -> i64 {
+        self.wall_clock_ms - self.wall_clock_ms % kumo_log::TIMESTAMP_UNIT_MS
+    }
+}
+
 /// An event for the replica.
 #[derive(Debug)]
 pub enum Input {

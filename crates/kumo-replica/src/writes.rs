@@ -211,8 +211,10 @@ impl Replica {
         payload: Payload<'_>,
     ) -> Result<EntryId, RequestError> {
         let Head { log, length: index } = self.get_appendable_writer(OwnLog::Control).head();
-        let (timestamp_ms, checkpoint_count) =
-            (self.time.wall_clock_ms, self.get_checkpoint_count());
+        let (timestamp_ms, checkpoint_count) = (
+            self.time.compute_timestamp_ms(),
+            self.get_checkpoint_count(),
+        );
         let mut builder = EntriesBuilder::default();
         builder.push(&EntryFields {
             timestamp_ms,
@@ -354,7 +356,8 @@ impl Replica {
         operations: &[Vec<u8>],
         precheck: bool,
     ) -> Result<Entries, RequestError> {
-        let (timestamp_ms, checkpoint_count) = (self.time.wall_clock_ms, guard.checkpoint_count());
+        let (timestamp_ms, checkpoint_count) =
+            (self.time.compute_timestamp_ms(), guard.checkpoint_count());
         let mut builder = EntriesBuilder::default();
         guard.prefetch(operations.iter().map(Vec::as_slice))?;
         for (index, operation) in operations.iter().enumerate() {

@@ -55,7 +55,7 @@ pub struct MergeArgs {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     backlog_rate: Option<u32>,
     /// The unit of the timestamps of entries that are written in turn. Release 0.1.0 uses 1.
-    #[arg(long, default_value_t = 1, conflicts_with = "backlog_rate", value_parser = clap::value_parser!(i64).range(1..))]
+    #[arg(long, default_value_t = kumo_log::TIMESTAMP_UNIT_MS, conflicts_with = "backlog_rate", value_parser = clap::value_parser!(i64).range(1..))]
     timestamp_unit_ms: i64,
     /// Offline operations per request, with --backlog-rate.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=10_000))]
