@@ -116,6 +116,22 @@ impl Run {
         })
     }
 
+    /// The part of the run before index `end`, without a signature, if it has an entry there.
+    pub fn split_unsigned(&self, end: u64) -> Option<Self> {
+        let slice = self.slice.intersect(0..end);
+        (!slice.entries.is_empty()).then(|| Self {
+            end_hash: extend_chain(self.previous_hash, &slice.entries),
+            signature: Signature::from_bytes([0; 64]),
+            slice,
+            ..*self
+        })
+    }
+
+    /// Whether this is the result of [`Self::split_unsigned`], which verifies only together with the rest.
+    pub fn is_unsigned(&self) -> bool {
+        self.signature.to_bytes() == [0; 64]
+    }
+
     /// Joins consecutive runs of one log under the last one's signature. Panics if there is none.
     pub fn concatenate(runs: &[Self]) -> Self {
         let (first, last) = (&runs[0], &runs[runs.len() - 1]);

@@ -71,6 +71,15 @@ impl Entries {
         (0..self.len()).map(|offset| self.get(offset))
     }
 
+    /// The same entries in a buffer that has no others.
+    pub fn copy_to_new_buffer(&self) -> Self {
+        let mut builder = EntriesBuilder::with_capacity(self.len(), self.byte_count());
+        for bytes in self.iter_bytes() {
+            builder.push_with(|output| output.extend_from_slice(bytes));
+        }
+        builder.finish()
+    }
+
     /// The entries at `offsets`. Panics if they are out of range.
     pub fn slice(&self, offsets: Range<usize>) -> Self {
         assert!(offsets.start <= offsets.end && offsets.end <= self.len());

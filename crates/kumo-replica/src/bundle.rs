@@ -51,7 +51,8 @@ impl Replica {
         });
         while records.iter().map(bytes::Bytes::len).sum::<usize>() < PAGE_BYTES {
             let message = if cursor.next_index < chain.checkpoint_count() {
-                let items = self.read_checkpoint_items(cursor.next_index, None, MESSAGE_BYTES)?;
+                let items =
+                    self.read_checkpoint_items(cursor.next_index..u64::MAX, None, MESSAGE_BYTES)?;
                 cursor.next_index += items.len() as u64;
                 Message::Checkpoints(items)
             } else {

@@ -13,7 +13,7 @@ use kumo_sync::{
     topology::LinkId,
 };
 
-use crate::Replica;
+use crate::{Replica, coded_fanout::FanoutIntake};
 
 /// The pack and header bytes from one source that may wait for their certificate.
 const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
@@ -23,14 +23,16 @@ const RECORD_OVERHEAD_BYTES: usize = 4096;
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// What has arrived from each source: a link, or `None` for a bundle.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct CheckpointIntake {
+    pub coded_stream: FanoutIntake,
     streams: BTreeMap<Option<LinkId>, Stream>,
 }
 
 impl CheckpointIntake {
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&Some(link));
+        self.coded_stream.remove_link(link);
     }
 
     /// The checkpoints from `link` that wait for their certificate.
@@ -147,6 +149,19 @@ impl Replica {
         if !std::mem::replace(&mut stream.is_interrupted, true) {
             stream.restart_at = Some(self.time.monotonic + delay);
         }
+    }
+
+    /// Handles a coded checkpoint that got no job. Unless its entries are stored, it is requested as a pack.
+    pub(crate) fn discard_coded_checkpoint(
+        &mut self,
+        link: LinkId,
+        item: Option<Box<CheckpointItem>>,
+    ) {
+        let Some(mut item) = item else {
+            return self.checkpoint_intake.coded_stream.remove_link(link);
+        };
+        (item.pack, item.is_partial) = (pack::encode(&[]).bytes, true);
+        self.handle_checkpoints(link, vec![*item]);
     }
 
     /// Verifies `items`, and commits them up to the last one with a certificate.

@@ -1,6 +1,6 @@
 //! Streaming certified checkpoints to subscribers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
@@ -11,7 +11,12 @@ use kumo_sync::{
     topology::{Lane, LinkId, LinkKind},
 };
 
-use crate::{Replica, checkpoint_limits::MessageCost, local_logs::StoredLogs};
+use crate::{
+    Job, Output, Replica,
+    checkpoint_limits::MessageCost,
+    coded_fanout::{CodedFanout, NextMessage},
+    local_logs::StoredLogs,
+};
 
 /// The bytes from which a message takes no further checkpoint.
 pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
@@ -27,6 +32,22 @@ const MAX_PACING: Duration = Duration::from_millis(500);
 const MAX_PACED_ENTRIES: u64 = 256;
 /// The delay before history that could not be read is tried again.
 const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A checkpoint is coded if it has this share of the entries of the smallest job.
+const CODED_CHECKPOINT_DIVISOR: u64 = 4;
+/// Downlinks are congested once subscribers lag by this many times the entries of the smallest job.
+const CONGESTED_LAG_RATIO: u64 = 4;
+/// For how long large checkpoints are coded after that.
+const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// Converts the bytes in a send queue to entries.
+const TYPICAL_ENTRY_BYTES: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct CheckpointSupply {
+    fanout: CodedFanout,
+    /// The index of the first checkpoint for which coding has not been decided.
+    next_index: u64,
+    congested_until: Duration,
+}
 
 /// An encoded message of checkpoints.
 #[derive(Clone)]
@@ -39,6 +60,8 @@ struct EncodedCheckpoints {
 
 impl Replica {
     pub(crate) fn supply_checkpoints(&mut self) {
+        self.select_coded_checkpoints();
+        self.advance_coded_fanout();
         // Most subscribers need the same message, which is read and encoded once.
         let mut messages = BTreeMap::new();
         for (link, subscriber) in self.subscriptions.get_lagging_subscribers(&self.peers) {
@@ -59,15 +82,133 @@ impl Replica {
                 && awaited_count >= MIN_OMITTED_ENTRIES
                 && self.is_confirmer_key(&self.key);
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
+            let accepts_coded = subscriber.allows_partial_packs
+                && !is_partial
+                && self.peers.get(link).is_some_and(accepts_coded_checkpoints);
+            let next = accepts_coded.then(|| {
+                (self.checkpoint_supply.fanout).take_message(self.time.monotonic, link, first_index)
+            });
+            let end_index = match next {
+                None => u64::MAX,
+                Some(NextMessage::PacksUntil(index)) => index,
+                Some(NextMessage::Encoding) => continue,
+                Some(NextMessage::Coded(bytes, confirmed_length)) => {
+                    let message = EncodedCheckpoints {
+                        bytes,
+                        checkpoint_count: 1,
+                        confirmed_length,
+                    };
+                    self.send_checkpoints(link, subscriber, Some(message));
+                    continue;
+                }
+            };
             let max_bytes = self
                 .peers
                 .get(link)
                 .map_or(0, Peer::get_bulk_limit)
                 .min(MESSAGE_BYTES);
             let message = messages
-                .entry((first_index, receiver, max_bytes))
-                .or_insert_with(|| self.encode_checkpoints(first_index, receiver, max_bytes));
+                .entry((first_index, end_index, receiver, max_bytes))
+                .or_insert_with(|| {
+                    self.encode_checkpoints(first_index..end_index, receiver, max_bytes)
+                });
             self.send_checkpoints(link, subscriber, message.clone());
+        }
+    }
+
+    /// The median of the confirmed entries that wait for each subscriber, if most have slow links.
+    pub(crate) fn compute_slow_subscriber_lag(&self) -> Option<u64> {
+        let confirmed_length = self.storage.chain()?.confirmed_length();
+        let (mut lags, mut fast_count) = (Vec::new(), 0);
+        for (link, peer) in self
+            .peers
+            .iter()
+            .filter(|(_, peer)| peer.kind != LinkKind::Mesh)
+        {
+            let sent_length = self.subscriptions.get_sent_length(link);
+            if sent_length == 0 || self.snapshots.is_replay_withheld(link) {
+                continue;
+            }
+            let queued_count = (peer.count_queued_bytes() / TYPICAL_ENTRY_BYTES) as u64;
+            match peer.estimate.is_slow() {
+                true => lags.push(confirmed_length.saturating_sub(sent_length) + queued_count),
+                false => fast_count += 1,
+            }
+        }
+        lags.sort_unstable();
+        (lags.len() >= fast_count.max(1)).then(|| lags[(lags.len() - 1) / 2])
+    }
+
+    /// Adds the new large checkpoints to the coded stream while the downlinks are the bottleneck. Otherwise
+    /// packs arrive as early, and cost a relay a tenth of the CPU time.
+    fn select_coded_checkpoints(&mut self) {
+        let (now, count) = (self.now(), self.get_checkpoint_count());
+        let first_index = std::mem::replace(&mut self.checkpoint_supply.next_index, count);
+        let is_new = first_index > 0 && first_index < count && self.is_confirming();
+        let (true, Some(graph)) = (is_new, self.storage.graph()) else {
+            return;
+        };
+        let min_lag = CONGESTED_LAG_RATIO * self.min_job_entries;
+        if (self.compute_slow_subscriber_lag())
+            .is_some_and(|lag| lag + graph.counts().held >= min_lag)
+        {
+            self.checkpoint_supply.congested_until = now + CONGESTION_DURATION;
+        }
+        if now >= self.checkpoint_supply.congested_until
+            || !self
+                .peers
+                .iter()
+                .any(|(_, peer)| accepts_coded_checkpoints(peer))
+        {
+            return;
+        }
+        let mut previous_length = u64::MAX;
+        for index in first_index - 1..count {
+            let Ok(record) = self.storage.history().read_record(index) else {
+                return;
+            };
+            let length = record.checkpoint.confirmed_length;
+            let entry_count =
+                length.saturating_sub(std::mem::replace(&mut previous_length, length));
+            if entry_count > self.min_job_entries / CODED_CHECKPOINT_DIVISOR {
+                let item = CheckpointItem {
+                    checkpoint: record.checkpoint,
+                    pack: record.pack,
+                    is_partial: false,
+                    certificate: record.certificate,
+                };
+                self.checkpoint_supply.fanout.add_checkpoint(now, item);
+            }
+        }
+    }
+
+    fn advance_coded_fanout(&mut self) {
+        if let Some(task) = self.checkpoint_supply.fanout.poll_task() {
+            let database = self.config.database;
+            self.outputs.push_back(Output::Compute(Job::new(
+                move || task.run(database),
+                |replica, result| {
+                    let links = (replica.checkpoint_supply.fanout)
+                        .finish_task(replica.time.monotonic, result);
+                    replica.send_stream_ends(links);
+                },
+            )));
+        }
+        if self.is_due(self.checkpoint_supply.fanout.get_idle_deadline()) {
+            let links = self.checkpoint_supply.fanout.end_stream();
+            self.send_stream_ends(links);
+        }
+    }
+
+    fn send_stream_ends(&mut self, links: Vec<LinkId>) {
+        for link in links {
+            self.peers.send(
+                link,
+                &Message::CodedCheckpoint {
+                    index: 0,
+                    item: None,
+                },
+            );
         }
     }
 
@@ -98,12 +239,12 @@ impl Replica {
 
     fn encode_checkpoints(
         &self,
-        first_index: u64,
+        indexes: Range<u64>,
         receiver: Option<LinkId>,
         max_bytes: usize,
     ) -> Option<EncodedCheckpoints> {
         let items = self
-            .read_checkpoint_items(first_index, receiver, max_bytes)
+            .read_checkpoint_items(indexes, receiver, max_bytes)
             .inspect_err(|error| tracing::error!("cannot read checkpoints for a peer: {error}"))
             .ok()?;
         Some(EncodedCheckpoints {
@@ -113,17 +254,17 @@ impl Replica {
         })
     }
 
-    /// Reads one message of checkpoints from `first_index` on, until it has `max_bytes`. With a
+    /// Reads one message of the checkpoints at `indexes`, until it has `max_bytes`. With a
     /// `receiver`, packs may omit the entries that it stores.
     pub(crate) fn read_checkpoint_items(
         &self,
-        first_index: u64,
+        indexes: Range<u64>,
         receiver: Option<LinkId>,
         max_bytes: usize,
     ) -> Result<Vec<CheckpointItem>, StoreError> {
         let (mut items, mut byte_count) = (Vec::<CheckpointItem>::new(), 0);
         let (mut last_certified, mut cost) = (None, MessageCost::default());
-        for index in first_index..self.get_checkpoint_count() {
+        for index in indexes.start..indexes.end.min(self.get_checkpoint_count()) {
             let record = self.storage.history().read_record(index)?;
             byte_count += record.pack.len() + estimate_header_bytes(&record);
             let partial_pack = receiver.and_then(|link| self.encode_partial_pack(link, &record));
@@ -199,6 +340,10 @@ impl Replica {
         slices.retain(|slice| !is_known(slice.log, slice.end()));
         (count_bytes(&slices) <= full_byte_count / 2).then(|| pack::encode(&slices).bytes)
     }
+}
+
+fn accepts_coded_checkpoints(peer: &Peer) -> bool {
+    peer.protocol_version >= 2 && peer.kind != LinkKind::Mesh && peer.estimate.is_slow()
 }
 
 fn estimate_header_bytes(record: &HistoryRecord) -> usize {

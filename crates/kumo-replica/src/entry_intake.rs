@@ -9,16 +9,23 @@ use kumo_log::{
 };
 use kumo_order::{Graph, RunStatus};
 use kumo_store::StoreError;
-use kumo_sync::{replication::Access, topology::LinkId};
+use kumo_sync::{
+    replication::{Access, Message},
+    topology::{LinkId, LinkKind},
+};
 
 use crate::{
-    Replica,
+    Job, Output, Replica,
+    admission::{AdmissionQueue, Deferred},
+    coded_intake::CodedIntake,
     local_logs::StoredLogs,
     quotas::{QuotaError, Quotas, find_linked_logs},
 };
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(crate) struct EntryIntake {
+    pub admission: AdmissionQueue,
+    pub coded_streams: CodedIntake,
     quotas: Quotas,
     /// Whether the exchange may still track entries that have been confirmed.
     pub has_stale_sessions: bool,
@@ -69,6 +76,70 @@ fn verify_runs(batch: &Batch, database: &DatabaseId) -> Result<(), RunError> {
 impl Replica {
     /// `verified` is the result of [`verify_batch`] for `bytes`, if a job has computed it.
     pub(crate) fn handle_batch(&mut self, link: LinkId, bytes: Bytes, verified: Option<Batch>) {
+        let is_from_device = (self.peers.get(link))
+            .is_some_and(|peer| peer.access == Access::Member && peer.kind != LinkKind::Mesh);
+        let directory = (is_from_device && self.is_confirming()).then(|| read_directory(&bytes));
+        if let Some(Ok(directory)) = directory {
+            let mut queue = std::mem::take(&mut self.entry_intake.admission);
+            let must_defer =
+                queue.must_defer(self.now(), &directory, || self.count_unsent_entries());
+            self.entry_intake.admission = queue;
+            if must_defer {
+                let item = Deferred::Batch {
+                    bytes,
+                    is_verified: verified.is_some(),
+                };
+                return self
+                    .entry_intake
+                    .admission
+                    .push_item(link, item, &directory);
+            }
+        }
+        self.admit_batch(link, bytes, verified);
+    }
+
+    /// Handles the deferred messages that are due.
+    pub(crate) fn admit_deferred_batches(&mut self) {
+        let mut queue = std::mem::take(&mut self.entry_intake.admission);
+        while let Some((link, item)) = queue.pop_item(self.now(), || self.count_unsent_entries()) {
+            match item {
+                Deferred::Batch { bytes, is_verified } => {
+                    let verified = is_verified.then(|| Batch::decode(bytes.clone()));
+                    self.admit_deferred_batch(link, bytes, verified.and_then(Result::ok));
+                }
+                Deferred::WantCompleted { sequence, ranges } => {
+                    let now = self.now();
+                    if let Some(logs) =
+                        StoredLogs::open(&mut self.storage, &self.own_logs.durable_lengths)
+                    {
+                        (self.exchange).handle_want_completed(now, link, sequence, ranges, &logs);
+                    }
+                }
+            }
+        }
+        self.wake_at(queue.get_deadline());
+        self.entry_intake.admission = queue;
+    }
+
+    /// The batch is stored also if its sender has left meanwhile, which may be for days.
+    fn admit_deferred_batch(&mut self, link: LinkId, bytes: Bytes, verified: Option<Batch>) {
+        if self.peers.get(link).is_some() {
+            self.admit_batch(link, bytes, verified);
+        } else if let Ok(directory) = read_directory(&bytes)
+            && let Err(error) = self.store_batch(bytes, &directory, verified, Some(link))
+        {
+            tracing::warn!("cannot store a batch: {error}");
+        }
+    }
+
+    /// The held entries and those that wait for the median subscriber, if that has a slow link.
+    fn count_unsent_entries(&self) -> u64 {
+        let graph = self.storage.graph().filter(|_| self.is_confirming());
+        let lag = graph.zip(self.compute_slow_subscriber_lag());
+        lag.map_or(0, |(graph, lag)| graph.counts().held + lag)
+    }
+
+    fn admit_batch(&mut self, link: LinkId, bytes: Bytes, verified: Option<Batch>) {
         let Some(peer) = self.peers.get(link) else {
             return;
         };
@@ -104,6 +175,17 @@ impl Replica {
                 self.confirmation.has_new_entries = true;
             }
             Err(error) => self.close_link(link, &error),
+        }
+    }
+
+    /// Handles a coded batch that got no job: the end of a stream, a duplicate, or one without a decoder.
+    pub(crate) fn discard_coded_batch(&mut self, link: LinkId, index: u64, bytes: &[u8]) {
+        let streams = &mut self.entry_intake.coded_streams;
+        if bytes.is_empty() {
+            streams.remove_link(link);
+        } else if index == 0 || !streams.is_duplicate(link, index) {
+            streams.remove_link(link);
+            self.peers.send(link, &Message::StreamRefused);
         }
     }
 
@@ -230,5 +312,18 @@ impl Replica {
             .exchange
             .advance(self.time.monotonic, &mut self.peers, &mut logs);
         self.wake_at(deadline);
+        while let Some(task) = self.exchange.poll_encode_task() {
+            let database = self.config.database;
+            self.outputs.push_back(Output::Compute(Job::new(
+                move || task.run(database),
+                |replica, batch| {
+                    (replica.exchange).handle_encoded(
+                        replica.time.monotonic,
+                        &mut replica.peers,
+                        batch,
+                    )
+                },
+            )));
+        }
     }
 }

@@ -9,12 +9,15 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod admission;
 mod anchors;
 mod bundle;
 mod change_guards;
 mod checkpoint_intake;
 mod checkpoint_limits;
 mod checkpoint_supply;
+mod coded_fanout;
+mod coded_intake;
 mod confirmation;
 mod download_backoff;
 mod durability;

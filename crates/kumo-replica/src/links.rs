@@ -9,6 +9,7 @@ use kumo_sync::{
     topology::{LinkId, LinkKind},
 };
 
+use crate::admission::Deferred;
 use crate::checkpoint_limits::check_message_limits;
 use crate::{Output, Replica, local_logs::StoredLogs, records::RecordKind};
 
@@ -37,6 +38,7 @@ impl Replica {
         self.peers.remove(link);
         self.subscriptions.remove_link(link);
         self.exchange.remove_link(link);
+        self.entry_intake.coded_streams.remove_link(link);
         self.recovery.remove_link(link);
         self.checkpoint_intake.remove_link(link);
         self.snapshots.remove_link(link);
@@ -94,6 +96,21 @@ impl Replica {
                 self.handle_snapshot_message(link, key, access, message)
             }
             (Message::Batch(bytes), ..) => self.handle_batch(link, bytes, None),
+            (Message::CodedBatch { index, bytes }, ..) => {
+                self.discard_coded_batch(link, index, &bytes)
+            }
+            (Message::CodedCheckpoint { item, .. }, ..) => {
+                self.discard_coded_checkpoint(link, item)
+            }
+            (Message::StreamRefused, _, Some(logs)) => {
+                (self.exchange).handle_stream_refused(now, &mut self.peers, link, &logs)
+            }
+            (Message::WantCompleted { sequence, ranges }, ..)
+                if self.entry_intake.admission.has_link(link) =>
+            {
+                let item = Deferred::WantCompleted { sequence, ranges };
+                self.entry_intake.admission.push_item(link, item, &[]);
+            }
             (Message::WantCompleted { sequence, ranges }, _, Some(logs)) => {
                 self.exchange
                     .handle_want_completed(now, link, sequence, ranges, &logs);

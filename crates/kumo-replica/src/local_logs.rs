@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use kumo_log::LogId;
+use kumo_log::{LogId, Run};
 use kumo_order::Graph;
 use kumo_store::Storage;
 use kumo_sync::replication::LocalLogs;
@@ -61,5 +61,19 @@ impl LocalLogs for StoredLogs<'_> {
         batch
             .inspect_err(|error| tracing::error!("cannot read entries for a peer: {error}"))
             .ok()?
+    }
+
+    fn take_causal_runs(
+        &mut self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+        split_logs: &[LogId],
+        may_split: impl Fn(&LogId) -> bool,
+    ) -> Vec<Run> {
+        (self
+            .graph
+            .take_causal_runs(pending, max_bytes, split_logs, may_split))
+        .inspect_err(|error| tracing::error!("cannot read entries for a peer: {error}"))
+        .unwrap_or_default()
     }
 }

@@ -12,7 +12,8 @@ use kumo_sync::{
 
 use crate::checkpoint_limits::check_message_limits;
 use crate::{
-    Job, JobResult, Replica, checkpoint_intake::complete_pack, entry_intake::verify_batch,
+    Job, JobResult, Replica, checkpoint_intake::complete_pack, coded_intake::StreamDecoder,
+    entry_intake::verify_batch,
 };
 
 /// Checking the signature of a run takes about as long as decoding and hashing this many entries.
@@ -47,6 +48,12 @@ impl Replica {
             Message::Batch(bytes) if access == Access::Member => self
                 .prepare_batch(link, bytes, is_next)
                 .map(MessageJob::Urgent),
+            Message::CodedBatch { index, bytes }
+                if access == Access::Member && is_next && !bytes.is_empty() =>
+            {
+                self.prepare_coded_batch(link, index, bytes)
+                    .map(MessageJob::Urgent)
+            }
             Message::Checkpoints(items)
                 if is_next && access != Access::Unknown && self.subscriptions.is_source(link) =>
             {
@@ -59,6 +66,12 @@ impl Replica {
                     true => MessageJob::Urgent(job),
                     false => MessageJob::ForView(job),
                 })
+            }
+            Message::CodedCheckpoint { index, item }
+                if is_next && access == Access::Member && self.subscriptions.is_source(link) =>
+            {
+                self.prepare_coded_checkpoint(link, index, *item?)
+                    .map(MessageJob::Urgent)
             }
             _ => None,
         }
@@ -82,6 +95,66 @@ impl Replica {
             move || (verify_batch(bytes.clone(), &database), bytes),
             move |replica, (verified, bytes)| match verified {
                 Ok(batch) => replica.handle_batch(link, bytes, Some(batch)),
+                Err(error) => replica.close_link(link, &error),
+            },
+        ))
+    }
+
+    fn prepare_coded_batch(&self, link: LinkId, index: u64, bytes: Bytes) -> Option<Job> {
+        let (streams, database) = (&self.entry_intake.coded_streams, self.config.database);
+        let decoder = match index {
+            0 if streams.has_capacity(self.now(), link) => None,
+            _ => Some(streams.take_decoder(link, index)?),
+        };
+        let decode_batch = move || {
+            let mut decoder = decoder.unwrap_or_else(|| StreamDecoder::new(database));
+            decoder
+                .decode_batch(&bytes)
+                .map(|batches| (decoder, batches))
+        };
+        Some(Job::new(
+            decode_batch,
+            move |replica, result| match result {
+                Ok(_) if replica.peers.get(link).is_none() => {}
+                Ok((decoder, batches)) => {
+                    let streams = &mut replica.entry_intake.coded_streams;
+                    streams.store_decoder(replica.time.monotonic, link, index, decoder);
+                    for batch in batches {
+                        replica.handle_batch(link, batch.bytes().clone(), Some(batch));
+                    }
+                }
+                Err(error) => replica.close_link(link, &error),
+            },
+        ))
+    }
+
+    fn prepare_coded_checkpoint(
+        &self,
+        link: LinkId,
+        index: u64,
+        mut item: CheckpointItem,
+    ) -> Option<Job> {
+        let mut decoder = self
+            .checkpoint_intake
+            .coded_stream
+            .take_decoder(link, index)?;
+        let database = self.config.database;
+        let restore_pack = move || {
+            decoder
+                .restore_pack(database, &mut item)
+                .map(|()| (decoder, item))
+        };
+        Some(Job::new(
+            restore_pack,
+            move |replica, result| match result {
+                Ok(_) if replica.peers.get(link).is_none() => {}
+                Ok((decoder, item)) => {
+                    replica
+                        .checkpoint_intake
+                        .coded_stream
+                        .store_decoder(decoder);
+                    replica.handle_checkpoints(link, vec![item]);
+                }
                 Err(error) => replica.close_link(link, &error),
             },
         ))

@@ -13,13 +13,13 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::{
     Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
-    anchors::Anchoring, checkpoint_intake::CheckpointIntake, confirmation::Confirmation,
-    download_backoff::DownloadBackoff, durability::Durability, entry_intake::EntryIntake,
-    fork_search::ForkSearch, forks::Forks, healing::Healing, history_repair::HistoryRepair,
-    marker::MarkerState, member_updates::MemberUpdates, membership::MembershipRequests,
-    missing_logs::MissingLogs, pack_jobs::PackJobs, readiness::Readiness, records::RecordKind,
-    recovery::RecoveryRelay, snapshots::Snapshots, startup::inspect_disk, status::Counters,
-    writes::OwnLogs,
+    anchors::Anchoring, checkpoint_intake::CheckpointIntake, checkpoint_supply::CheckpointSupply,
+    confirmation::Confirmation, download_backoff::DownloadBackoff, durability::Durability,
+    entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks, healing::Healing,
+    history_repair::HistoryRepair, marker::MarkerState, member_updates::MemberUpdates,
+    membership::MembershipRequests, missing_logs::MissingLogs, pack_jobs::PackJobs,
+    readiness::Readiness, records::RecordKind, recovery::RecoveryRelay, snapshots::Snapshots,
+    startup::inspect_disk, status::Counters, writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -44,6 +44,7 @@ pub struct Replica {
     pub(crate) anchoring: Anchoring,
     pub(crate) healing: Healing,
     pub(crate) checkpoint_intake: CheckpointIntake,
+    pub(crate) checkpoint_supply: CheckpointSupply,
     pub(crate) confirmation: Confirmation,
     pub(crate) counters: Counters,
     pub(crate) download_backoff: DownloadBackoff,
@@ -114,6 +115,7 @@ impl Replica {
             exchange: EntryExchange::default(),
             probes: ProbeRouter::default(),
             checkpoint_intake: CheckpointIntake::default(),
+            checkpoint_supply: CheckpointSupply::default(),
             confirmation: Confirmation::new(disk.has_lost_data),
             recovery: RecoveryRelay::default(),
             counters: Counters::default(),
@@ -145,6 +147,7 @@ impl Replica {
     /// to reach those paths often.
     pub fn set_min_job_entries(&mut self, entry_count: u32) {
         self.min_job_entries = entry_count.into();
+        self.exchange.set_min_stream_entries(entry_count.into());
     }
 
     /// Handles one input.
@@ -180,6 +183,7 @@ impl Replica {
     pub fn advance(&mut self, time: Time) {
         self.time = time;
         self.deadline = Duration::MAX;
+        self.admit_deferred_batches();
         self.advance_healing();
         self.advance_confirmation();
         self.advance_anchoring();

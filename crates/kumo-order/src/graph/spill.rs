@@ -11,7 +11,10 @@ use kumo_log::{
     batch::{Batch, MAX_BATCH_RUNS},
 };
 
-use super::{BlockSummary, Graph, transfer::merge_runs};
+use super::{
+    BlockSummary, Graph,
+    transfer::{STORED_RUN_LIMITS, merge_runs},
+};
 use crate::{
     BatchId, BatchLoader,
     run_index::RunRef,
@@ -70,7 +73,7 @@ impl SpillPlan {
                 log_runs.extend(run.trim_front(index));
                 index = run.slice.end();
             }
-            merge_runs(&log_runs, 0..0, &mut runs);
+            merge_runs(&log_runs, 0..0, STORED_RUN_LIMITS, &mut runs);
         }
         let count_entries =
             |runs: &[Run]| -> usize { runs.iter().map(|run| run.slice.entries.len()).sum() };

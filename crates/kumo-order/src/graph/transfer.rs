@@ -16,10 +16,11 @@ use kumo_log::{
 use super::Graph;
 use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail, stored_batch::StoredBatch};
 
-/// The most entries in a run that is merged from several, so that a cut transfer keeps its progress.
-const MAX_MERGED_RUN_ENTRIES: usize = 1024;
-/// The most entry bytes in a run that is merged from several.
-const MAX_MERGED_RUN_BYTES: usize = 64 << 10;
+/// Small enough that a cut transfer keeps its progress.
+pub(super) const STORED_RUN_LIMITS: MergeLimits = MergeLimits {
+    entry_count: 1024,
+    byte_count: 64 << 10,
+};
 /// The fewest entries for which a batch is relayed as it arrived instead of merged with others.
 const MIN_REUSED_BATCH_ENTRIES: u64 = 1024;
 /// Up to this `max_bytes`, encoding again is cheap, and a relayed batch may exceed it only by a quarter.
@@ -28,6 +29,13 @@ const MAX_STRICT_LIMIT_BYTES: usize = 512 << 10;
 const RECENT_TRANSFER_COUNT: usize = 4;
 /// The largest encoded batch that is kept.
 const MAX_RECENT_TRANSFER_BYTES: usize = 512 << 10;
+
+/// The most entries and entry bytes in a run that is merged from several.
+#[derive(Clone, Copy)]
+pub(super) struct MergeLimits {
+    pub entry_count: usize,
+    pub byte_count: usize,
+}
 
 type Selection = BTreeMap<LogId, (LogSlot, Range<u64>)>;
 
@@ -161,7 +169,10 @@ impl Graph {
     }
 
     /// Restricts `pending` to unconfirmed relayable entries, and queues it.
-    fn build_request_queue(&self, pending: &mut BTreeMap<LogId, Range<u64>>) -> RequestQueue {
+    pub(super) fn build_request_queue(
+        &self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+    ) -> RequestQueue {
         let mut requests = Vec::with_capacity(pending.len());
         pending.retain(|log, indexes| {
             let Some(tail) = self.state.find_tail(log) else {
@@ -207,16 +218,25 @@ impl Graph {
         Some((batch, runs))
     }
 
+    /// The checkpoint counts over which the members are known to be the same.
+    pub(super) fn get_stable_counts(&self) -> Range<u64> {
+        self.chain().last_effect_count()..self.chain().checkpoint_count() + 1
+    }
+
     fn encode_selection(&mut self, selection: &Selection) -> Result<Bytes, LoadError> {
         let mut recent = self.recent_transfers.iter();
         if let Some(transfer) = recent.find(|transfer| transfer.selection == *selection) {
             return Ok(transfer.bytes.clone());
         }
         let mut runs = Vec::with_capacity(selection.len());
-        let stable_counts = self.chain().last_effect_count()..self.chain().checkpoint_count() + 1;
         for (slot, indexes) in selection.values() {
             let log_runs = self.state.get_tail(*slot).load_runs(indexes.clone())?;
-            merge_runs(&log_runs, stable_counts.clone(), &mut runs);
+            merge_runs(
+                &log_runs,
+                self.get_stable_counts(),
+                STORED_RUN_LIMITS,
+                &mut runs,
+            );
         }
         let (bytes, _) = Batch::encode(runs).into_parts();
         if bytes.len() <= MAX_RECENT_TRANSFER_BYTES {
@@ -262,7 +282,12 @@ fn sort_by_time(
 ///
 /// A run is relayed whole, so it must not span a membership change. Runs with different checkpoint counts
 /// are therefore joined only within `stable_counts`, over which the members are known to be the same.
-pub(super) fn merge_runs(mut runs: &[Run], stable_counts: Range<u64>, output: &mut Vec<Run>) {
+pub(super) fn merge_runs(
+    mut runs: &[Run],
+    stable_counts: Range<u64>,
+    limits: MergeLimits,
+    output: &mut Vec<Run>,
+) {
     while !runs.is_empty() {
         let (mut entry_count, mut byte_count) = (0, 0);
         let first_count = get_first_checkpoint_count(&runs[0]);
@@ -272,9 +297,7 @@ pub(super) fn merge_runs(mut runs: &[Run], stable_counts: Range<u64>, output: &m
                 counts[0] == counts[1] || counts.iter().all(|count| stable_counts.contains(count));
             entry_count += run.slice.entries.len();
             byte_count += run.slice.entries.byte_count();
-            has_same_members
-                && entry_count <= MAX_MERGED_RUN_ENTRIES
-                && byte_count <= MAX_MERGED_RUN_BYTES
+            has_same_members && entry_count <= limits.entry_count && byte_count <= limits.byte_count
         };
         let run_count = runs.iter().take_while(fits).count().max(1);
         output.push(Run::concatenate(&runs[..run_count]));

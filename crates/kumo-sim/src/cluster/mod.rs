@@ -21,6 +21,7 @@ use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, Keypair};
 use kumo_replica::{Reply, RequestError, Status};
 use kumo_store::Storage;
+use kumo_sync::replication::Message;
 use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle};
 use rand::{RngExt, SeedableRng};
@@ -60,6 +61,12 @@ impl Statistics {
 
     fn record_message(&mut self, now: Duration, bytes: &[u8]) {
         self.message_bytes += bytes.len() as u64;
+        match Message::decode(bytes) {
+            Ok(Message::CodedBatch { .. }) => self.count_event("coded batch"),
+            Ok(Message::CodedCheckpoint { .. }) => self.count_event("coded checkpoint"),
+            Ok(Message::StreamRefused) => self.count_event("stream refused"),
+            _ => {}
+        }
         self.trace_hash = xxh3_64_with_seed(bytes, self.trace_hash ^ now.as_nanos() as u64);
     }
 }

@@ -73,6 +73,22 @@ pub enum Message {
     CompactCheckpoints(Bytes),
     /// A signed message about a lost quorum, or no bytes to withdraw a report. Needs version 2.
     Recovery(Bytes),
+    /// A batch of runs in a coded stream. Needs version 2.
+    CodedBatch {
+        /// The number of earlier batches in the stream. Index 0 starts a new one.
+        index: u64,
+        /// The codec's output, or no bytes to end the stream.
+        bytes: Bytes,
+    },
+    /// The sender has discarded a `CodedBatch`, and has no stream. Needs version 2.
+    StreamRefused,
+    /// A certified checkpoint in a coded stream. Needs version 2.
+    CodedCheckpoint {
+        /// The number of earlier checkpoints in the stream. Index 0 starts a new one.
+        index: u64,
+        /// The checkpoint, with the codec's output in place of its pack. `None` ends the stream.
+        item: Option<Box<CheckpointItem>>,
+    },
 }
 
 impl Message {
@@ -83,6 +99,8 @@ impl Message {
             | Self::CompactCheckpoints(_)
             | Self::WantCompleted { .. }
             | Self::Batch(_)
+            | Self::CodedBatch { .. }
+            | Self::CodedCheckpoint { .. }
             | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
             Self::Snapshot(message) => message.lane(),

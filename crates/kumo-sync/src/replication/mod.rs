@@ -16,7 +16,7 @@ mod subscriptions;
 #[cfg(test)]
 mod tests;
 
-pub use entries::{EntryExchange, LocalLogs};
+pub use entries::{EncodeTask, EncodedBatch, EntryExchange, LocalLogs};
 pub use link_estimate::LinkEstimate;
 pub use message::{
     CheckpointItem, Envelope, LINK_PROTOCOL_VERSION, LogRange, Message, PROTOCOL_VERSION, Probe,

@@ -88,6 +88,11 @@ impl Peer {
         self.bulk_queue.limit_bytes
     }
 
+    /// The bytes of the bulk messages that have not wholly left the queue.
+    pub fn count_queued_bytes(&self) -> usize {
+        self.bulk_queue.byte_count
+    }
+
     /// Whether every bulk message for the peer has left the queue.
     pub fn is_drained(&self) -> bool {
         self.bulk_queue.byte_count == 0

@@ -89,6 +89,11 @@ impl Subscriptions {
         Some(self.subscribers.get(&link)?.next_index)
     }
 
+    /// The confirmed length after the last checkpoint that was sent on `link`, or 0.
+    pub fn get_sent_length(&self, link: LinkId) -> u64 {
+        (self.subscribers.get(&link)).map_or(0, |subscriber| subscriber.sent_length)
+    }
+
     /// Whether this node has subscribed to the peer of `link`.
     pub fn is_source(&self, link: LinkId) -> bool {
         [self.standing_source, self.auxiliary_source].contains(&Some(link))

@@ -41,6 +41,16 @@ impl LocalLogs for Lengths {
             .into(),
         )
     }
+
+    fn take_causal_runs(
+        &mut self,
+        _: &mut BTreeMap<LogId, Range<u64>>,
+        _: usize,
+        _: &[LogId],
+        _: impl Fn(&LogId) -> bool,
+    ) -> Vec<kumo_log::Run> {
+        panic!("a local link carries a coded stream")
+    }
 }
 
 #[derive(Default)]
@@ -116,6 +126,7 @@ impl Network {
                     Access::Member,
                     super::LINK_PROTOCOL_VERSION,
                 );
+                nodes[node].peers.handle_round_trip(link, Duration::ZERO);
             }
         }
         Self {

@@ -1,20 +1,22 @@
-//! The first batch on a new link to a confirmer, which is sent before the confirmer's request arrives.
+//! The first batches on a new link to a confirmer, which are sent before the confirmer's request arrives.
 //!
 //! The link is idle for that round trip, so a batch that turns out to be useless delays nothing. It has
 //! only logs whose length at the confirmers is known: those not sent since the last request.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use kumo_log::LogId;
 
-use super::{EntryExchange, LocalLogs};
+use super::{EntryExchange, LocalLogs, coded_upload::MIN_STREAM_ENTRIES};
 use crate::{
     replication::{Message, Peers},
     topology::LinkId,
 };
 
-/// The entry bytes of the batch, which compress to about one round trip of a satellite uplink.
+/// The entry bytes of a plain batch, which compress to about one round trip of a satellite uplink.
 const EARLY_BATCH_BYTES: usize = 192 << 10;
+/// The same for coded batches. The first is small, so that the link does not wait for the encoder.
+const EARLY_CODED_BATCH_BYTES: [usize; 3] = [96 << 10, 256 << 10, 384 << 10];
 
 /// How much of each log has reached the confirmers, across all links to them.
 #[derive(Debug, Default)]
@@ -72,9 +74,10 @@ impl EntryExchange {
         self.sessions.entry(link).or_default().is_uplink = true;
     }
 
-    /// Sends the early batch on an uplink whose backlog has just been announced.
+    /// Sends the next early batch on an uplink whose backlog has just been announced.
     pub(super) fn send_early_batch(
         &mut self,
+        now: Duration,
         peers: &mut Peers,
         link: LinkId,
         local: &mut impl LocalLogs,
@@ -84,17 +87,41 @@ impl EntryExchange {
         };
         if peer.status.is_some_and(|status| status.is_catching_up) {
             // The confirmer may not know this member yet, and then discards its batches.
+            session.early_pending.clear();
             session.early_ranges.clear();
         }
-        let is_due = session.is_uplink && session.is_sharing && session.unannounced.is_empty();
-        if !is_due || std::mem::replace(&mut session.is_early_batch_past, true) {
+        if !session.is_uplink || !session.is_sharing || session.upload.is_encoding() {
             return;
         }
-        let missing = self.uploaded_lengths.list_missing(local);
-        let mut rest = missing.clone();
-        if let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES) {
-            session.early_ranges = self.uploaded_lengths.record_batch(missing, &rest);
+        if session.unannounced.is_empty()
+            && !std::mem::replace(&mut session.is_early_batch_past, true)
+        {
+            session.early_pending = self.uploaded_lengths.list_missing(local);
+        }
+        let missing = std::mem::take(&mut session.early_pending);
+        let max_coded_bytes = EARLY_CODED_BATCH_BYTES.get(session.early_batch_count);
+        let Some(&max_bytes) = max_coded_bytes.filter(|_| !missing.is_empty()) else {
+            return;
+        };
+        session.early_batch_count += 1;
+        let (mut rest, upload) = (missing.clone(), &mut session.upload);
+        let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
+        if upload.is_preferred(now, peers, link, &rest, min_entry_count) {
+            let may_split = self.uplink_batch_size.allows_split_runs();
+            (self.encode_tasks)
+                .extend(upload.create_task(link, local, &mut rest, max_bytes, may_split));
+            session.early_pending = rest.clone();
+        } else if session.early_batch_count == 1
+            && let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES)
+        {
             peers.send(link, &Message::Batch(batch));
+        }
+        for (log, indexes) in self.uploaded_lengths.record_batch(missing, &rest) {
+            session
+                .early_ranges
+                .entry(log)
+                .or_insert(indexes.clone())
+                .end = indexes.end;
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Fresh entries are pushed. A backlog is announced with `Have`, and the receiver asks one peer per log
 //! for it with `Want`, so that it crosses a link once however many peers store it.
 
+mod coded_upload;
 mod early_upload;
 mod fetching;
 mod sending;
@@ -11,8 +12,9 @@ mod session;
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kumo_log::LogId;
+use kumo_log::{LogId, Run};
 
+pub use self::coded_upload::{EncodeTask, EncodedBatch};
 use self::{
     early_upload::UploadedLengths, fetching::Request, sending::UplinkBatchSize, session::Session,
 };
@@ -39,10 +41,19 @@ pub trait LocalLogs {
         pending: &mut BTreeMap<LogId, Range<u64>>,
         max_bytes: usize,
     ) -> Option<Bytes>;
+    /// Like [`Self::take_batch`], but returns runs whose entries follow their pending dependencies. The last
+    /// run of a log for which `may_split` is true may be unsigned, as earlier ones of `split_logs` were.
+    fn take_causal_runs(
+        &mut self,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+        split_logs: &[LogId],
+        may_split: impl Fn(&LogId) -> bool,
+    ) -> Vec<Run>;
 }
 
 /// The state of the entry exchange with every peer.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct EntryExchange {
     sessions: BTreeMap<LinkId, Session>,
     requests: BTreeMap<LogId, Request>,
@@ -50,6 +61,8 @@ pub struct EntryExchange {
     is_confirmer: bool,
     uplink_batch_size: UplinkBatchSize,
     uploaded_lengths: UploadedLengths,
+    encode_tasks: Vec<EncodeTask>,
+    min_stream_entries: Option<u64>,
     /// Until when a confirmer sends its camps no further entries.
     camps_paused_until: Duration,
 }
@@ -133,6 +146,7 @@ impl EntryExchange {
         self.requests.remove(&log);
         for session in self.sessions.values_mut() {
             session.pending.remove(&log);
+            session.early_pending.remove(&log);
             session.early_ranges.remove(&log);
             if let Some(state) = session.logs.remove(&log) {
                 session.record_offer(
@@ -212,10 +226,11 @@ impl EntryExchange {
         for link in links {
             self.sessions.entry(link).or_default();
             deadline = deadline.min(self.report_growth(now, peers, link, local));
-            self.send_early_batch(peers, link, local);
+            self.send_early_batch(now, peers, link, local);
             if self.send_next_batch(now, peers, link, local) {
                 deadline = deadline.min(now);
             }
+            deadline = deadline.min(self.end_idle_stream(now, peers, link));
             deadline = deadline.min(self.request_missing(now, peers, link, local));
         }
         deadline

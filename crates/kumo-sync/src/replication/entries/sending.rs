@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use kumo_log::LogId;
 
-use super::{EntryExchange, LocalLogs, session::Session};
+use super::{EntryExchange, LocalLogs, coded_upload::MIN_STREAM_ENTRIES, session::Session};
 use crate::{
     replication::{Access, LogRange, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
@@ -24,8 +24,8 @@ const UPLOAD_BATCH_BYTES: usize = 1 << 20;
 /// The same on a slow uplink. Each batch then becomes a checkpoint, which every camp must download and
 /// apply before it learns of a later confirmation.
 const SLOW_UPLINK_BATCH_BYTES: usize = 512 << 10;
-/// An uplink is slow if two batches of a backlog are further apart than this.
-const MAX_FAST_BATCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The queued bytes below which the next coded batch is encoded. A fresh write waits behind them.
+const MAX_QUEUED_CODED_BYTES: usize = 48 << 10;
 /// The entry bytes of a batch after an upload was cut off. An incomplete batch is lost if the next link
 /// leads to another confirmer, so a link that works for seconds at a time needs small ones.
 const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
@@ -34,15 +34,12 @@ const MIN_UPLINK_BATCH_BYTES: usize = 128 << 10;
 #[derive(Debug)]
 pub(super) struct UplinkBatchSize {
     byte_count: usize,
-    /// During a backlog: when its last batch was sent, and whether the uplink has proved slow.
-    backlog: Option<(Duration, bool)>,
 }
 
 impl Default for UplinkBatchSize {
     fn default() -> Self {
         Self {
             byte_count: SLOW_UPLINK_BATCH_BYTES,
-            backlog: None,
         }
     }
 }
@@ -52,15 +49,13 @@ impl UplinkBatchSize {
         self.byte_count = MIN_UPLINK_BATCH_BYTES;
     }
 
-    /// `is_last` says whether the batch ends its backlog.
-    fn record_batch(&mut self, now: Duration, is_last: bool) {
-        if is_last {
-            self.backlog = None;
-            return;
-        }
-        let (previous_time, was_slow) = self.backlog.unwrap_or((now, false));
-        let is_slow = was_slow || now > previous_time + MAX_FAST_BATCH_INTERVAL;
-        let limit = match self.backlog.replace((now, is_slow)).is_none() || is_slow {
+    /// Whether coded batches may end within runs. A lost link loses the entries without a signature.
+    pub fn allows_split_runs(&self) -> bool {
+        self.byte_count >= SLOW_UPLINK_BATCH_BYTES
+    }
+
+    fn record_full_batch(&mut self, is_slow_link: bool) {
+        let limit = match is_slow_link {
             true => SLOW_UPLINK_BATCH_BYTES,
             false => UPLOAD_BATCH_BYTES,
         };
@@ -84,6 +79,7 @@ impl EntryExchange {
             .map(|(_, logs)| logs)
             .unwrap_or_default();
         session.is_early_batch_past = true;
+        session.early_pending.clear();
         for LogRange { log, mut indexes } in ranges {
             let (available, stored_length) = (local.get_available(&log), indexes.start);
             let early = session.early_ranges.remove(&log);
@@ -198,32 +194,54 @@ impl EntryExchange {
         link: LinkId,
         local: &mut impl LocalLogs,
     ) -> bool {
-        let Some(session) = self.sessions.get_mut(&link) else {
+        let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
             return false;
         };
+        let min_entry_count = self.min_stream_entries.unwrap_or(MIN_STREAM_ENTRIES);
+        let is_coded = !session.pending.is_empty()
+            && (session.upload).is_preferred(now, peers, link, &session.pending, min_entry_count);
+        let has_capacity = |peer: &Peer| {
+            peer.has_bulk_capacity()
+                && (!is_coded || peer.count_queued_bytes() < MAX_QUEUED_CODED_BYTES)
+        };
         let is_batch_due = |session: &Session, peers: &Peers| {
-            !session.pending.is_empty() && peers.get(link).is_some_and(Peer::has_bulk_capacity)
+            !session.pending.is_empty()
+                && !session.upload.is_encoding()
+                && peers.get(link).is_some_and(has_capacity)
         };
         if is_batch_due(session, peers) {
-            let is_uplink = session.is_uplink;
-            let uplink_pending = is_uplink.then(|| session.pending.clone());
+            let (is_uplink, is_slow_link) = (session.is_uplink, peer.estimate.is_slow());
             let max_bytes = match peers.is_upward(link) {
                 true if is_uplink => self.uplink_batch_size.byte_count,
                 true => UPLOAD_BATCH_BYTES,
                 false => BATCH_BYTES,
             };
-            match local.take_batch(&mut session.pending, max_bytes) {
-                Some(batch) => peers.send(link, &Message::Batch(batch)),
-                None => session.pending.clear(),
+            let (upload, pending) = (&mut session.upload, &mut session.pending);
+            let uplink_pending = is_uplink.then(|| pending.clone());
+            let is_taken = if is_coded {
+                let may_split = self.uplink_batch_size.allows_split_runs();
+                let task = upload.create_task(link, local, pending, max_bytes, may_split);
+                task.map(|task| self.encode_tasks.push(task)).is_some()
+            } else {
+                upload.end_stream(peers, link, pending, &mut session.early_ranges);
+                let batch = local.take_batch(pending, max_bytes);
+                batch
+                    .map(|batch| peers.send(link, &Message::Batch(batch)))
+                    .is_some()
+            };
+            if !is_taken {
+                pending.clear();
             }
             if let Some(before) = uplink_pending {
-                self.uploaded_lengths.record_batch(before, &session.pending);
-                let is_last = session.pending.is_empty();
-                session.has_uploaded |= !is_last;
-                self.uplink_batch_size.record_batch(now, is_last);
+                self.uploaded_lengths.record_batch(before, pending);
+                if !pending.is_empty() {
+                    session.has_uploaded = true;
+                    self.uplink_batch_size.record_full_batch(is_slow_link);
+                }
             }
         }
-        if let Some((sequence, logs)) = session.open_want.take_if(|_| session.pending.is_empty()) {
+        let is_complete = session.pending.is_empty() && !session.upload.is_encoding();
+        if let Some((sequence, logs)) = session.open_want.take_if(|_| is_complete) {
             let describe = |log| LogRange {
                 log,
                 indexes: local.get_available(&log),
@@ -232,6 +250,28 @@ impl EntryExchange {
             peers.send(link, &Message::WantCompleted { sequence, ranges });
         }
         is_batch_due(session, peers)
+    }
+
+    /// Frees the models of a coded stream that has nothing more to send. Returns when to call again.
+    pub(super) fn end_idle_stream(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        link: LinkId,
+    ) -> Duration {
+        let session = self.sessions.get_mut(&link);
+        let Some(session) = session.filter(|session| session.pending.is_empty()) else {
+            return Duration::MAX;
+        };
+        if now >= session.upload.get_idle_deadline() {
+            (session.upload).end_stream(
+                peers,
+                link,
+                &mut session.pending,
+                &mut session.early_ranges,
+            );
+        }
+        session.upload.get_idle_deadline()
     }
 }
 
@@ -278,17 +318,12 @@ mod tests {
 
     #[test]
     fn only_a_backlog_on_a_fast_uplink_reaches_the_largest_batch() {
-        let (mut size, mut now) = (UplinkBatchSize::default(), Duration::ZERO);
-        for (intervals_ms, expected_bytes) in [
-            ([20, 1_500, 20, 20, 20], SLOW_UPLINK_BATCH_BYTES),
-            ([1_500, 20, 20, 20, 20], UPLOAD_BATCH_BYTES),
-        ] {
-            for interval_ms in intervals_ms {
-                now += Duration::from_millis(interval_ms);
-                size.record_batch(now, false);
-            }
-            assert_eq!(size.byte_count, expected_bytes, "{intervals_ms:?}");
-            size.record_batch(now, true);
+        let mut size = UplinkBatchSize::default();
+        for (is_slow_link, expected_bytes) in
+            [(true, SLOW_UPLINK_BATCH_BYTES), (false, UPLOAD_BATCH_BYTES)]
+        {
+            (0..5).for_each(|_| size.record_full_batch(is_slow_link));
+            assert_eq!(size.byte_count, expected_bytes);
         }
     }
 }

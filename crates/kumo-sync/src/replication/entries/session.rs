@@ -8,13 +8,14 @@ use std::{
 
 use kumo_log::LogId;
 
+use super::coded_upload::CodedUpload;
 use crate::replication::LogRange;
 
 /// The most logs that are tracked for one peer. Its offers of further logs are ignored.
 const MAX_LOGS_PER_PEER: usize = 100_000;
 
 /// What one peer has of one log.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct PeerLog {
     /// The length that the peer stores, or will once the queued batches arrive.
     pub known_length: u64,
@@ -37,7 +38,7 @@ impl PeerLog {
     }
 }
 
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub(super) struct Session {
     pub logs: BTreeMap<LogId, PeerLog>,
     pub is_sharing: bool,
@@ -55,9 +56,13 @@ pub(super) struct Session {
     pub pending: BTreeMap<LogId, Range<u64>>,
     /// Whether the link leads from this device to a confirmer.
     pub is_uplink: bool,
-    /// Whether the early batch was sent, or a request has made it needless.
+    pub upload: CodedUpload,
+    /// Whether the early batches have begun, or a request has made them needless.
     pub is_early_batch_past: bool,
-    /// The entries of that batch. The peer's first request for a log was made without them.
+    /// The entries that further early batches may have.
+    pub early_pending: BTreeMap<LogId, Range<u64>>,
+    pub early_batch_count: usize,
+    /// The entries of the early batches. The peer's first request for a log was made without them.
     pub early_ranges: BTreeMap<LogId, Range<u64>>,
     /// Whether this node has sent a backlog of several batches to a confirmer on this link.
     pub has_uploaded: bool,

@@ -1,0 +1,71 @@
+//! Backlogs and checkpoints that cross slow links as coded streams.
+
+use std::time::Duration;
+
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+
+use crate::support::*;
+
+/// Has each of `device_count` offline devices save `write_count` writes of 500 receipts.
+fn create_backlogs(device_count: usize, write_count: usize) -> Result<Cluster, Violation> {
+    let mut config = ClusterConfig::new(1, device_count);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(300), Duration::from_millis(301));
+    config.network.fault_probability = 0.1;
+    let mut cluster = start_cluster_with(config)?;
+    (1..=device_count).for_each(|node| cluster.isolate_nodes(&[node]));
+    run_seconds(&mut cluster, 60)?;
+    for node in (1..=device_count).cycle().take(device_count * write_count) {
+        let format_receipt = |index| {
+            let item = format!("rice in sacks of 25 kg from the harvest of district {index}");
+            format!(
+                r#"{{"type":"stock.receive","site":"north","item":"{item}","lot":"{item}","quantity":1}}"#
+            )
+        };
+        save_operations(
+            &mut cluster,
+            node,
+            &Vec::from_iter((0..500).map(format_receipt)),
+        )?;
+    }
+    Ok(cluster)
+}
+
+fn count_events(cluster: &Cluster, name: &str) -> u64 {
+    cluster.statistics().counts.get(name).copied().unwrap_or(0)
+}
+
+fn check_merge(cluster: &mut Cluster, node: NodeId, expected_stock: u64) -> TestResult {
+    finish_scenario(cluster)?;
+    assert_eq!(sum_stock(cluster, node, "north"), expected_stock);
+    assert_eq!(count_events(cluster, "link closed by a replica"), 0);
+    Ok(())
+}
+
+#[test]
+fn a_coded_upload_continues_after_each_lost_link() -> TestResult {
+    let mut cluster = create_backlogs(1, 32)?;
+    cluster.heal_network();
+    // The fourth batch of a link follows the hub's request, by when the three early ones have arrived.
+    for _ in 0..2 {
+        let count = count_events(&cluster, "coded batch");
+        cluster.run_until(TIMEOUT, |cluster| {
+            count_events(cluster, "coded batch") >= count + 4
+        })?;
+        assert!((1..16_000).contains(&sum_stock(&cluster, 0, "north")));
+        cluster.reset_links(1);
+    }
+    check_merge(&mut cluster, 1, 16_000)
+}
+
+#[test]
+fn senders_beyond_the_limit_of_streams_fall_back_to_plain_batches() -> TestResult {
+    let mut cluster = create_backlogs(10, 2)?;
+    cluster.heal_network();
+    for (sender, receiver) in (1..=10).flat_map(|node| (1..=10).map(move |other| (node, other))) {
+        cluster.block_direction(sender, receiver);
+    }
+    cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, 10, "north") == 10_000)?;
+    assert!(count_events(&cluster, "stream refused") > 0);
+    check_merge(&mut cluster, 1, 10_000)
+}

@@ -1,0 +1,236 @@
+//! The sending end of a coded stream, which carries a backlog towards the confirmers on a slow link.
+//!
+//! The codec's model lasts from batch to batch, so one batch of a link is encoded at a time.
+
+use std::{collections::BTreeMap, ops::Range, time::Duration};
+
+use kumo_compress::EntryEncoder;
+use kumo_log::{DatabaseId, LogId, Run};
+
+use super::{EntryExchange, LocalLogs};
+use crate::{
+    replication::{Access, LogRange, Message, Peers},
+    topology::{LinkId, LinkKind},
+};
+
+/// A smaller backlog saves too few bytes for the memory of a model at both ends.
+pub(super) const MIN_STREAM_ENTRIES: u64 = 512;
+/// How long the model is kept for further entries.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+/// For how long a link carries plain batches after its peer has refused a stream.
+const REFUSAL_DELAY: Duration = Duration::from_secs(10);
+/// The entry bytes that may follow an unsigned part before its signature. The receiver can neither store
+/// the part nor confirm what depends on it until then.
+const MAX_SIGNATURE_LAG_BYTES: usize = 1 << 20;
+
+/// The work of encoding one batch. It borrows nothing, so another thread can run it.
+pub struct EncodeTask {
+    link: LinkId,
+    id: u64,
+    encoder: Option<Box<EntryEncoder>>,
+    runs: Vec<Run>,
+}
+
+/// The result of an [`EncodeTask`], for [`EntryExchange::handle_encoded`].
+pub struct EncodedBatch {
+    link: LinkId,
+    task_id: u64,
+    encoder: Box<EntryEncoder>,
+    bytes: Vec<u8>,
+}
+
+impl EncodeTask {
+    /// Encodes the batch.
+    pub fn run(self, database: DatabaseId) -> EncodedBatch {
+        let mut encoder = (self.encoder).unwrap_or_else(|| Box::new(EntryEncoder::new(database)));
+        EncodedBatch {
+            link: self.link,
+            task_id: self.id,
+            bytes: encoder.encode_batch(&self.runs),
+            encoder,
+        }
+    }
+}
+
+/// The coded streams of one link.
+#[derive(Default)]
+pub(super) struct CodedUpload {
+    stream: Option<Stream>,
+    task_count: u64,
+    refused_until: Duration,
+}
+
+#[derive(Default)]
+struct Stream {
+    /// `None` while a task has it.
+    encoder: Option<Box<EntryEncoder>>,
+    next_index: u64,
+    used_at: Duration,
+    entry_byte_count: usize,
+    unsigned_parts: BTreeMap<LogId, UnsignedPart>,
+}
+
+/// The sent entries of a log whose signature is still to come.
+struct UnsignedPart {
+    start: u64,
+    /// The stream's `entry_byte_count` after the first batch with them.
+    stream_offset: usize,
+}
+
+impl CodedUpload {
+    /// Whether a task is running. Its batch must precede every later one.
+    pub fn is_encoding(&self) -> bool {
+        (self.stream.as_ref()).is_some_and(|stream| stream.encoder.is_none())
+    }
+
+    /// Whether the next batch of `pending` on `link` is to be coded.
+    pub fn is_preferred(
+        &self,
+        now: Duration,
+        peers: &Peers,
+        link: LinkId,
+        pending: &BTreeMap<LogId, Range<u64>>,
+        min_entry_count: u64,
+    ) -> bool {
+        let is_suitable = peers.get(link).is_some_and(|peer| {
+            peer.protocol_version >= 2 && peer.kind != LinkKind::Mesh && peer.estimate.is_slow()
+        });
+        let counts = pending.values().map(|indexes| indexes.end - indexes.start);
+        is_suitable
+            && peers.is_upward(link)
+            && now >= self.refused_until
+            && (self.stream.is_some() || counts.sum::<u64>() >= min_entry_count)
+    }
+
+    /// Takes the next batch of `pending`. With `may_split`, it may end within runs.
+    pub fn create_task(
+        &mut self,
+        link: LinkId,
+        local: &mut impl LocalLogs,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        max_bytes: usize,
+        may_split: bool,
+    ) -> Option<EncodeTask> {
+        assert!(!self.is_encoding(), "{link:?} has two encode tasks");
+        let new_stream = Stream::default();
+        let stream = self.stream.as_ref().unwrap_or(&new_stream);
+        let is_overdue = |part: &UnsignedPart| {
+            stream.entry_byte_count - part.stream_offset >= MAX_SIGNATURE_LAG_BYTES
+        };
+        let split_logs: Vec<_> = stream.unsigned_parts.keys().copied().collect();
+        let runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
+            may_split && !stream.unsigned_parts.get(log).is_some_and(is_overdue)
+        });
+        if runs.is_empty() {
+            return None;
+        }
+        let stream = self.stream.get_or_insert(new_stream);
+        let byte_counts = runs.iter().map(|run| run.slice.entries.byte_count());
+        stream.entry_byte_count += byte_counts.sum::<usize>();
+        for run in &runs {
+            let part = UnsignedPart {
+                start: run.slice.start,
+                stream_offset: stream.entry_byte_count,
+            };
+            if run.is_unsigned() {
+                stream.unsigned_parts.entry(run.slice.log).or_insert(part);
+            } else {
+                stream.unsigned_parts.remove(&run.slice.log);
+            }
+        }
+        self.task_count += 1;
+        Some(EncodeTask {
+            link,
+            id: self.task_count,
+            encoder: stream.encoder.take(),
+            runs,
+        })
+    }
+
+    /// Has both ends drop their model. Entries that were sent without a signature return to `pending`.
+    pub fn end_stream(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        pending: &mut BTreeMap<LogId, Range<u64>>,
+        early_ranges: &mut BTreeMap<LogId, Range<u64>>,
+    ) {
+        let Some(stream) = self.stream.take() else {
+            return;
+        };
+        for (log, part) in stream.unsigned_parts {
+            if let Some(indexes) = pending.get_mut(&log) {
+                indexes.start = indexes.start.min(part.start);
+            }
+            if let Some(indexes) = early_ranges.get_mut(&log) {
+                indexes.end = indexes.end.min(part.start);
+            }
+        }
+        let (index, bytes) = (stream.next_index, Default::default());
+        peers.send(link, &Message::CodedBatch { index, bytes });
+    }
+
+    /// When the stream is to be ended, unless it gets another batch.
+    pub fn get_idle_deadline(&self) -> Duration {
+        let stream = self.stream.as_ref().filter(|_| !self.is_encoding());
+        stream.map_or(Duration::MAX, |stream| stream.used_at + IDLE_TIMEOUT)
+    }
+}
+
+impl EntryExchange {
+    /// Replaces the fewest pending entries that start a coded stream.
+    pub fn set_min_stream_entries(&mut self, entry_count: u64) {
+        self.min_stream_entries = Some(entry_count);
+    }
+
+    /// The next batch to encode.
+    pub fn poll_encode_task(&mut self) -> Option<EncodeTask> {
+        self.encode_tasks.pop()
+    }
+
+    /// Sends `batch`, unless its stream has ended meanwhile.
+    pub fn handle_encoded(&mut self, now: Duration, peers: &mut Peers, batch: EncodedBatch) {
+        let link = batch.link;
+        let (Some(session), Some(peer)) = (self.sessions.get_mut(&link), peers.get(link)) else {
+            return;
+        };
+        let is_current = session.upload.task_count == batch.task_id;
+        let Some(stream) = session.upload.stream.as_mut().filter(|_| is_current) else {
+            return;
+        };
+        if peer.access != Access::Member {
+            session.upload.stream = None;
+            return;
+        }
+        let (index, bytes) = (stream.next_index, batch.bytes.into());
+        (stream.encoder, stream.next_index, stream.used_at) = (Some(batch.encoder), index + 1, now);
+        peers.send(link, &Message::CodedBatch { index, bytes });
+    }
+
+    /// Abandons the transfer on `link`, whose peer has discarded coded batches, and offers every log
+    /// again. The peer then requests what it lacks.
+    pub fn handle_stream_refused(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        link: LinkId,
+        local: &impl LocalLogs,
+    ) {
+        let session = self.sessions.get_mut(&link);
+        let Some(session) = session.filter(|session| now >= session.upload.refused_until) else {
+            return;
+        };
+        (session.upload.stream, session.upload.refused_until) = (None, now + REFUSAL_DELAY);
+        session.pending.clear();
+        session.early_pending.clear();
+        session.early_ranges.clear();
+        if peers.shares_entries_with(link) && !session.is_anchored_only {
+            let describe = |log| LogRange {
+                log,
+                indexes: local.get_available(&log),
+            };
+            let ranges = local.list_logs().into_iter().map(describe).collect();
+            peers.send(link, &Message::Have(ranges));
+        }
+    }
+}
