@@ -164,12 +164,6 @@ impl Replica {
         };
         let deadline = self.peers.advance(self.now(), local);
         self.wake_at(deadline);
-        let has_quorum = self.peers.local_status().quorum_distance.is_some();
-        self.view.set_quorum(has_quorum);
-        let has_anchor =
-            || (self.storage.graph()).is_some_and(|graph| graph.get_max_anchor_weight() > 0);
-        self.view
-            .set_hubless(!has_quorum && !self.confirmation.is_confirmer() && !has_anchor());
         if let Some(chain) = self.storage.chain() {
             self.peers.supply_genesis(chain.genesis());
         }

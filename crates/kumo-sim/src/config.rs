@@ -152,9 +152,10 @@ impl ClusterConfig {
         config.storage.tail_memory_bytes = choose(random, &[0, 4000, 32 << 20]);
         config.view.overlay_bytes = choose(random, &[300, 3000, 32 << 20]);
         config.view.unflushed_bytes = choose(random, &[0, 1000, 12 << 20]);
+        config.view.replay_entry_count = config.view.unflushed_bytes as u64 / 16;
         config.view.cache_bytes = choose(random, &[0, 12 << 20]);
         config.view.step_entry_count = choose(random, &[2, 16, 131_072]);
-        config.view.withheld_entry_count = choose(random, &[1, 4, 1024]);
+        config.view.min_deferred_entry_count = choose(random, &[1, 4, 1024]);
         let strategies = [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix];
         config.view.rebase_strategy = choose(random, &strategies);
         config.snapshots = SnapshotConfig {

@@ -14,14 +14,15 @@ pub struct ViewConfig {
     pub overlay_bytes: usize,
     /// Confirmed changes are committed to the store once they exceed this size.
     pub unflushed_bytes: usize,
+    /// An idle view also commits them once a restart would replay this many small entries, or the equivalent in
+    /// checkpoints and bytes. A busy view allows twice as many.
+    pub replay_entry_count: u64,
     /// The cache of confirmed rows is emptied once it exceeds this size.
     pub cache_bytes: usize,
     /// One step of the worker applies about this many entries at most, or one checkpoint.
     pub step_entry_count: usize,
-    /// With a quorum, this many new unconfirmed entries wait for their checkpoints, as long as as many
-    /// are confirmed each second. Executing them at once would delay earlier checkpoints, and most would be
-    /// executed again in another order.
-    pub withheld_entry_count: u64,
+    /// Work on fewer unconfirmed entries than this never waits for later input.
+    pub min_deferred_entry_count: u64,
     /// How entries after a reordered position are applied again.
     pub rebase_strategy: RebaseStrategy,
 }
@@ -31,9 +32,10 @@ impl Default for ViewConfig {
         Self {
             overlay_bytes: 64 << 20,
             unflushed_bytes: 16 << 20,
+            replay_entry_count: 300_000,
             cache_bytes: 16 << 20,
             step_entry_count: 65_536,
-            withheld_entry_count: 1024,
+            min_deferred_entry_count: 1024,
             rebase_strategy: RebaseStrategy::default(),
         }
     }

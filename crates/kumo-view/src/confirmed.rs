@@ -7,7 +7,7 @@ use std::{
 
 use kumo_log::{DecodeError, Hash, codec};
 use kumo_order::EntryLocation;
-use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
+use kumo_store::view_store::{ViewStore, ViewStoreError};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +21,15 @@ use crate::{
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::ChangedRanges,
+    store_job::{StoreJob, StoreOwner, StoreResult},
 };
 
 const FORMAT_VERSION: u8 = 1;
 /// Larger changes from the overlay update the cache, but add no key to it.
 const MAX_CACHED_ADOPTION_ROWS: usize = 1024;
+/// Replaying a checkpoint costs about as much as this many small entries, and this many bytes as much as one.
+const CHECKPOINT_REPLAY_COST: u64 = 8;
+const BYTES_PER_REPLAY_COST: usize = 1024;
 
 /// The prefix of the chain that a confirmed view results from.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,26 +58,32 @@ impl ConfirmedPoint {
     }
 }
 
-/// Changes that are flushed by themselves, so that a capture can then read the store instead of keeping them
-/// in memory.
+/// The changes up to a point at which a flush can end. A capture of that point then reads the store, instead of
+/// keeping them in memory.
 struct CapturedChanges {
     layers: LayerList,
     point: ConfirmedPoint,
+    replay_cost: u64,
     rows: Weak<RwLock<RowStack>>,
 }
 
 pub(crate) struct ConfirmedView {
-    store: Box<dyn ViewStore>,
+    store: StoreOwner,
+    /// The number of items of `captured` that a job is flushing.
+    flushing_count: usize,
     /// The unflushed changes up to each capture, oldest first.
     captured: VecDeque<CapturedChanges>,
     /// The unflushed changes after those.
     layers: LayerList,
     point: ConfirmedPoint,
-    flushed_length: u64,
+    flushed_checkpoint_count: u64,
+    /// The cost of every batch since the start, in small entries, and that of the flushed batches.
+    replay_cost: u64,
+    flushed_replay_cost: u64,
     /// Its table caches the confirmed values of recently used keys.
     executor: Executor,
-    /// Whether the cache has every row of the view in `layers`, so that other keys are in the store only.
-    is_cache_complete: bool,
+    /// Rows with the current value of every key that the cache lacks. They omit the layers that it has.
+    uncached_rows: Option<RowStack>,
     tracker: ChangeTracker,
     changed_ranges: Arc<Mutex<ChangedRanges>>,
 }
@@ -82,13 +92,16 @@ impl ConfirmedView {
     /// The view is unusable until [`reload`](Self::reload) succeeds.
     pub fn new(application: Arc<dyn Application>, store: Box<dyn ViewStore>) -> Self {
         Self {
-            store,
+            store: StoreOwner::new(store),
+            flushing_count: 0,
             captured: VecDeque::new(),
             layers: LayerList::default(),
             point: ConfirmedPoint::default(),
-            flushed_length: 0,
+            flushed_checkpoint_count: 0,
+            replay_cost: 0,
+            flushed_replay_cost: 0,
             executor: Executor::new(application),
-            is_cache_complete: true,
+            uncached_rows: None,
             tracker: ChangeTracker::default(),
             changed_ranges: Arc::default(),
         }
@@ -96,7 +109,10 @@ impl ConfirmedView {
 
     /// Returns to the state of the store.
     pub fn reload(&mut self) -> Result<(), ViewError> {
+        self.store.store_mut();
+        self.store.take_result();
         self.captured.clear();
+        (self.flushing_count, self.flushed_replay_cost) = (0, self.replay_cost);
         self.changed_ranges.lock().record_replacement();
         self.layers = LayerList::default();
         self.drop_cache();
@@ -106,12 +122,13 @@ impl ConfirmedView {
             .transpose()
             .map_err(|error| ViewStoreError::Corrupt(error.to_string()));
         self.point = point?.unwrap_or_default();
-        self.flushed_length = self.point.digest.length;
+        self.flushed_checkpoint_count = self.point.checkpoint_count;
         Ok(())
     }
 
+    /// Finishes any job first.
     pub fn store_mut(&mut self) -> &mut dyn ViewStore {
-        &mut *self.store
+        &mut **self.store.store_mut()
     }
 
     pub fn point(&self) -> &ConfirmedPoint {
@@ -127,11 +144,7 @@ impl ConfirmedView {
     pub fn capture_rows(&mut self) -> ConfirmedCapture {
         self.join_released_captures();
         let (point, rows) = (self.point, Arc::new(RwLock::new(self.build_stack())));
-        self.captured.push_back(CapturedChanges {
-            layers: std::mem::take(&mut self.layers),
-            point,
-            rows: Arc::downgrade(&rows),
-        });
+        self.close_layers(Arc::downgrade(&rows));
         ConfirmedCapture {
             point,
             rows,
@@ -140,8 +153,13 @@ impl ConfirmedView {
         }
     }
 
-    pub fn unflushed_entry_count(&self) -> u64 {
-        self.point.digest.length - self.flushed_length
+    pub fn flushed_checkpoint_count(&self) -> u64 {
+        self.flushed_checkpoint_count
+    }
+
+    /// What a restart would replay, in small entries.
+    pub fn unflushed_replay_cost(&self) -> u64 {
+        self.replay_cost - self.flushed_replay_cost
     }
 
     pub fn unflushed_bytes(&self) -> usize {
@@ -154,7 +172,7 @@ impl ConfirmedView {
 
     pub fn drop_cache(&mut self) {
         self.executor = self.executor.clone_empty();
-        self.is_cache_complete = self.unflushed_bytes() == 0;
+        self.uncached_rows = None;
         self.tracker = ChangeTracker::default();
     }
 
@@ -165,10 +183,11 @@ impl ConfirmedView {
         batch: &OrderedBatch,
         outcomes: &mut Vec<OutcomeCode>,
     ) -> Result<RowChanges, ViewError> {
-        let base = match self.is_cache_complete {
-            true => RowStack::from_store(self.store.snapshot()),
-            false => self.build_stack(),
-        };
+        let base = self
+            .uncached_rows
+            .take()
+            .unwrap_or_else(|| self.build_stack());
+        let base = &*self.uncached_rows.insert(base);
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
         let mut declared = DeclaredSlots::with_capacity(items.len());
         executor.table.reserve_slots(items.len() * 2 / 3);
@@ -179,7 +198,7 @@ impl ConfirmedView {
             });
             executor.declare_slots(payloads, &mut declared);
         }
-        let sorted = executor.table.load_new_slots(&base)?;
+        let sorted = executor.table.load_new_slots(base)?;
         for (offset, &item) in items.iter().enumerate() {
             if offset % PREFETCH_DISTANCE == 0 {
                 let get_group = |number| {
@@ -190,7 +209,7 @@ impl ConfirmedView {
             }
             let slots = declared.iter_slots(offset);
             let (context, payload) = (batch.get_context(item), batch.get_payload(item));
-            outcomes.push(executor.execute_entry(&context, payload, slots, &base)?);
+            outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
             self.tracker
                 .record_accesses(&executor.table, executor.accesses());
         }
@@ -211,10 +230,11 @@ impl ConfirmedView {
             append_entry(&mut self.point.digest, batch, item);
         }
         let table = &mut self.executor.table;
-        self.is_cache_complete &= changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
-        if self.is_cache_complete || table.slot_count() > 0 {
+        let is_cached = changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
+        self.uncached_rows.take_if(|_| !is_cached);
+        if is_cached || table.slot_count() > 0 {
             for (key, value) in changes.layer.iter() {
-                let slot = match self.is_cache_complete {
+                let slot = match is_cached {
                     true => Some(table.intern_loaded_key(key, || None::<&[u8]>)),
                     false => table.find_slot(key),
                 };
@@ -238,6 +258,12 @@ impl ConfirmedView {
         self.layers.push(layer);
     }
 
+    /// Like [`push_local_rows`](Self::push_local_rows), for several layers.
+    pub fn push_local_layers(&mut self, layers: LayerList) {
+        let older = std::mem::replace(&mut self.layers, layers);
+        self.layers.prepend(older);
+    }
+
     /// Records the checkpoints of `batch`, whose entries have all been executed or adopted.
     pub fn finish_batch(
         &mut self,
@@ -246,29 +272,79 @@ impl ConfirmedView {
         checkpoint_count: u64,
         last_hash: Hash,
     ) {
+        let byte_count: usize = batch
+            .slices
+            .iter()
+            .map(|slice| slice.entries.byte_count())
+            .sum();
+        self.replay_cost += (outcomes.len() + byte_count / BYTES_PER_REPLAY_COST) as u64
+            + CHECKPOINT_REPLAY_COST * (checkpoint_count - self.point.checkpoint_count);
         self.point.checkpoint_count = checkpoint_count;
         self.point.last_hash = last_hash;
         self.layers
             .push(receipt_index::index_batch(batch, outcomes));
     }
 
-    /// Commits the layers and the point to the store, atomically and durably. After a failure, the layers
-    /// still override whatever the store has.
-    pub fn flush(&mut self) -> Result<(), ViewError> {
+    /// Returns a job that commits the changes atomically and durably, and then compacts the store. It ends at
+    /// the newest capture if there is one, because a commit for each would rewrite the same pages.
+    pub fn create_flush_job(&mut self) -> StoreJob {
         self.join_released_captures();
-        while let Some(changes) = self.captured.front() {
-            commit_layers(&mut *self.store, &changes.layers, &changes.point)?;
-            if let Some(rows) = changes.rows.upgrade() {
+        if self.captured.is_empty() {
+            self.close_layers(Weak::new());
+        }
+        self.flushing_count = self.captured.len();
+        let layers = LayerList::concat(self.captured.iter().map(|changes| &changes.layers));
+        let point = self.captured[self.flushing_count - 1].point;
+        self.store.create_job(Box::new(move |store| {
+            commit_layers(store, &layers, Some(&point))?;
+            compact_fully(store)
+        }))
+    }
+
+    /// Returns a job that commits only `layers`, whose rows are not part of the view.
+    pub fn create_local_rows_job(&mut self, layers: LayerList) -> StoreJob {
+        (self.store).create_job(Box::new(move |store| commit_layers(store, &layers, None)))
+    }
+
+    pub fn create_compaction_job(&mut self) -> StoreJob {
+        self.store.create_job(Box::new(compact_fully))
+    }
+
+    /// Returns the result of a finished job, once. After a failure, the layers still override whatever the
+    /// store has.
+    pub fn take_job_result(&mut self) -> Option<StoreResult> {
+        let result = self.store.take_result()?;
+        let count = std::mem::take(&mut self.flushing_count);
+        self.uncached_rows = None;
+        if result.is_ok()
+            && let Some(last) = self.captured.drain(..count).next_back()
+        {
+            self.flushed_checkpoint_count = last.point.checkpoint_count;
+            self.flushed_replay_cost = last.replay_cost;
+            if let Some(rows) = last.rows.upgrade() {
                 *rows.write() = RowStack::from_store(self.store.snapshot());
             }
-            self.captured.pop_front();
         }
-        commit_layers(&mut *self.store, &self.layers, &self.point)?;
-        self.store.sync()?;
-        self.is_cache_complete = true;
-        self.layers = LayerList::default();
-        self.flushed_length = self.point.digest.length;
-        Ok(())
+        Some(result)
+    }
+
+    /// Commits every change on this thread. No job may be outstanding.
+    pub fn flush(&mut self) -> Result<(), ViewError> {
+        self.close_layers(Weak::new());
+        self.flushing_count = self.captured.len();
+        let (layers, point) = (LayerList::concat(self.iter_layer_lists()), self.point);
+        let commit = move |store: &mut dyn ViewStore| commit_layers(store, &layers, Some(&point));
+        self.store.create_job(Box::new(commit)).run();
+        Ok(self.take_job_result().expect("the job has run")?)
+    }
+
+    fn close_layers(&mut self, rows: Weak<RwLock<RowStack>>) {
+        self.captured.push_back(CapturedChanges {
+            layers: std::mem::take(&mut self.layers),
+            point: self.point,
+            replay_cost: self.replay_cost,
+            rows,
+        });
     }
 
     fn iter_layer_lists(&self) -> impl Iterator<Item = &LayerList> {
@@ -281,7 +357,11 @@ impl ConfirmedView {
     /// Moves the changes of each capture that was dropped to those that follow them.
     fn join_released_captures(&mut self) {
         let is_released = |changes: &CapturedChanges| changes.rows.strong_count() == 0;
-        while let Some(index) = self.captured.iter().position(is_released)
+        while let Some(offset) = self
+            .captured
+            .range(self.flushing_count..)
+            .position(is_released)
+            && let index = self.flushing_count + offset
             && let Some(released) = self.captured.remove(index)
         {
             let next = self
@@ -296,12 +376,22 @@ impl ConfirmedView {
 fn commit_layers(
     store: &mut dyn ViewStore,
     layers: &LayerList,
-    point: &ConfirmedPoint,
-) -> Result<(), ViewStoreError> {
-    let mut ingestion = store.begin_ingestion(IngestionMode::Update)?;
+    point: Option<&ConfirmedPoint>,
+) -> StoreResult {
+    let rows = layers.layers().iter().flat_map(|layer| layer.iter());
+    let mode = store.select_update_mode(&mut rows.map(|(key, _)| key));
+    let mut ingestion = store.begin_ingestion(mode)?;
     layers.visit_rows(|key, value| ingestion.write(key, value))?;
-    ingestion.write(METADATA_KEY, Some(&point.encode()))?;
-    ingestion.commit()
+    if let Some(point) = point {
+        ingestion.write(METADATA_KEY, Some(&point.encode()))?;
+    }
+    ingestion.commit()?;
+    store.sync()
+}
+
+fn compact_fully(store: &mut dyn ViewStore) -> StoreResult {
+    while store.compact()? {}
+    Ok(())
 }
 
 /// Appends the entry of `batch` at `item` to the order of `digest`.

@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
-    SnapshotImport, ViewError, ViewKind, ViewReader, WriteGuard,
+    ReplicationState, SnapshotImport, ViewError, ViewKind, ViewReader, WriteGuard,
     execution::OrderedBatch,
     published::{LocalWrite, Published},
     visibility::Visibility,
@@ -67,11 +67,9 @@ pub(crate) enum Command {
 pub(crate) struct Inbox {
     /// The newest target, until the worker takes all of it. It includes every local write so far.
     pub target: Option<TailSnapshot>,
-    /// Whether the worker has looked at `target`, and withholds its new unconfirmed entries.
-    pub is_target_withheld: bool,
-    pub has_quorum: bool,
-    pub is_hubless: bool,
-    pub is_jumping: bool,
+    /// Whether the worker has looked at `target`, and deferred its new unconfirmed entries.
+    pub is_target_seen: bool,
+    pub replication: ReplicationState,
     pub commands: VecDeque<Command>,
     /// The sync that makes `target` and every local write so far durable.
     pub sync_number: u64,
@@ -232,7 +230,7 @@ impl ViewHandle {
     /// unconfirmed entries. It replaces any target that the worker has not started on.
     pub fn set_target(&self, target: TailSnapshot) {
         self.shared.signal_worker(|inbox| {
-            inbox.is_target_withheld = false;
+            inbox.is_target_seen = false;
             inbox.target.replace(target)
         });
     }
@@ -274,30 +272,12 @@ impl ViewHandle {
         Some(self.shared.get_published()?.get_log_length(log))
     }
 
-    /// Says whether the node is a device with no route to a majority and no anchor. A very large batch of other
-    /// writers' entries then waits a few seconds, in case a hub is about to answer.
-    pub fn set_hubless(&self, is_hubless: bool) {
-        self.update_flag(|inbox| &mut inbox.is_hubless, is_hubless);
-    }
-
-    /// Says whether a snapshot is on its way to replace the confirmed view. Meanwhile, a large batch of other
-    /// writers' unconfirmed entries is not executed on the view that it replaces.
-    pub fn set_jumping(&self, is_jumping: bool) {
-        self.update_flag(|inbox| &mut inbox.is_jumping, is_jumping);
-    }
-
-    /// Wakes the worker only if the flag changes.
-    fn update_flag(&self, select_flag: impl Fn(&mut Inbox) -> &mut bool, value: bool) {
-        if *select_flag(&mut self.shared.inbox.lock()) != value {
-            self.shared
-                .signal_worker(|inbox| *select_flag(inbox) = value);
+    /// Says which checkpoints to expect. While there are any, large work on unconfirmed entries waits briefly,
+    /// so that most entries are executed only once.
+    pub fn set_replication_state(&self, state: ReplicationState) {
+        if self.shared.inbox.lock().replication != state {
+            self.shared.signal_worker(|inbox| inbox.replication = state);
         }
-    }
-
-    /// Says whether a confirmer majority is reachable. While one is, a large batch of other writers'
-    /// unconfirmed entries waits briefly for its checkpoint, so that it is executed only once.
-    pub fn set_quorum(&self, has_quorum: bool) {
-        self.update_flag(|inbox| &mut inbox.has_quorum, has_quorum);
     }
 
     /// The newest durable view, or `None` until the worker has reached its first target.

@@ -29,6 +29,7 @@ mod receipt_index;
 pub mod reference;
 mod rows;
 mod snapshot;
+mod store_job;
 mod visibility;
 mod worker;
 mod write;
@@ -52,7 +53,8 @@ pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
     SnapshotImport,
 };
-pub use worker::{Step, ViewWorker, open_view};
+pub use store_job::StoreJob;
+pub use worker::{ReplicationState, Step, ViewWorker, open_view};
 pub use write::{Evaluation, WriteGuard};
 
 #[cfg(feature = "fuzzing")]

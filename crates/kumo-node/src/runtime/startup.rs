@@ -9,7 +9,7 @@ use kumo_replica::{Input, Job, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
 use kumo_store::{DiskFileSystem, Storage, StorageConfig, SyncJob};
 use kumo_transport::{Transport, TransportConfig, parse_peers_file};
-use kumo_view::{Application, Step, ViewConfig, ViewStores, ViewWorker, open_view};
+use kumo_view::{Application, Step, StoreJob, ViewConfig, ViewStores, ViewWorker, open_view};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -173,7 +173,7 @@ fn open_shared_state(
 fn start_threads(
     runtime: &Runtime,
     replica: Replica,
-    view_worker: ViewWorker,
+    mut view_worker: ViewWorker,
     duplicate_key: Option<kumo_log::PublicKey>,
 ) -> Result<(), SetupError> {
     let threads = &mut runtime.resources.lock().threads;
@@ -212,6 +212,23 @@ fn start_threads(
         let _ = sync_thread.join();
         replica.close();
     })?;
+
+    let (flush_sender, flush_jobs) = crossbeam_channel::unbounded::<StoreJob>();
+    view_worker.set_job_runner(move |job| drop(flush_sender.send(job)));
+    let view = shared.view.clone();
+    let run_flushes = move || {
+        for job in flush_jobs {
+            job.run();
+            mimalloc::collect(false);
+            view.wake_worker();
+        }
+    };
+    threads.push(spawn_thread(
+        shared,
+        "kumo-flush",
+        Priority::View,
+        run_flushes,
+    )?);
 
     let view_shared = Arc::clone(shared);
     threads.push(spawn_thread(shared, "kumo-view", Priority::View, move || {

@@ -278,9 +278,27 @@ impl Replica {
         }
         let jump_target = self.snapshots.get_jump_target(self.get_checkpoint_count());
         let is_jumping = jump_target.is_some() || self.snapshots.installation.is_view_behind;
-        self.view.set_jumping(is_jumping);
+        self.view
+            .set_replication_state(self.get_replication_state(is_jumping));
         self.advance_uploads();
         self.advance_outcome_repair();
+    }
+
+    /// Which checkpoints the view can expect.
+    fn get_replication_state(&self, awaits_snapshot: bool) -> kumo_view::ReplicationState {
+        use kumo_view::ReplicationState::{CatchingUp, Confirming, NoQuorum};
+        let count = self.get_checkpoint_count();
+        let is_behind = || {
+            self.peers
+                .iter()
+                .any(|(_, peer)| peer.checkpoint_count() > count)
+        };
+        match self.peers.local_status().quorum_distance {
+            _ if awaits_snapshot => CatchingUp,
+            None => NoQuorum,
+            Some(_) if is_behind() => CatchingUp,
+            Some(_) => Confirming,
+        }
     }
 
     /// Runs `work` in the background, and passes its result to `finish`.

@@ -13,6 +13,7 @@ pub const INTERVAL: u64 = 16;
 pub fn create_config(device_count: usize) -> ClusterConfig {
     let mut config = ClusterConfig::new(3, device_count);
     config.storage.history_segment_checkpoints = 4;
+    config.view.replay_entry_count = INTERVAL;
 
     config.snapshots = SnapshotConfig {
         interval: INTERVAL,

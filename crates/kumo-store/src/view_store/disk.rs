@@ -68,6 +68,13 @@ impl DiskViewStore {
     pub fn discarded_corruption(&self) -> Option<&str> {
         self.discarded_corruption.as_deref()
     }
+
+    /// Whether a quarter of the tree's items is dead once `replaced_page_count` more pages are replaced.
+    fn needs_full_compaction(&self, replaced_page_count: usize) -> bool {
+        // Each page has two items: itself and its boundary.
+        let live_item_count = 2 * self.current.boundaries().len();
+        3 * (self.tree.approximate_len() + 2 * replaced_page_count) > 4 * live_item_count
+    }
 }
 
 impl ViewStore for DiskViewStore {
@@ -98,6 +105,27 @@ impl ViewStore for DiskViewStore {
         )?))
     }
 
+    fn select_update_mode(&self, keys: &mut dyn Iterator<Item = &[u8]>) -> IngestionMode {
+        let boundaries = self.current.boundaries();
+        if boundaries.is_empty() {
+            return IngestionMode::Update;
+        }
+        let (mut is_changed, mut index) = (vec![false; boundaries.len()], 0);
+        for key in keys {
+            let first_index = if *boundaries[index].key <= *key {
+                index
+            } else {
+                0
+            };
+            index = self.current.find_page(first_index, key);
+            is_changed[index] = true;
+        }
+        match self.needs_full_compaction(is_changed.into_iter().filter(|&flag| flag).count()) {
+            true => IngestionMode::Rewrite,
+            false => IngestionMode::Update,
+        }
+    }
+
     fn compact(&mut self) -> Result<bool, ViewStoreError> {
         let version = self.tree.current_version().id();
         let mut replaced = self.tree.range(
@@ -117,9 +145,7 @@ impl ViewStore for DiskViewStore {
             .with_table_target_size(TABLE_BYTES);
         // A snapshot holds its own tables, so the tree need keep no old value or version.
         // The strategy may never merge a large table with the pages that it replaces.
-        // Each live page has two items: itself and its boundary.
-        let live_item_count = 2 * self.current.boundaries().len();
-        if 3 * self.tree.approximate_len() > 4 * live_item_count {
+        if self.needs_full_compaction(0) {
             self.tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
         } else {
             self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;

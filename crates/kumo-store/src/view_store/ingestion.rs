@@ -56,6 +56,16 @@ impl PageWriter<'_> {
         Ok(self.output.write(tree_key, page)?)
     }
 
+    /// Writes page `index` of `source` unchanged.
+    fn copy_page(&mut self, source: &Pages, index: usize) -> Result<(), ViewStoreError> {
+        let boundary = source.boundaries()[index].clone();
+        let tree_key = build_tree_key(self.generation, KeyKind::Page, &boundary.key);
+        self.changes
+            .push((boundary.key.clone(), Some(self.boundaries.len())));
+        self.boundaries.push(boundary);
+        Ok(self.output.write(tree_key, source.read_page(index)?)?)
+    }
+
     /// Commits the ingestion, and returns the boundaries of all pages.
     fn finish(mut self) -> Result<Vec<Boundary>, ViewStoreError> {
         for (key, index) in self.changes {
@@ -110,7 +120,8 @@ impl<'a> PageIngestion<'a> {
         };
         let writer = PageWriter {
             output: tree.ingestion()?,
-            generation: base.generation(),
+            generation: current.generation()
+                + u32::from(is_new_generation || mode == IngestionMode::Rewrite),
             next_key: Arc::default(),
             boundaries: Vec::new(),
             changes: Vec::new(),
@@ -160,6 +171,10 @@ impl<'a> PageIngestion<'a> {
             self.writer.write_page(self.editor.output())?;
         }
         let start_index = self.open_index.map_or(0, |index| index + 1);
+        if self.writer.generation != self.base.generation() {
+            return (start_index..end_index)
+                .try_for_each(|index| self.writer.copy_page(&self.base, index));
+        }
         let unchanged = self.base.boundaries().get(start_index..end_index);
         (self.writer.boundaries).extend_from_slice(unchanged.unwrap_or_default());
         Ok(())
@@ -181,7 +196,7 @@ impl Ingestion for PageIngestion<'_> {
             return Ok(());
         }
         self.close_pages(self.base.boundaries().len())?;
-        let generation = self.base.generation();
+        let generation = self.writer.generation;
         let boundaries = self.writer.finish()?;
         self.unfinished_tables.first_id = None;
         *self.current = Pages::new(self.tree, generation, boundaries.into());

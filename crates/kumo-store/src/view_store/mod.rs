@@ -35,6 +35,12 @@ pub trait ViewStore: Send {
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError>;
 
+    /// Returns the mode that writes fewer bytes for changes of `keys`, compaction included. `keys` may have any
+    /// order, but ascending runs are faster.
+    fn select_update_mode(&self, _keys: &mut dyn Iterator<Item = &[u8]>) -> IngestionMode {
+        IngestionMode::Update
+    }
+
     /// Runs one step of compaction, then [`Self::sync`], and returns whether there was any work.
     ///
     /// The store has no threads of its own: call this after ingestions, when idle, until it
@@ -60,6 +66,8 @@ pub trait ViewStore: Send {
 pub enum IngestionMode {
     /// They stay.
     Update,
+    /// They stay, and are copied, so that compaction deletes the older tables instead of merging them.
+    Rewrite,
     /// They are deleted in the same atomic step. The commit waits until it is durable.
     Replace,
 }

@@ -102,6 +102,11 @@ impl Overlay {
         self.window.end()
     }
 
+    /// Whether undone entries have records, with which a reorder repeats their writes.
+    pub fn has_undone_records(&self) -> bool {
+        self.window.has_undone_records()
+    }
+
     pub fn is_spilled(&self) -> bool {
         self.spill.get_end().is_some()
     }

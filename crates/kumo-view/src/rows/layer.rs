@@ -172,6 +172,11 @@ impl LayerList {
         self.limit_layer_count();
     }
 
+    /// The layers of `lists`, which are ordered from oldest to newest, without merging any.
+    pub fn concat<'a>(lists: impl Iterator<Item = &'a Self>) -> Self {
+        Self(lists.flat_map(Self::layers).cloned().collect())
+    }
+
     /// Puts the layers of `older` below these.
     pub fn prepend(&mut self, older: Self) {
         self.0.splice(..0, older.0);

@@ -6,7 +6,7 @@ use kumo_chain::ChainState;
 use kumo_log::{EntryId, Hash};
 use kumo_order::TailSnapshot;
 
-use super::{Step, ViewWorker, pacing::SHALLOW_ENTRY_COUNT};
+use super::{Step, ViewWorker};
 use crate::{OutcomeCode, Reason, ViewError, execution::OrderedBatch};
 
 /// No further checkpoint is added to a batch whose entries have this size.
@@ -132,14 +132,11 @@ impl ViewWorker {
         let entries = &batch.entries;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
-        let is_backlog = self.has_backlog && self.overlay.end() > entries.start;
+        let frees_records = self.is_work_obsolete(self.overlay.end().saturating_sub(entries.start));
         let (mut outcomes, executed_count) =
             self.overlay
-                .confirm_batch(entries, &mut self.confirmed, is_backlog)?;
+                .confirm_batch(entries, &mut self.confirmed, frees_records)?;
         self.needs_reload = false;
-        if is_backlog && executed_count > 0 {
-            self.pacing.record_displaced_backlog();
-        }
         for (outcome, &item) in outcomes.iter_mut().zip(&entries.order) {
             if *outcome == OutcomeCode::PENDING_CHANGE {
                 let id = entries.get_id(item);
@@ -154,11 +151,10 @@ impl ViewWorker {
         self.confirmed
             .finish_batch(entries, &outcomes, batch.checkpoint_count, batch.last_hash);
         self.status.entries_applied += executed_count;
-        self.pacing.record_work(executed_count, 0);
-        if entries.order.len() as u64 >= SHALLOW_ENTRY_COUNT {
-            self.pacing.record_late_entries();
+        self.maintenance.record_entries(entries.order.len());
+        if self.overlay.is_spilled() {
+            self.maintenance.record_spill_change();
         }
-        self.maintenance.record_batch(now, entries.order.len());
         if let Some(observer) = self.shared.observer.get().filter(|_| batch.is_capture_due) {
             observer.handle_capture(self.confirmed.capture_rows());
         }

@@ -1,22 +1,19 @@
-//! Flushing, compaction and the release of memory.
+//! Flushing, compaction and the release of memory. See `journal/view-flush.md`.
 
 use std::time::Duration;
 
-use super::{Step, ViewWorker, activity::Activity};
-use crate::ViewError;
+use kumo_store::view_store::ViewStoreError;
 
-/// A settled view is flushed if it has this many unflushed entries, or this much memory to release.
-const SETTLED_ENTRY_COUNT: u64 = 16_384;
-const SETTLED_BYTES: usize = 1 << 20;
-/// Limits on what a restart replays.
-const MAX_UNFLUSHED_ENTRIES: u64 = 524_288;
-const MAX_UNFLUSHED_AGE: Duration = Duration::from_secs(300);
+use super::{Step, ViewWorker};
+use crate::{StoreJob, ViewError, rows::LayerList};
+
+/// The view is idle once it has applied fewer than [`BUSY_ENTRY_COUNT`] entries for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
+const BUSY_ENTRY_COUNT: usize = 1024;
 /// The wait for the history's fsync, which a flush must not overtake.
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// After a failed write, everything stays in memory for this long.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
-/// Commits without an idle moment are followed by compaction once there are this many.
-const MAX_UNCOMPACTED_COMMITS: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Maintenance {
@@ -24,26 +21,39 @@ pub(super) struct Maintenance {
     pub installed_count: u64,
     /// Whether corruption has already been answered by discarding the overlay.
     pub has_discarded_overlay: bool,
-    /// When the oldest unflushed change was made.
-    first_change: Option<Duration>,
-    pub activity: Activity,
-    /// Whether there are unsynced outcomes from a peer, which a replay would not restore.
-    pub has_imported_outcomes: bool,
-    /// Whether a flush was due before the history was durable.
-    is_flush_postponed: bool,
-    uncompacted_commit_count: u32,
-    is_compacted: bool,
+    /// Outcomes from a peer. A replay would not restore them, so receipts show them only once they are durable.
+    pub imported_outcomes: LayerList,
+    /// Those that the running job commits.
+    committing_outcomes: LayerList,
+    is_job_running: bool,
+    /// When the view becomes idle. `None` until the worker has finished its busy period's last round.
+    idle_time: Option<Duration>,
+    /// The entries applied since `idle_time` was reset.
+    recent_entry_count: usize,
+    is_store_compacted: bool,
+    /// Whether the spilled overlay is compacted, and reusable after a restart.
+    is_overlay_saved: bool,
     write_retry_deadline: Duration,
 }
 
 impl Maintenance {
-    pub fn record_batch(&mut self, now: Duration, entry_count: usize) {
-        self.first_change.get_or_insert(now);
-        self.activity.record_batch(now, entry_count);
+    pub fn record_entries(&mut self, entry_count: usize) {
+        self.recent_entry_count += entry_count;
+        if self.recent_entry_count >= BUSY_ENTRY_COUNT {
+            (self.idle_time, self.recent_entry_count) = (None, 0);
+        }
     }
 
-    pub fn record_commit(&mut self) {
-        self.is_compacted = false;
+    /// Records that the confirmed view returned to the state of its store, and discarded the result of any job.
+    pub fn record_reload(&mut self) {
+        self.imported_outcomes
+            .prepend(std::mem::take(&mut self.committing_outcomes));
+        (self.is_job_running, self.is_store_compacted, self.idle_time) = (false, false, None);
+    }
+
+    /// Records that entries were spilled, or that spilled ones were confirmed.
+    pub fn record_spill_change(&mut self) {
+        self.is_overlay_saved = false;
     }
 
     pub fn record_write_failure(&mut self, now: Duration) {
@@ -56,60 +66,57 @@ impl Maintenance {
 }
 
 impl ViewWorker {
+    /// Passes each flush and compaction to `start_job`, so that steps do not wait for the disk. The caller runs
+    /// the job on another thread, and then wakes the worker. Without a runner, jobs run inside a step.
+    pub fn set_job_runner(&mut self, start_job: impl Fn(StoreJob) + Send + 'static) {
+        self.job_runner = Box::new(start_job);
+    }
+
     /// Commits the confirmed view, so that a restart replays nothing. Call it before a clean shutdown, once
     /// the history is durable; it does nothing if the history is not.
     pub fn flush(&mut self) -> Result<(), ViewError> {
-        if self.needs_reload || !self.check_durable_history() {
+        self.confirmed.store_mut();
+        if self.needs_reload || !self.is_history_durable() {
             return Ok(());
         }
-        self.maintenance.is_flush_postponed = false;
-        if self.maintenance.first_change.is_some() {
+        self.collect_job(Duration::ZERO)?;
+        self.confirmed
+            .push_local_layers(std::mem::take(&mut self.maintenance.imported_outcomes));
+        if self.confirmed.unflushed_bytes() > 0 || self.confirmed.unflushed_replay_cost() > 0 {
             self.confirmed.flush()?;
-            self.maintenance.first_change = None;
-            self.maintenance.uncompacted_commit_count += 1;
-            self.maintenance.record_commit();
-            self.status.flushed_checkpoint_count = self.confirmed.point().checkpoint_count;
+            self.maintenance.is_store_compacted = false;
         }
-        let order = self.tracker.as_ref().map(|tracker| tracker.order());
-        match order.filter(|order| order.confirmed_length() == self.confirmed.point().digest.length)
-        {
-            Some(order) => self.overlay.save_spill(&self.confirmed, order),
-            None => Ok(()),
-        }
+        self.save_spill()
     }
 
-    /// Makes outcomes from a peer durable before a receipt shows them. Returns when to try again if the
-    /// history's sync must finish first.
-    pub(super) fn save_imported_outcomes(
-        &mut self,
-        now: Duration,
-    ) -> Result<Option<Duration>, ViewError> {
-        if !self.maintenance.has_imported_outcomes || !self.maintenance.can_write(now) {
-            return Ok(None);
+    /// Handles the result of a finished job, and starts one for imported outcomes.
+    pub(super) fn advance_jobs(&mut self, now: Duration) -> Result<(), ViewError> {
+        self.collect_job(now)?;
+        let maintenance = &mut self.maintenance;
+        if maintenance.is_job_running || maintenance.imported_outcomes.layers().is_empty() {
+            return Ok(());
         }
-        if !self.check_durable_history() {
-            return Ok(Some(now + SYNC_POLL_INTERVAL));
-        }
-        self.run_write(now, |worker| {
-            worker.flush()?;
-            worker.confirmed.store_mut().sync()?;
-            worker.maintenance.has_imported_outcomes = false;
-            Ok(None)
-        })
+        maintenance.committing_outcomes = std::mem::take(&mut maintenance.imported_outcomes);
+        maintenance.is_store_compacted = false;
+        let job = self
+            .confirmed
+            .create_local_rows_job(maintenance.committing_outcomes.clone());
+        self.start_job(job, now)
     }
 
-    /// Keeps the confirmed view's memory within its budgets, between batches. Also runs a flush that
-    /// waited for the history's sync.
+    /// Keeps the confirmed view within its budgets, between batches.
     pub(super) fn enforce_budgets(&mut self, now: Duration) -> Result<(), ViewError> {
         if self.confirmed.cache_bytes() > self.config.cache_bytes {
             self.confirmed.drop_cache();
         }
-        let is_due = self.is_over_budget() || self.maintenance.is_flush_postponed;
-        if is_due && self.maintenance.can_write(now) {
-            self.run_write(now, Self::flush)?;
-            if self.maintenance.uncompacted_commit_count >= MAX_UNCOMPACTED_COMMITS {
-                while self.run_write(now, Self::compact_stores)? {}
-            }
+        if self.confirmed.unflushed_bytes() / 2 > self.config.unflushed_bytes {
+            // Backpressure: checkpoints arrive faster than the disk takes their rows.
+            self.confirmed.store_mut();
+            self.collect_job(now)?;
+        }
+        if self.is_flush_due(false) && self.can_start_job(now) && self.is_history_durable() {
+            let job = self.confirmed.create_flush_job();
+            self.start_job(job, now)?;
         }
         Ok(())
     }
@@ -120,105 +127,122 @@ impl ViewWorker {
         now: Duration,
         deadline: Option<Duration>,
     ) -> Result<Step, ViewError> {
-        let settle_time = self.maintenance.activity.record_idle(now);
-        let has_large_cache = self.confirmed.cache_bytes() > SETTLED_BYTES;
-        if has_large_cache && now >= settle_time {
+        let idle_time = *self.maintenance.idle_time.get_or_insert(now + IDLE_TIMEOUT);
+        let is_idle = now >= idle_time;
+        if is_idle && self.confirmed.cache_bytes() > self.config.cache_bytes / 16 {
             self.confirmed.drop_cache();
         }
         if self.round.is_none() {
             self.shared.history_cache.lock().take();
         }
-        let retry_time = self.maintenance.write_retry_deadline;
-        let mut flush_time = self
-            .find_flush_time(settle_time)
-            .map(|time| time.max(retry_time));
-        if flush_time.is_some_and(|time| now >= time) {
-            if self.check_durable_history() {
-                self.run_write(now, Self::flush)?;
-                // Publishing again releases the flushed layers.
-                self.restart_round();
+        let mut poll_time = None;
+        if self.can_start_job(now) {
+            if self.is_flush_due(is_idle) && !self.is_history_durable() {
+                poll_time = Some(now + SYNC_POLL_INTERVAL);
+            } else if self.start_write(now, is_idle)? {
                 return Ok(Step::Busy);
             }
-            flush_time = Some(now + SYNC_POLL_INTERVAL);
         }
-        let spill_time = self
-            .find_early_spill_time()
-            .map(|time| time.max(retry_time));
-        if spill_time.is_some_and(|time| now >= time) {
-            self.spill_overlay(now)?;
-            self.restart_round();
-            return Ok(Step::Busy);
-        }
-        let needs_compaction = !self.maintenance.is_compacted || self.overlay.has_stale_data();
-        let compaction_time = (needs_compaction && self.tracker.is_some())
-            .then_some(settle_time.max(retry_time).max(self.tail_settles_at));
-        if compaction_time.is_some_and(|time| now >= time) {
-            if self.run_write(now, Self::compact_stores)? {
-                // The published view keeps the replaced tables on disk.
-                self.restart_round();
-            }
-            return Ok(Step::Busy);
-        }
-        let cache_time = Some(settle_time).filter(|time| has_large_cache && now < *time);
-        let deadlines = [
-            deadline,
-            flush_time,
-            spill_time,
-            compaction_time,
-            cache_time,
-        ];
+        let timers = [idle_time, self.maintenance.write_retry_deadline];
+        let timers = timers.into_iter().filter(|time| now < *time);
         Ok(Step::Idle {
-            deadline: deadlines.into_iter().flatten().min(),
+            deadline: timers.chain(deadline).chain(poll_time).min(),
         })
     }
 
-    fn is_over_budget(&self) -> bool {
-        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes
-            || self.confirmed.unflushed_entry_count() > MAX_UNFLUSHED_ENTRIES
-    }
-
-    fn find_flush_time(&self, settle_time: Duration) -> Option<Duration> {
-        let first_change = self.maintenance.first_change?;
-        if self.is_over_budget() {
-            return Some(first_change);
-        }
-        let age_limit = first_change + MAX_UNFLUSHED_AGE;
-        let is_worthwhile = self.confirmed.unflushed_entry_count() >= SETTLED_ENTRY_COUNT
-            || self.confirmed.unflushed_bytes() >= SETTLED_BYTES;
-        Some(if is_worthwhile {
-            settle_time.min(age_limit)
+    /// Starts the most urgent write, and returns whether there was one.
+    fn start_write(&mut self, now: Duration, is_idle: bool) -> Result<bool, ViewError> {
+        if self.is_flush_due(is_idle) {
+            let job = self.confirmed.create_flush_job();
+            self.start_job(job, now)?;
+        } else if !is_idle || self.tracker.is_none() {
+            return Ok(false);
+        } else if self.needs_early_spill() {
+            self.spill_overlay(now)?;
+            self.publish_again();
+        } else if !self.maintenance.is_store_compacted {
+            self.maintenance.is_store_compacted = true;
+            let job = self.confirmed.create_compaction_job();
+            self.start_job(job, now)?;
+        } else if !self.maintenance.is_overlay_saved || self.overlay.has_stale_data() {
+            let result = self.maintain_overlay();
+            self.check_write(result, now)?;
         } else {
-            age_limit
-        })
+            return Ok(false);
+        }
+        Ok(true)
     }
 
-    /// Returns whether the applied checkpoints are durable. If they are not, the flush is postponed.
-    fn check_durable_history(&mut self) -> bool {
-        let checkpoint_count = self.confirmed.point().checkpoint_count;
-        let is_durable = self.shared.history.durable_count() >= checkpoint_count;
-        self.maintenance.is_flush_postponed |= !is_durable;
-        is_durable
+    fn is_flush_due(&self, is_idle: bool) -> bool {
+        let max_replay_cost = self.config.replay_entry_count * if is_idle { 1 } else { 2 };
+        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes
+            || self.confirmed.unflushed_replay_cost() > max_replay_cost
     }
 
-    /// Runs one step of compaction, and returns whether there was any to do.
-    fn compact_stores(&mut self) -> Result<bool, ViewError> {
-        let has_work = self.confirmed.store_mut().compact()? || self.overlay.maintain()?;
-        self.maintenance.is_compacted = !has_work;
-        self.maintenance.uncompacted_commit_count = 0;
-        Ok(has_work)
+    fn is_history_durable(&self) -> bool {
+        self.shared.history.durable_count() >= self.confirmed.point().checkpoint_count
     }
 
-    /// Runs `write`. A refusal by the file system, such as a full disk, only postpones it.
-    fn run_write<T: Default>(
+    fn can_start_job(&self, now: Duration) -> bool {
+        !self.maintenance.is_job_running && self.maintenance.can_write(now)
+    }
+
+    fn start_job(&mut self, job: StoreJob, now: Duration) -> Result<(), ViewError> {
+        self.maintenance.is_job_running = true;
+        (self.job_runner)(job);
+        self.collect_job(now)
+    }
+
+    fn collect_job(&mut self, now: Duration) -> Result<(), ViewError> {
+        let Some(result) = self.confirmed.take_job_result() else {
+            return Ok(());
+        };
+        self.maintenance.is_job_running = false;
+        self.maintenance.is_store_compacted &= result.is_ok();
+        // An unflushed deletion would hide the stored outcomes. After a failure, the next flush saves them.
+        self.confirmed
+            .push_local_layers(std::mem::take(&mut self.maintenance.committing_outcomes));
+        self.publish_again();
+        self.check_write(result.map_err(ViewError::from), now)
+    }
+
+    /// Releases the layers and tables that only the published view still uses.
+    fn publish_again(&mut self) {
+        if self.round.is_none() {
+            self.restart_round();
+        }
+    }
+
+    fn maintain_overlay(&mut self) -> Result<(), ViewError> {
+        if self.overlay.maintain()? {
+            self.publish_again();
+        } else {
+            self.save_spill()?;
+            self.maintenance.is_overlay_saved = true;
+        }
+        Ok(())
+    }
+
+    fn save_spill(&mut self) -> Result<(), ViewError> {
+        let order = self.tracker.as_ref().map(|tracker| tracker.order());
+        match order.filter(|order| order.confirmed_length() == self.confirmed.point().digest.length)
+        {
+            Some(order) => self.overlay.save_spill(&self.confirmed, order),
+            None => Ok(()),
+        }
+    }
+
+    /// A refusal by the file system, such as a full disk, only postpones a write.
+    fn check_write(
         &mut self,
+        result: Result<(), ViewError>,
         now: Duration,
-        write: impl FnOnce(&mut Self) -> Result<T, ViewError>,
-    ) -> Result<T, ViewError> {
-        match write(self) {
-            Err(ViewError::Store(kumo_store::view_store::ViewStoreError::Io(error))) => {
+    ) -> Result<(), ViewError> {
+        match result {
+            Err(ViewError::Store(ViewStoreError::Io(error))) => {
                 tracing::warn!(%error, "cannot write the view store; changes stay in memory");
                 self.maintenance.record_write_failure(now);
-                Ok(T::default())
+                Ok(())
             }
             result => result,
         }

@@ -4,10 +4,9 @@
 //! rest of the tail, adds the local writes made meanwhile, and publishes. Targets that arrive during a
 //! round are coalesced into the next one, and a target with many checkpoints takes several rounds.
 
-mod activity;
 mod confirm;
 mod maintenance;
-mod pacing;
+mod scheduler;
 mod tail;
 mod target;
 
@@ -16,9 +15,11 @@ use std::{sync::Arc, time::Duration};
 use kumo_order::{OrderTracker, TailSnapshot};
 use kumo_store::view_store::ViewStoreError;
 
-use self::{maintenance::Maintenance, pacing::ReorderPacing, target::Withholding};
+pub use self::scheduler::ReplicationState;
+use self::{maintenance::Maintenance, scheduler::ViewScheduler};
 use crate::{
-    Application, CheckpointSource, ViewConfig, ViewError, ViewHandle, ViewStatus, ViewStores,
+    Application, CheckpointSource, StoreJob, ViewConfig, ViewError, ViewHandle, ViewStatus,
+    ViewStores,
     confirmed::ConfirmedView,
     handle::{Command, Shared},
     overlay::Overlay,
@@ -48,12 +49,11 @@ pub fn open_view(
         sync_number: 0,
         tracker: None,
         round: None,
-        withholding: None,
+        new_entries_deadline: None,
         retry_deadline: None,
-        tail_settles_at: Duration::ZERO,
-        has_backlog: false,
-        pacing: ReorderPacing::default(),
+        scheduler: ViewScheduler::new(),
         maintenance: Maintenance::default(),
+        job_runner: Box::new(|job| job.run()),
         status: ViewStatus::default(),
     };
     (ViewHandle { shared }, worker)
@@ -93,8 +93,8 @@ impl Round {
 enum Phase {
     /// Applying checkpoints.
     Confirm,
-    /// The overlay is a prefix of the order, and a deep reorder is waiting.
-    Deferred,
+    /// The overlay is a prefix of the order, and a deep reorder waits until this time.
+    Deferred(Duration),
     /// Applying the rest of the order.
     Apply,
 }
@@ -113,14 +113,12 @@ pub struct ViewWorker {
     /// The overlay is a prefix of this order, apart from what has been confirmed since.
     tracker: Option<OrderTracker>,
     round: Option<Round>,
-    withholding: Option<Withholding>,
+    /// When the unconfirmed entries that the view does not have yet stop waiting for their checkpoints.
+    new_entries_deadline: Option<Duration>,
     retry_deadline: Option<Duration>,
-    /// When no large batch of unconfirmed entries will have been applied for a while.
-    tail_settles_at: Duration,
-    /// Whether the published tail is long, and has been since the node had no quorum.
-    has_backlog: bool,
-    pacing: ReorderPacing,
+    scheduler: ViewScheduler,
     maintenance: Maintenance,
+    job_runner: Box<dyn Fn(StoreJob) + Send>,
     status: ViewStatus,
 }
 
@@ -129,6 +127,7 @@ impl ViewWorker {
     ///
     /// Failures are retried, and reported in [`ViewStatus::last_error`].
     pub fn step(&mut self, now: Duration) -> Step {
+        self.scheduler.record_step(now);
         let needed_snapshot = self.status.needs_snapshot;
         let replaced_views = std::mem::take(&mut self.shared.inbox.lock().replaced_views);
         drop(replaced_views);
@@ -147,21 +146,16 @@ impl ViewWorker {
         if self.needs_reload {
             self.confirmed.reload()?;
             self.overlay.reset(&self.confirmed);
-            self.status.flushed_checkpoint_count = self.confirmed.point().checkpoint_count;
+            self.maintenance.record_reload();
             self.needs_reload = false;
         }
         let command = self.shared.inbox.lock().commands.pop_front();
         if let Some(command) = command {
             self.retry_deadline = None;
-            self.run_command(command, now)?;
+            self.run_command(command)?;
             return Ok(Step::Busy);
         }
-        let wait_time = self.save_imported_outcomes(now)?;
-        if let Some(time) = wait_time.or_else(|| self.find_batch_time(now)) {
-            return Ok(Step::Idle {
-                deadline: Some(time),
-            });
-        }
+        self.advance_jobs(now)?;
         match self.retry_deadline {
             Some(deadline) if now < deadline && self.status.last_error.is_some() => {
                 return Ok(Step::Idle {
@@ -169,18 +163,14 @@ impl ViewWorker {
                 });
             }
             Some(_) => self.take_target(now),
-            None if self.round.is_none() => self.take_target(now),
-            None if self.pacing.deadline().is_some() => self.take_deferred_target(now),
+            None if self.needs_target(now) => self.take_target(now),
             None => {}
         }
         self.retry_deadline = None;
         match self.round.as_ref().map(|round| round.phase) {
-            None => self.run_maintenance(
-                now,
-                self.withholding.map(|withholding| withholding.deadline),
-            ),
+            None => self.run_maintenance(now, self.new_entries_deadline),
             Some(Phase::Confirm) => self.advance_confirmed(now),
-            Some(Phase::Deferred) => self.check_deferral(now),
+            Some(Phase::Deferred(_)) => self.check_deferral(now),
             Some(Phase::Apply) => self.advance_tail(now),
         }
     }
@@ -197,7 +187,7 @@ impl ViewWorker {
         }
     }
 
-    fn run_command(&mut self, command: Command, now: Duration) -> Result<(), ViewError> {
+    fn run_command(&mut self, command: Command) -> Result<(), ViewError> {
         match command {
             Command::InstallSnapshot(import) => {
                 let result = snapshot::replace_rows(
@@ -208,9 +198,6 @@ impl ViewWorker {
                 );
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
-                    // Only compaction removes the replaced rows from the disk.
-                    self.maintenance.record_commit();
-                    self.maintenance.activity.record_installation(now);
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
                     self.store_generation += 1;
@@ -222,12 +209,15 @@ impl ViewWorker {
             Command::ImportOutcomes(first, outcomes) => {
                 // Outcomes past the confirmed end are saved with the snapshot that confirms them.
                 let confirmed_length = self.confirmed.point().digest.length;
-                self.maintenance.has_imported_outcomes |= outcomes
+                let is_confirmed = outcomes
                     .first()
                     .is_some_and(|first| first.position < confirmed_length);
                 let mut layer = Layer::default();
                 receipt_index::push_rows(&mut layer, first, outcomes.into_iter());
-                self.confirmed.push_local_rows(layer);
+                match is_confirmed {
+                    true => self.maintenance.imported_outcomes.push(layer),
+                    false => self.confirmed.push_local_rows(layer),
+                }
             }
             Command::PruneOutcomes(position, kept_writer) => {
                 let Some(published) = self.shared.get_published() else {
@@ -252,7 +242,6 @@ impl ViewWorker {
                 self.clear_confirmed_view()?;
             }
         }
-        self.maintenance.record_batch(now, 0);
         self.restart_round();
         Ok(())
     }
@@ -299,9 +288,13 @@ impl ViewWorker {
 
     fn share_status(&mut self) {
         self.status.applied_checkpoint_count = self.confirmed.point().checkpoint_count;
+        if !self.needs_reload {
+            self.status.flushed_checkpoint_count = self.confirmed.flushed_checkpoint_count();
+        }
         self.status.overlay_bytes = self.overlay.memory_bytes();
         self.status.is_spilled = self.overlay.is_spilled();
-        self.status.is_reorder_deferred = self.pacing.deadline().is_some();
+        self.status.is_reorder_deferred =
+            (self.round.as_ref()).is_some_and(|round| matches!(round.phase, Phase::Deferred(_)));
         let mut shared = self.shared.status.lock();
         self.status.entries_evaluated = shared.entries_evaluated;
         shared.clone_from(&self.status);

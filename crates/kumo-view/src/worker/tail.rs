@@ -4,9 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kumo_order::{OrderTracker, TailOrder};
 
-use super::{
-    Phase, Round, Step, ViewWorker, activity::SETTLE_INTERVAL, pacing::SHALLOW_ENTRY_COUNT,
-};
+use super::{Phase, Round, Step, ViewWorker, scheduler::TailWork};
 use crate::{
     Event, ViewError,
     overlay::OutcomeChanges,
@@ -24,41 +22,52 @@ impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
     pub(super) fn start_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
         self.discard_replaced_entries();
-        let previous = self.tracker.as_ref().map(OrderTracker::order);
-        let previous = previous.map(|order| (order.confirmed_length(), order.length()));
-        let changed_position = self.update_order()?;
-        let order = self.get_order();
-        if previous.is_some_and(|(confirmed_length, length)| {
-            confirmed_length == order.confirmed_length()
-                && changed_position + SHALLOW_ENTRY_COUNT < length
-        }) {
-            self.pacing.record_late_entries();
-        }
-        self.get_round().phase = Phase::Deferred;
+        self.update_order()?;
         // A deferred round may be followed at once by one for more checkpoints.
         self.check_deferral(now).map(|_| Step::Busy)
     }
 
-    /// Starts applying the tail, unless the reorder should wait for more late entries.
+    /// Starts applying the tail, unless the scheduler defers a reorder.
     pub(super) fn check_deferral(&mut self, now: Duration) -> Result<Step, ViewError> {
-        let length = self.get_order().length();
-        if !self.pacing.is_due(now, self.count_undone_entries(), length) {
-            return self.run_maintenance(now, self.pacing.deadline());
+        let (work, min_count) = (
+            self.describe_tail_work(),
+            self.config.min_deferred_entry_count,
+        );
+        if self.is_work_obsolete(work.entry_count) {
+            self.get_round().phase = Phase::Deferred(now);
+            return Ok(Step::Busy);
         }
-        if self.has_backlog && length - self.overlay.end() > SHALLOW_ENTRY_COUNT {
+        let is_large = work.entry_count > min_count;
+        if is_large && self.count_undone_entries() > min_count {
+            let replication = self.shared.inbox.lock().replication;
+            let deadline = self.scheduler.schedule_reorder(now, work, replication);
+            if now < deadline {
+                self.get_round().phase = Phase::Deferred(deadline);
+                return self.run_maintenance(now, Some(deadline));
+            }
+        }
+        if work.entry_count > MAX_BATCH_ENTRIES as u64 && !work.has_records {
             // The window and the cache would otherwise reach their sizes together.
             self.confirmed.drop_cache();
         }
+        self.scheduler
+            .start_measurement(now, is_large.then_some(work));
         self.get_round().phase = Phase::Apply;
         self.advance_tail(now)
     }
 
-    /// An estimate of the published entries that are neither confirmed nor in the overlay. It is 0 if there
-    /// are few, and lower if the overlay has unpublished entries.
+    /// The entries of the round's order that the overlay lacks.
+    pub(super) fn describe_tail_work(&self) -> TailWork {
+        TailWork {
+            entry_count: self.get_order().length() - self.overlay.end(),
+            has_records: self.overlay.has_undone_records(),
+        }
+    }
+
+    /// An estimate of the published entries that are neither confirmed nor in the overlay. It is lower if the
+    /// overlay has unpublished entries.
     fn count_undone_entries(&self) -> u64 {
-        let order = self.get_order();
-        let is_deep = order.length() - self.overlay.end() > SHALLOW_ENTRY_COUNT;
-        let published = self.shared.get_published().filter(|_| is_deep);
+        let (order, published) = (self.get_order(), self.shared.get_published());
         let chain = order.snapshot().chain();
         let unconfirmed_count = published.map_or(0, |view| view.tail.count_entries_after(chain));
         unconfirmed_count.saturating_sub(self.overlay.end() - order.confirmed_length())
@@ -76,8 +85,7 @@ impl ViewWorker {
         Ok(Step::Busy)
     }
 
-    /// Returns the first position that changed.
-    fn update_order(&mut self) -> Result<u64, ViewError> {
+    fn update_order(&mut self) -> Result<(), ViewError> {
         let target = self.get_round().target.clone();
         let confirmed_length = target.chain().confirmed_length();
         let previous = self
@@ -97,11 +105,10 @@ impl ViewWorker {
             {
                 tracing::warn!(%error, "cannot reuse the spilled overlay");
             }
-            return Ok(confirmed_length);
+            return Ok(());
         };
         let position = tracker.update(target)?.max(confirmed_length);
-        self.overlay.undo_to(position, confirmed_length)?;
-        Ok(position)
+        self.overlay.undo_to(position, confirmed_length)
     }
 
     /// Applies about `max_count` entries at most, and returns whether the overlay has the whole order.
@@ -130,7 +137,6 @@ impl ViewWorker {
             let reused_count = count as u64 - executed_count;
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
-            self.pacing.record_work(executed_count, reused_count);
             // A spill copies much of the window, so the whole budget is only for the end of a round.
             let budget = match order.length() - self.overlay.end() > 2 * MAX_BATCH_ENTRIES as u64 {
                 true => self.config.overlay_bytes / 8 * 5,
@@ -140,30 +146,29 @@ impl ViewWorker {
                 self.spill_overlay(now)?;
             }
         }
-        if end - start >= SHALLOW_ENTRY_COUNT {
-            self.tail_settles_at = now + SETTLE_INTERVAL;
-        }
+        self.maintenance.record_entries((end - start) as usize);
         Ok(end == order.length())
     }
 
-    /// When to spill the window of a long anchored tail ahead of its budget. A spill rewrites most of the
+    /// Whether to spill the window of a long anchored tail ahead of its budget. A spill rewrites most of the
     /// overlay's store, so a merge is several times faster if it fits into the window.
-    pub(super) fn find_early_spill_time(&self) -> Option<Duration> {
-        let order = self.tracker.as_ref()?.order();
-        let is_worthwhile = self.round.is_none()
+    pub(super) fn needs_early_spill(&self) -> bool {
+        let Some(order) = self.tracker.as_ref().map(OrderTracker::order) else {
+            return false;
+        };
+        self.round.is_none()
             && self.overlay.is_spilled()
-            && order.length() - order.anchored_length() <= SHALLOW_ENTRY_COUNT
+            && order.length() - order.anchored_length() <= self.config.min_deferred_entry_count
             && self
                 .overlay
-                .can_shrink_to(self.config.overlay_bytes / EARLY_SPILL_DIVISOR);
-        is_worthwhile.then_some(self.tail_settles_at)
+                .can_shrink_to(self.config.overlay_bytes / EARLY_SPILL_DIVISOR)
     }
 
     pub(super) fn spill_overlay(&mut self, now: Duration) -> Result<(), ViewError> {
         let order = self.get_order().clone();
         let result = self.overlay.spill_window(&self.confirmed, &order);
         result.inspect_err(|_| self.maintenance.record_write_failure(now))?;
-        self.maintenance.record_commit();
+        self.maintenance.record_spill_change();
         Ok(())
     }
 
@@ -222,11 +227,7 @@ impl ViewWorker {
     /// The caller holds the write lock.
     fn replace_published(&mut self, previous: Option<&Published>, next: Published) {
         let events = self.list_events(previous, &next);
-        let length = next.digest.length;
-        let unconfirmed_count = length - next.base.point.digest.length;
-        self.pacing.record_publication(length, unconfirmed_count);
-        self.has_backlog = unconfirmed_count > SHALLOW_ENTRY_COUNT
-            && (self.has_backlog || !self.shared.inbox.lock().has_quorum);
+        self.scheduler.record_publication();
         self.status.last_error = None;
         self.share_status();
         self.shared.publish(next, self.sync_number, events);

@@ -4,80 +4,64 @@ use std::time::Duration;
 
 use kumo_order::TailSnapshot;
 
-use super::{Phase, Round, ViewWorker};
-
-/// The longest that entries wait while few others are confirmed.
-const MAX_WITHHOLDING: Duration = Duration::from_secs(1);
-
-/// A batch of this many entries waits longer. Groups of devices usually meet where there is an uplink, whose
-/// first answer takes a few round trips, and over which a backlog's checkpoints arrive seconds apart.
-const BACKLOG_ENTRY_COUNT: u64 = 16_384;
-const MAX_BACKLOG_WITHHOLDING: Duration = Duration::from_secs(5);
-
-/// This many confirmed entries never wait for more.
-const FULL_BATCH_ENTRIES: u64 = 65_536;
+use super::{Phase, ReplicationState, Round, ViewWorker};
 
 /// One round confirms the entries of at most this many steps, or one checkpoint.
 const MAX_ROUND_STEPS: u64 = 2;
 
-/// Unconfirmed entries that the node holds, and that the view does not have yet.
-#[derive(Clone, Copy)]
-pub(super) struct Withholding {
-    started_at: Duration,
-    pub deadline: Duration,
-    /// Confirming this many entries restarts the wait, because the withheld ones are getting their turn.
-    restart_length: u64,
-}
-
 impl ViewWorker {
-    /// When to take the next target, if its checkpoints should wait for more. They never wait while the view
-    /// has unconfirmed entries, whose writers may be waiting for them.
-    pub(super) fn find_batch_time(&self, now: Duration) -> Option<Duration> {
-        let time = self.maintenance.activity.find_batch_time()?;
-        let confirmed_length = self.confirmed.point().digest.length;
-        if now >= time
-            || self.round.is_some()
-            || self.shared.get_published()?.digest.length > confirmed_length
-        {
-            return None;
+    /// Whether to take the newest target now. While a reorder waits, new checkpoints are applied at once, but
+    /// new unconfirmed entries are ordered only at its deadline.
+    pub(super) fn needs_target(&self, now: Duration) -> bool {
+        let Some(round) = &self.round else {
+            return true;
+        };
+        let has_new_checkpoints = || {
+            let count = round.target.chain().checkpoint_count();
+            let inbox = self.shared.inbox.lock();
+            (inbox.target.as_ref()).is_some_and(|target| target.chain().checkpoint_count() != count)
+        };
+        match round.phase {
+            Phase::Confirm => false,
+            Phase::Deferred(deadline) => now >= deadline || has_new_checkpoints(),
+            Phase::Apply => self.is_work_obsolete(self.describe_tail_work().entry_count),
         }
-        let target_length = self
-            .shared
-            .inbox
-            .lock()
-            .target
-            .as_ref()?
-            .chain()
-            .confirmed_length();
-        (confirmed_length + 1..confirmed_length + FULL_BATCH_ENTRIES)
-            .contains(&target_length)
-            .then_some(time)
     }
 
-    /// Starts a round if there is a new target, or if withheld entries are due.
+    /// Whether work on `entry_count` unconfirmed entries is wasted: the node holds checkpoints that confirm
+    /// most of them, and that take about as long to apply.
+    pub(super) fn is_work_obsolete(&self, entry_count: u64) -> bool {
+        if entry_count < self.config.min_deferred_entry_count {
+            return false;
+        }
+        let newest = self.shared.inbox.lock().target.clone();
+        let newest = (newest.as_ref()).or(self.round.as_ref().map(|round| &round.target));
+        newest.is_some_and(|target| {
+            let confirmed_length = target.chain().confirmed_length();
+            let pending_count =
+                confirmed_length.saturating_sub(self.confirmed.point().digest.length);
+            (1..=2 * entry_count).contains(&pending_count)
+                && 2 * (target.count_entries() - confirmed_length) < entry_count
+        })
+    }
+
+    /// Starts a round if there is a new target, or if deferred entries are due.
     pub(super) fn take_target(&mut self, now: Duration) {
         let mut inbox = self.shared.inbox.lock();
-        let min_count = match (inbox.has_quorum, inbox.is_hubless) {
-            (true, _) => Some(self.config.withheld_entry_count),
-            (false, is_hubless) => is_hubless.then_some(BACKLOG_ENTRY_COUNT),
-        };
-        let is_waiting = self
-            .withholding
-            .is_some_and(|withholding| now < withholding.deadline);
-        if inbox.is_target_withheld && is_waiting && min_count.is_some() {
+        let expects_checkpoints = inbox.replication != ReplicationState::NoQuorum;
+        let is_waiting = self.new_entries_deadline.is_some_and(|time| now < time);
+        if inbox.is_target_seen && is_waiting && expects_checkpoints {
             return;
         }
         let Some(target) = inbox.target.clone() else {
             return;
         };
-        inbox.is_target_withheld = true;
+        inbox.is_target_seen = true;
         self.sync_number = inbox.sync_number;
-        // A snapshot is about to replace the view that the entries would be executed on.
-        let is_jumping = inbox.is_jumping && inbox.has_quorum;
         let published = self.shared.get_published();
         drop(inbox);
 
-        let previous = self.withholding.take().filter(|_| !is_jumping);
+        self.new_entries_deadline = None;
         let local_write_count = published.as_ref().map_or(0, |view| view.local_writes.len());
         let base = published.as_ref().map(|view| match &self.round {
             Some(round) => (&round.target, round.local_write_count),
@@ -89,18 +73,25 @@ impl ViewWorker {
             self.round = Some(Round::new(partial, local_write_count));
             return;
         }
-        if let Some(((base, local_write_count), min_count)) = base.zip(min_count)
-            && let Some((partial, withholding)) =
-                withhold_entries(base, &target, previous, min_count, now)
+        if let Some((base, local_write_count)) = base.filter(|_| expects_checkpoints)
+            && let Some((partial, new_count)) =
+                omit_new_entries(base, &target, self.config.min_deferred_entry_count)
         {
-            self.withholding = Some(withholding);
-            if base.chain().checkpoint_count() != partial.chain().checkpoint_count() {
-                self.round = Some(Round::new(partial, local_write_count));
+            let (heads, is_applied) = (target.compute_heads(None), |head| partial.is_held(head));
+            let deadline = self
+                .scheduler
+                .schedule_new_entries(now, new_count, heads, is_applied);
+            if now < deadline {
+                self.new_entries_deadline = Some(deadline);
+                if base.chain().checkpoint_count() != partial.chain().checkpoint_count() {
+                    self.round = Some(Round::new(partial, local_write_count));
+                }
+                return;
             }
-            return;
         }
+        self.scheduler.record_full_target();
         let mut inbox = self.shared.inbox.lock();
-        if std::mem::take(&mut inbox.is_target_withheld) {
+        if std::mem::take(&mut inbox.is_target_seen) {
             inbox.target = None;
         }
         self.round = Some(Round::new(target, local_write_count));
@@ -129,67 +120,20 @@ impl ViewWorker {
         let chain = history.load_chain(checkpoint_count).ok()?;
         base.with_checkpoints(&chain, target)
     }
-
-    /// While a reorder waits, new unconfirmed entries are ordered only at each deadline.
-    pub(super) fn take_deferred_target(&mut self, now: Duration) {
-        let applied_count = self.confirmed.point().checkpoint_count;
-        let has_checkpoints =
-            |target: &TailSnapshot| target.chain().checkpoint_count() != applied_count;
-        let is_deferred = self
-            .round
-            .as_ref()
-            .is_some_and(|round| round.phase == Phase::Deferred);
-        let is_due = self
-            .pacing
-            .deadline()
-            .is_some_and(|deadline| now >= deadline);
-        if is_deferred
-            && (is_due
-                || self
-                    .shared
-                    .inbox
-                    .lock()
-                    .target
-                    .as_ref()
-                    .is_some_and(has_checkpoints))
-        {
-            self.take_target(now);
-            // Withheld entries are not ordered yet, and would otherwise look like the end of the stream.
-            if self.withholding.is_some() && !self.shared.inbox.lock().has_quorum {
-                self.pacing.record_late_entries();
-            }
-        }
-    }
 }
 
-/// Returns the entries of `base` with the checkpoints of `target`, if at least `min_count` others should wait.
-fn withhold_entries(
+/// Returns the entries of `base` with the checkpoints of `target`, and the number of other entries in `target`,
+/// if that is at least `min_count`.
+fn omit_new_entries(
     base: &TailSnapshot,
     target: &TailSnapshot,
-    previous: Option<Withholding>,
     min_count: u64,
-    now: Duration,
-) -> Option<(TailSnapshot, Withholding)> {
+) -> Option<(TailSnapshot, u64)> {
     let (length, confirmed_length) = (target.count_entries(), target.chain().confirmed_length());
     if length < confirmed_length + min_count || length < base.count_entries() + min_count {
         return None;
     }
     let partial = base.with_checkpoints(target.chain(), target)?;
-    let withheld_count = length.saturating_sub(partial.count_entries());
-    let previous = previous.filter(|previous| previous.restart_length > confirmed_length);
-    let (started_at, restart_length) = previous
-        .map_or((now, confirmed_length + min_count), |previous| {
-            (previous.started_at, previous.restart_length)
-        });
-    let deadline = started_at
-        + match withheld_count >= BACKLOG_ENTRY_COUNT {
-            true => MAX_BACKLOG_WITHHOLDING,
-            false => MAX_WITHHOLDING,
-        };
-    let withholding = Withholding {
-        started_at,
-        deadline,
-        restart_length,
-    };
-    (withheld_count >= min_count && now < deadline).then_some((partial, withholding))
+    let new_count = length.saturating_sub(partial.count_entries());
+    (new_count >= min_count).then_some((partial, new_count))
 }

@@ -2,9 +2,11 @@
 
 mod application;
 mod check;
+mod flushing;
 mod random;
 mod rebase;
 mod receipts;
 mod recovery;
+mod scheduling;
 mod threads;
 mod world;

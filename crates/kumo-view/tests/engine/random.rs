@@ -79,9 +79,10 @@ impl Run {
         let config = ViewConfig {
             overlay_bytes: pick_size(4000).max(1500),
             unflushed_bytes: pick_size(1000),
+            replay_entry_count: [0, 50, 300_000][seed as usize % 3],
             cache_bytes: pick_size(1000),
             step_entry_count: pick_size(20).max(3),
-            withheld_entry_count: pick_size(10).max(1) as u64,
+            min_deferred_entry_count: pick_size(10).max(1) as u64,
             rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
                 [seed as usize % 2],
         };
@@ -194,7 +195,7 @@ impl Run {
             }
             47..51 => self.world.now += Duration::from_millis(400),
             53 => self.world.now += Duration::from_secs(400),
-            54 | 55 => self.world.handle.set_quorum(self.random.random_ratio(4, 5)),
+            54 | 55 => self.world.set_quorum(self.random.random_ratio(4, 5)),
             56..64 => self.world.set_target(),
             64..80 => {
                 for _ in 0..self.random.random_range(1..8) {

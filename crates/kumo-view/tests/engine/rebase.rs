@@ -94,53 +94,6 @@ fn a_late_write_executes_only_the_entries_whose_inputs_changed() {
 }
 
 #[test]
-fn a_stream_of_late_batches_costs_at_most_three_applies_per_entry() {
-    let rebase_strategy = RebaseStrategy::WholeSuffix;
-    let mut world = World::new(ViewConfig {
-        rebase_strategy,
-        ..ViewConfig::default()
-    });
-    world.append_operations(2, 0, &generate_operations(20_000));
-    world.run_until_published();
-    let initial_count = count_applied(&world);
-    for batch in 0..100 {
-        world.append_operations(3, batch * 10, &generate_operations(10));
-        world.deliver_runs(NEAR, 1);
-        world.set_target();
-        world.run_until_idle();
-        assert!(world.write_locally(30_000, &[[ADD, 1, 1]]).is_some());
-        world.now += Duration::from_millis(50);
-    }
-    assert!(world.handle.get_status().is_reorder_deferred);
-    check_converged(&mut world);
-    assert!(count_applied(&world) - initial_count <= 3 * world.read(ViewKind::Latest).length());
-}
-
-#[test]
-fn thirty_late_backlogs_up_to_seconds_apart_cost_at_most_three_applies_per_entry() {
-    for interval_ms in [200, 1000, 3000, 6000] {
-        let mut world = World::new(ViewConfig::default());
-        world.append_operations(2, 0, &generate_operations(10_000));
-        world.run_until_published();
-        for arrival in 0..30 {
-            world.append_operations(3, (arrival - 30) * 1000, &generate_operations(400));
-            world.deliver_runs(NEAR, 1);
-            world.set_target();
-            for _ in 0..interval_ms / 100 {
-                world.run_until_idle();
-                world.now += Duration::from_millis(100);
-            }
-        }
-        check_converged(&mut world);
-        let apply_count = count_applied(&world);
-        assert!(
-            apply_count <= 3 * 22_000,
-            "{apply_count} at {interval_ms} ms"
-        );
-    }
-}
-
-#[test]
 fn an_endless_stream_of_late_entries_is_still_published() {
     let mut world = World::new(ViewConfig::default());
     world.append_operations(2, 0, &generate_operations(20_000));
@@ -192,11 +145,13 @@ fn a_restart_discards_a_spilled_tail_whose_order_changed() {
 #[test]
 fn the_lighter_side_of_a_heal_replays_its_spilled_tail_behind_the_other() {
     let mut world = World::new(create_spilling_config());
+    world.apply_cost = Duration::from_millis(1);
     world.append_operations(2, 0, &generate_operations(6000));
     world.append_anchor(NEAR, 6000);
     world.append_operations(3, 0, &generate_operations(9000));
     world.append_anchor(FAR, 9000);
     world.run_until_published();
+    world.set_quorum(true);
     while world.confirm_entries(FAR, 1000) {
         world.set_target();
         world.run_until_idle();
@@ -212,7 +167,7 @@ fn list_published_lengths(world: &mut World, side: usize) -> Vec<u64> {
     world.set_target();
     let mut lengths = vec![0];
     while lengths.last() != Some(&world.chain().confirmed_length()) {
-        if let Step::Idle { deadline } = world.worker.step(world.now) {
+        if let Step::Idle { deadline } = world.run_step() {
             world.now = deadline.unwrap();
         }
         let length = world.read(ViewKind::Latest).confirmed_length();
@@ -239,16 +194,18 @@ fn a_lagging_view_publishes_its_progress_and_executes_nothing_again() {
 }
 
 #[test]
-fn the_lighter_side_of_a_heal_publishes_once_checkpoints_have_paid_for_its_tail() {
+fn the_lighter_side_of_a_heal_publishes_its_progress() {
     let mut world = World::new(create_spilling_config());
+    world.apply_cost = Duration::from_millis(1);
     world.append_operations(2, 0, &generate_operations(3000));
     world.append_anchor(NEAR, 3000);
     world.append_operations(3, 0, &generate_operations(20_000));
     world.append_anchor(FAR, 20_000);
     world.run_until_published();
+    world.set_quorum(true);
     let lengths = list_published_lengths(&mut world, FAR);
     let max_step = lengths.windows(2).map(|pair| pair[1] - pair[0]).max();
-    assert!(max_step <= Some(2 * 3000 + 2000), "{lengths:?}");
+    assert!(max_step <= Some(3 * 3000 + 2000), "{lengths:?}");
     check_converged(&mut world);
     assert!(count_applied(&world) <= 3 * 23_002);
 }
@@ -266,82 +223,4 @@ fn only_the_receipts_of_anchored_entries_are_slow() {
     let reader = world.read(ViewKind::Latest);
     let actual = [confirmed, anchored, loose, local].map(|id| reader.is_receipt_slow(id));
     assert_eq!(actual, [false, true, false, false]);
-}
-
-#[test]
-fn with_a_quorum_a_large_batch_waits_for_its_checkpoints_but_not_forever() {
-    let mut world = World::new(ViewConfig::default());
-    world.handle.set_quorum(true);
-    world.append_operations(2, 0, &generate_operations(3000));
-    world.append_operations(3, 0, &generate_operations(3000));
-    world.deliver_runs(NEAR, 1);
-    world.confirm_entries(FAR, 3000);
-    world.set_target();
-    let deadline = world.run_until_idle();
-    assert_eq!(
-        (world.read(ViewKind::Latest).length(), count_applied(&world)),
-        (3000, 3000)
-    );
-    world.now += Duration::from_secs(1);
-    assert_eq!(deadline, Some(world.now));
-    world.run_until_idle();
-    assert_eq!(
-        (world.read(ViewKind::Latest).length(), count_applied(&world)),
-        (6000, 6000)
-    );
-}
-
-#[test]
-fn with_no_hub_only_a_very_large_batch_waits_and_not_forever() {
-    let mut world = World::new(ViewConfig::default());
-    world.handle.set_hubless(true);
-    for entry_count in [16_383, 16_384] {
-        world.append_operations(2, 0, &generate_operations(entry_count));
-        world.set_target();
-        world.run_until_idle();
-        assert_eq!(world.read(ViewKind::Latest).length(), 16_383);
-    }
-    world.now += Duration::from_secs(5);
-    world.run_until_idle();
-    assert_eq!(world.read(ViewKind::Latest).length(), 32_767);
-}
-
-#[test]
-fn a_large_batch_is_not_executed_while_a_snapshot_is_on_its_way() {
-    let mut world = World::new(ViewConfig::default());
-    world.handle.set_quorum(true);
-    world.handle.set_jumping(true);
-    world.append_operations(2, 0, &generate_operations(3000));
-    world.set_target();
-    for _ in 0..5 {
-        world.now = world.run_until_idle().unwrap();
-    }
-    world.write_locally(9, &[[ADD, 7, 7]]).unwrap();
-    assert_eq!(
-        (world.read(ViewKind::Latest).length(), count_applied(&world)),
-        (1, 0)
-    );
-    world.handle.set_jumping(false);
-    world.now += Duration::from_secs(1);
-    world.run_until_idle();
-    assert_eq!(world.read(ViewKind::Latest).length(), 3001);
-}
-
-#[test]
-fn a_stream_of_large_checkpoints_is_applied_in_batches_unless_a_writer_waits() {
-    let mut world = World::new(ViewConfig::default());
-    let confirm_more = |world: &mut World| {
-        world.append_operations(2, 0, &generate_operations(2000));
-        world.confirm_everything();
-        world.set_target();
-        (
-            world.run_until_idle(),
-            world.read(ViewKind::Latest).confirmed_length(),
-        )
-    };
-    assert_eq!(confirm_more(&mut world).1, 2000);
-    let deadline = world.now + Duration::from_millis(40);
-    assert_eq!(confirm_more(&mut world), (Some(deadline), 2000));
-    world.write_locally(0, &[[ADD, 1, 1]]).unwrap();
-    assert_eq!(confirm_more(&mut world).1, 6001);
 }

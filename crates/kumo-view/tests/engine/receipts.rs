@@ -61,7 +61,10 @@ fn a_write_that_a_merge_rejects_is_a_conflict_until_it_is_resolved() {
 
 #[test]
 fn a_displaced_backlog_is_freed_and_its_changed_outcomes_are_still_listed() {
-    let mut world = World::new(ViewConfig::default());
+    let mut world = World::new(ViewConfig {
+        step_entry_count: 100,
+        ..ViewConfig::default()
+    });
     world.append_operations(2, 0, &[[ADD, 1, 1], [ADD, 2, 1]]);
     world.confirm_everything();
     let first_id = world.append_operations(2, 10, &[[TAKE, 1, 1]]);
@@ -76,8 +79,9 @@ fn a_displaced_backlog_is_freed_and_its_changed_outcomes_are_still_listed() {
     world.append_operations(3, 5, &[[TAKE, 1, 1], [TAKE, 2, 1]]);
     world.deliver_runs(NEAR, 1);
     world.confirm_entries(NEAR, 100);
+    world.confirm_everything();
     world.set_target();
-    world.run_until_idle();
+    world.run_step();
     assert!(world.handle.get_status().overlay_bytes < status.overlay_bytes / 10);
     assert_eq!(world.read(ViewKind::Latest).confirmed_length(), 2);
 

@@ -18,9 +18,12 @@ use crate::{
     world::{FAR, LOCAL_MEMBER, NEAR, World, create_keypair},
 };
 
-/// Returns a world with 3 flushed checkpoints of 200 entries each.
+/// Returns a world with 3 flushed checkpoints of 200 entries each. It flushes one more once it is idle.
 fn create_flushed_world() -> World {
-    let mut world = World::new(ViewConfig::default());
+    let mut world = World::new(ViewConfig {
+        replay_entry_count: 8,
+        ..ViewConfig::default()
+    });
     for amount in 1..=3 {
         let operations: Vec<_> = (0..200).map(|account| [ADD, account, amount]).collect();
         world.append_operations(2, 0, &operations);
@@ -228,7 +231,7 @@ fn a_jump_is_published_at_once_with_the_earlier_tail_and_without_new_backlogs() 
 
     world.append_operations(2, 0, &[[ADD, 2, 1]; 2000]);
     world.run_until_published();
-    world.handle.set_quorum(true);
+    world.set_quorum(true);
     world.append_operations(4, 0, &[[ADD, 3, 1]; 3000]);
     world.graphs[NEAR].reset(source.chain()).unwrap();
     world.history.0.lock().unwrap().first_index = 1;

@@ -26,7 +26,7 @@ impl Drop for StopOnDrop<'_> {
 fn every_view_has_all_local_writes_while_the_worker_reorders() {
     let config = ViewConfig {
         overlay_bytes: 100_000,
-        withheld_entry_count: 8,
+        min_deferred_entry_count: 8,
         ..ViewConfig::default()
     };
     let mut world = World::new(config);
@@ -52,7 +52,7 @@ fn every_view_has_all_local_writes_while_the_worker_reorders() {
             if round % 100 == 99 {
                 world.confirm_entries([NEAR, FAR][round as usize / 100 % 2], 200);
             }
-            world.handle.set_quorum(round % 50 < 10);
+            world.set_quorum(round % 50 < 10);
             world.set_target();
             for operation in [
                 &[TAKE, account, 3][..],

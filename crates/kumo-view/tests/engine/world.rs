@@ -78,6 +78,10 @@ pub struct World {
     pub handle: ViewHandle,
     pub worker: ViewWorker,
     pub now: Duration,
+    /// How far each execution of an entry advances `now`.
+    pub apply_cost: Duration,
+    /// The worker's jobs, which run once it is idle.
+    pub jobs: Arc<Mutex<Vec<kumo_view::StoreJob>>>,
     pub writers: Vec<LogWriter>,
     pub directory: TempDir,
     pub file_system: MemoryFileSystem,
@@ -139,14 +143,23 @@ impl World {
             handle,
             worker,
             now: Duration::ZERO,
+            apply_cost: Duration::ZERO,
+            jobs: Arc::default(),
             directory,
             file_system,
             undelivered: Default::default(),
             batch_count: 0,
             config,
         };
+        world.queue_jobs();
         world.run_until_published();
         world
+    }
+
+    fn queue_jobs(&mut self) {
+        let jobs = self.jobs.clone();
+        self.worker
+            .set_job_runner(move |job| jobs.lock().unwrap().push(job));
     }
 
     pub fn chain(&self) -> &ChainState {
@@ -168,26 +181,46 @@ impl World {
             )
         };
         (self.handle, self.worker) = open(ViewStores::in_memory(), self);
+        self.jobs.lock().unwrap().clear();
         while_closed(self);
         (self.handle, self.worker) = open(open_stores(&self.directory, &self.file_system), self);
+        self.queue_jobs();
+    }
+
+    pub fn set_quorum(&self, has_quorum: bool) {
+        self.handle.set_replication_state(match has_quorum {
+            true => kumo_view::ReplicationState::Confirming,
+            false => kumo_view::ReplicationState::NoQuorum,
+        });
     }
 
     pub fn set_target(&self) {
         self.handle.set_target(self.graphs[NEAR].snapshot());
     }
 
+    pub fn run_step(&mut self) -> Step {
+        let previous_count = self.handle.get_status().entries_applied;
+        let step = self.worker.step(self.now);
+        self.now +=
+            self.apply_cost * (self.handle.get_status().entries_applied - previous_count) as u32;
+        step
+    }
+
     /// Steps until the worker is idle, and returns its deadline.
     pub fn run_until_idle(&mut self) -> Option<Duration> {
         loop {
-            if let Step::Idle { deadline } = self.worker.step(self.now) {
-                return deadline;
+            if let Step::Idle { deadline } = self.run_step() {
+                match self.jobs.lock().unwrap().pop() {
+                    Some(job) => job.run(),
+                    None => return deadline,
+                }
             }
         }
     }
 
     /// Sets the target, and steps through any deferral.
     pub fn run_until_published(&mut self) {
-        self.handle.set_quorum(false);
+        self.set_quorum(false);
         self.now += Duration::from_millis(100);
         self.set_target();
         while let Some(deadline) = self.run_until_idle()

@@ -1,0 +1,116 @@
+//! How long a view may lack what its node holds.
+
+use std::time::Duration;
+
+use kumo_view::{ReplicationState, ViewConfig, ViewKind};
+
+use crate::{
+    application::ADD,
+    check::check_converged,
+    world::{FAR, NEAR, World},
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+const STATES: [ReplicationState; 3] = [
+    ReplicationState::NoQuorum,
+    ReplicationState::Confirming,
+    ReplicationState::CatchingUp,
+];
+
+/// Returns a world in `state` whose view has `entry_count` unconfirmed entries.
+fn create_world(entry_count: usize, state: ReplicationState) -> World {
+    let mut world = World::new(ViewConfig {
+        step_entry_count: 4000,
+        ..ViewConfig::default()
+    });
+    world.append_operations(2, 0, &vec![[ADD, 1, 1]; entry_count]);
+    world.run_until_published();
+    world.handle.set_replication_state(state);
+    world
+}
+
+/// Sets the target, and runs the worker at each of its deadlines within `duration`.
+fn run_for(world: &mut World, duration: Duration) {
+    world.set_target();
+    let end = world.now + duration;
+    while let Some(deadline) = world.run_until_idle().filter(|time| *time <= end) {
+        world.now = deadline;
+    }
+    world.now = end;
+}
+
+#[test]
+fn each_late_write_of_a_slow_stream_is_shown_at_once() {
+    let mut world = create_world(2000, ReplicationState::NoQuorum);
+    for index in 1..=60 {
+        world.append_operations(3, index - 1000, &[[ADD, 1, 1]]);
+        world.deliver_runs(NEAR, 1);
+        run_for(&mut world, Duration::ZERO);
+        assert_eq!(world.read(ViewKind::Latest).length(), 2000 + index as u64);
+        world.now += 5 * SECOND;
+    }
+    check_converged(&mut world);
+}
+
+#[test]
+fn a_device_that_uploads_a_backlog_shows_each_checkpoint_within_a_second() {
+    for state in STATES {
+        let mut world = create_world(20_000, state);
+        world.append_operations(3, -1, &[[ADD, 1, 1]]);
+        world.confirm_entries(FAR, 1);
+        loop {
+            run_for(&mut world, SECOND);
+            let (view, expected) = (
+                world.read(ViewKind::Latest),
+                world.chain().confirmed_length(),
+            );
+            assert_eq!((view.confirmed_length(), view.length()), (expected, 20_001));
+            if !world.confirm_entries(NEAR, 1500) {
+                break;
+            }
+        }
+        check_converged(&mut world);
+    }
+}
+
+#[test]
+fn a_large_batch_is_shown_within_a_second_even_while_others_are_confirmed() {
+    for state in STATES {
+        let mut world = create_world(1, state);
+        world.append_operations(4, 0, &[[ADD, 2, 1]; 20_000]);
+        for _ in 0..5 {
+            world.confirm_entries(NEAR, 2000);
+            run_for(&mut world, SECOND / 5);
+        }
+        assert_eq!(world.read(ViewKind::Latest).length(), 20_001);
+    }
+}
+
+#[test]
+fn batches_that_are_confirmed_promptly_are_executed_once_and_checkpoints_never_wait() {
+    let mut world = create_world(1, ReplicationState::Confirming);
+    world.confirm_everything();
+    world.append_operations(4, 0, &[[ADD, 2, 1]; 2000]);
+    for _ in 0..10 {
+        world.append_operations(4, 0, &[[ADD, 2, 1]; 2000]);
+        world.confirm_entries(NEAR, 2000);
+        run_for(&mut world, Duration::ZERO);
+        let expected = world.chain().confirmed_length();
+        assert_eq!(world.read(ViewKind::Latest).length(), expected);
+        run_for(&mut world, SECOND / 2);
+        assert_eq!(world.handle.get_status().entries_applied, expected);
+    }
+}
+
+#[test]
+fn checkpoints_that_confirm_the_tail_interrupt_its_execution() {
+    let mut world = create_world(1, ReplicationState::NoQuorum);
+    world.append_operations(4, 0, &[[ADD, 2, 1]; 20_000]);
+    world.set_target();
+    world.worker.step(world.now);
+    world.append_operations(3, -1, &[[ADD, 2, 1]]);
+    world.confirm_everything();
+    run_for(&mut world, Duration::ZERO);
+    assert_eq!(world.handle.get_status().entries_applied, 4001 + 20_002);
+    check_converged(&mut world);
+}
