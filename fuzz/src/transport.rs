@@ -11,7 +11,7 @@ use crate::split_steps;
 
 const MAX_ACTIONS_PER_STEP: usize = 10_000;
 
-/// Each step is a connection's stream, a peers file, a gossip message or a member's link status.
+/// Each step is a connection's stream, QUIC datagrams, a peers file, a gossip message or a member's link status.
 pub fn check_transport(input: &[u8]) {
     let keys = [0, 1, 2, 3].map(|node| get_keypair(node).public_key());
     let members = MemberSet {
@@ -38,6 +38,10 @@ pub fn check_transport(input: &[u8]) {
                 fuzzing::parse_stream(payload, usize::from(parameter) + 1),
                 fuzzing::parse_stream(payload, usize::MAX),
             ),
+            1 if parameter % 2 == 1 => {
+                let rates = fuzzing::apply_datagrams(payload);
+                assert!(rates.iter().all(|rate| (100.0..2e6).contains(rate)));
+            }
             1 => drop(str::from_utf8(payload).map(parse_peers_file)),
             2 => assert!(fuzzing::decode_addresses(&config, &mut topology, payload) <= 1),
             _ => {

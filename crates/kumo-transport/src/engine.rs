@@ -616,5 +616,15 @@ impl Engine {
             .lock()
             .insert(link, (info, round_trip_micros));
         self.refresh_link(link);
+        let site = self.topology.get_peer_site(link);
+        for (other, state) in &self.links {
+            if kind == LinkKind::Downstream
+                && state.is_quic
+                && *other != link
+                && self.topology.get_peer_site(*other) == site
+            {
+                self.send_command(*other, Command::EndOutageAllowance);
+            }
+        }
     }
 }

@@ -2,9 +2,19 @@
 
 use std::time::Duration;
 
+use kumo_log::codec;
 use kumo_sync::topology::{LinkId, SiteId, Topology};
 
-use crate::{TransportConfig, address_book::AddressBook, connection::inbox::Inbox, gossip::Gossip};
+use crate::{
+    TransportConfig,
+    address_book::AddressBook,
+    connection::inbox::Inbox,
+    gossip::Gossip,
+    quic::{
+        datagram::Datagram,
+        rate::{RateController, Sample},
+    },
+};
 
 /// Parses `bytes` as a connection's stream that arrives in reads of `read_length` bytes. Describes
 /// each message and signal up to the first error.
@@ -29,4 +39,33 @@ pub fn decode_addresses(config: &TransportConfig, topology: &mut Topology, bytes
     let is_message = gossip.handle_message(now, link, bytes, topology).is_ok();
     let mut book = AddressBook::new(config.database, config.keypair.clone());
     usize::from(is_message) + usize::from(book.load_file(bytes).is_ok())
+}
+
+/// Decodes `bytes` as consecutive QUIC datagrams, and passes the reports to a rate controller. Returns its pacing
+/// rate after each.
+pub fn apply_datagrams(mut bytes: &[u8]) -> Vec<f64> {
+    let (mut controller, mut sample, mut rates) =
+        (RateController::default(), Sample::default(), Vec::new());
+    while let Ok((datagram, rest)) = codec::decode_prefix("datagram", bytes) {
+        bytes = rest;
+        controller.sent_bytes += 5e3;
+        (sample.sequence, sample.sent_at) = (sample.sequence + 1, sample.sent_at + 0.1);
+        let now = sample.sent_at + 0.6;
+        let Datagram::Report {
+            clock_micros,
+            received_bytes,
+            ..
+        } = datagram
+        else {
+            controller.record_loss(5e3);
+            continue;
+        };
+        sample.sent_bytes = controller.sent_bytes;
+        (sample.received_at, sample.received_bytes) =
+            (clock_micros as f64 / 1e6, received_bytes as f64);
+        controller.record_acknowledgment(now, sample.sent_at, 5e3);
+        controller.record_sample(now, sample);
+        rates.push(controller.compute_pacing_rate());
+    }
+    rates
 }

@@ -21,7 +21,7 @@ const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(12);
 const TRANSFER_THRESHOLD: (usize, Duration) = (24 << 10, Duration::from_secs(5));
 /// With a shorter round trip, a new connection costs too little for that allowance.
 const MIN_OUTAGE_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// The time between keepalives to a QUIC peer that is late. They find the end of an outage.
+/// The shortest time between keepalives to a QUIC peer that is late. They find the end of an outage.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
 
 /// The failure detector of one connection.
@@ -33,7 +33,7 @@ pub(super) struct Liveness {
     last_heard_at: Duration,
     /// When the first ping since the peer's last byte was sent.
     pinged_at: Option<Duration>,
-    /// Whether messages were exchanged over TCP since the last ping.
+    /// Whether messages were exchanged since the last ping.
     is_active: bool,
     /// A decaying maximum of round trips and of this process's own scheduling delays.
     peak_delay: Duration,
@@ -41,6 +41,7 @@ pub(super) struct Liveness {
     /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
     pub is_quic: bool,
     last_keepalive_at: Duration,
+    last_ping_at: Duration,
     /// The bulk bytes on QUIC in the current period of `TRANSFER_THRESHOLD`, and the period's end.
     transfer_period: (usize, Duration),
     transferring_until: Duration,
@@ -60,6 +61,7 @@ impl Liveness {
             base_round_trip: handshake_time,
             is_quic: false,
             last_keepalive_at: Duration::ZERO,
+            last_ping_at: Duration::ZERO,
             transfer_period: (0, Duration::ZERO),
             transferring_until: Duration::ZERO,
         }
@@ -84,6 +86,10 @@ impl Liveness {
         }
     }
 
+    pub fn forget_transfer(&mut self) {
+        self.transferring_until = Duration::ZERO;
+    }
+
     fn is_transferring(&self) -> bool {
         self.last_heard_at < self.transferring_until
     }
@@ -100,11 +106,11 @@ impl Liveness {
             (true, true) => self.last_heard_at,
             (true, false) => self.get_expected_time() + self.peak_delay,
         };
-        silent_since.max(self.last_keepalive_at) + KEEPALIVE_INTERVAL
+        silent_since.max(self.last_keepalive_at) + KEEPALIVE_INTERVAL.max(self.peak_delay / 4)
     }
 
     pub fn record_message(&mut self) {
-        self.is_active = !self.is_quic;
+        self.is_active = true;
     }
 
     pub fn record_heard(&mut self, time: Duration) {
@@ -116,6 +122,7 @@ impl Liveness {
 
     pub fn record_ping(&mut self, now: Duration) {
         self.pinged_at.get_or_insert(now);
+        self.last_ping_at = now;
         self.is_active = false;
     }
 
@@ -160,6 +167,10 @@ impl Liveness {
 
     /// From when data that is sent takes a ping with it, because the peer has been silent.
     pub fn get_active_ping_time(&self) -> Option<Duration> {
+        if self.is_quic {
+            // The ping only measures the round trip.
+            return self.is_active.then(|| self.last_ping_at + self.interval);
+        }
         (self.is_active && self.pinged_at.is_none()).then(|| self.last_heard_at + ACTIVE_PING_DELAY)
     }
 

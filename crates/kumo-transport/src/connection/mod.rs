@@ -37,6 +37,7 @@ pub(crate) use path_hint::SharedPathHint;
 use crate::{
     carrier::{BULK_STREAM, CONTROL_STREAM, Carrier, Established},
     engine::Input,
+    quic::QuicStreams,
     resume::{PartialMessage, SharedPartialMessages},
 };
 use frame::Frame;
@@ -97,6 +98,8 @@ pub(crate) enum Command {
     Send(Channel, Bytes),
     Offer(PartialMessage),
     Configure(Settings),
+    /// Another device of the peer's site has connected, so silence of the peer is no outage of their uplink.
+    EndOutageAllowance,
     /// Ends the connection after its queued control messages.
     Close,
 }
@@ -206,6 +209,7 @@ impl Connection {
                     Some(Command::Send(channel, message)) => self.outbox.push(channel, message)?,
                     Some(Command::Offer(message)) => self.offer_message(message),
                     Some(Command::Configure(settings)) => self.configure(settings),
+                    Some(Command::EndOutageAllowance) => self.liveness.forget_transfer(),
                     Some(Command::Close) => return self.close_gracefully().await,
                     None => return Ok(()),
                 },
@@ -339,6 +343,8 @@ impl Connection {
                 );
                 let round_trip = round_trip.ok_or(LinkError::Protocol("a pong has no ping"))?;
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
+                let quic_base = self.carrier.as_quic().and_then(QuicStreams::get_round_trip);
+                let base = quic_base.map_or(base, |quic_base| quic_base.min(base));
                 self.liveness.record_round_trip(round_trip, base, is_first);
                 if let Carrier::Tcp(session) = &self.carrier
                     && is_first

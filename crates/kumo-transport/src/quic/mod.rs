@@ -2,7 +2,7 @@
 
 pub(crate) mod datagram;
 mod path;
-mod rate;
+pub(crate) mod rate;
 #[cfg(test)]
 mod simulation;
 mod socket;

@@ -13,6 +13,8 @@ const MIN_WINDOW_BYTES: f64 = 6.0 * PACKET_BYTES;
 pub(super) const MAX_WINDOW_BYTES: u32 = 12 << 20;
 /// Startup can lose every other packet of a window, and noq closes a stream that has 1,024 gaps.
 const MAX_STARTUP_WINDOW_BYTES: f64 = 1_900.0 * PACKET_BYTES;
+/// The most bytes that a round may lose, or send beyond the measured rate, for the same reason.
+const MAX_EXCESS_BYTES: f64 = 400.0 * PACKET_BYTES;
 const MIN_RATE: f64 = 500.0;
 /// A shorter round trip is below the resolution of timers and scheduling.
 const MIN_ROUND_TRIP: f64 = 0.02;
@@ -27,7 +29,7 @@ const BASE_DELAY_PERIOD: f64 = 20.0;
 
 /// One probe's passage over the path.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Sample {
+pub(crate) struct Sample {
     pub sequence: u64,
     pub sent_at: f64,
     /// The bytes sent up to the probe.
@@ -51,9 +53,9 @@ struct Round {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct RateController {
+pub(crate) struct RateController {
     pub sent_bytes: f64,
-    base_round_trip: Option<f64>,
+    pub base_round_trip: Option<f64>,
     /// The time from a probe to its report.
     feedback_delay: f64,
     queue_delay: f64,
@@ -137,7 +139,9 @@ impl RateController {
     /// The target, raised exponentially while the path takes all that is sent with no queue.
     fn compute_allowed_delay(&self) -> f64 {
         let target = self.compute_target_delay();
-        (target * 2_f64.powi(self.underused_round_count)).min(target + 2.0 * self.get_round_trip())
+        (target * 2_f64.powi(self.underused_round_count))
+            .min(target + 2.0 * self.get_round_trip())
+            .min(MAX_EXCESS_BYTES / self.get_delivery_rate())
     }
 
     fn is_congested(&self) -> bool {
@@ -149,7 +153,7 @@ impl RateController {
     }
 
     pub fn record_acknowledgment(&mut self, now: f64, sent_at: f64, byte_count: f64) {
-        let round_trip = now - sent_at;
+        let round_trip = (now - sent_at).max(0.0);
         self.base_round_trip = Some(round_trip.min(self.base_round_trip.unwrap_or(round_trip)));
         self.round.acknowledged_bytes += byte_count;
         if sent_at > self.round.started_at && now > self.round.started_at + MIN_ROUND_TRIP {
@@ -164,7 +168,7 @@ impl RateController {
         let is_overflow = loss > MAX_RANDOM_LOSS && round.lost_bytes > 4.0 * PACKET_BYTES;
         self.lossy_round_count = (self.lossy_round_count + 1) * u32::from(is_overflow);
         // The losses of an outage fall into at most two rounds.
-        if self.lossy_round_count > 2 {
+        if self.lossy_round_count > 2 || round.lost_bytes > MAX_EXCESS_BYTES {
             let rate = round.acknowledged_bytes / (now - round.started_at);
             self.delivery_rate = rate.max(0.7 * self.delivery_rate);
             self.gain = Some(1.0);

@@ -4,6 +4,7 @@ use std::{
     io,
     pin::{Pin, pin},
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -23,6 +24,8 @@ use crate::{
 
 /// The most copies that wait to be sent, or to be read. Further ones are dropped.
 const MAX_QUEUED_COPIES: usize = 32;
+/// Enough for two pings and two pongs.
+const MAX_UNCOPIED_BYTES: usize = 24;
 
 /// An established connection. Dropping it closes the connection.
 pub(crate) struct QuicStreams {
@@ -39,6 +42,8 @@ pub(crate) struct QuicStreams {
     /// The control bytes that were put into the buffer, from the stream or from copies.
     buffered_offset: u64,
     written_offset: u64,
+    /// The last control bytes that were written, if they are in no copy.
+    uncopied_bytes: Vec<u8>,
     received_copies: mpsc::Receiver<Segment>,
     /// A copy that starts after `buffered_offset`.
     early_copy: Option<Segment>,
@@ -78,6 +83,7 @@ impl QuicStreams {
             stream_offset: 0,
             buffered_offset: 0,
             written_offset: 0,
+            uncopied_bytes: Vec::new(),
             received_copies,
             early_copy: None,
             outgoing_copies,
@@ -87,6 +93,11 @@ impl QuicStreams {
 
     pub fn get_last_heard_time(&self) -> Instant {
         self.path.state.lock().last_heard_at
+    }
+
+    /// The smallest round trip so far.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        (self.path.state.lock().controller.base_round_trip).map(Duration::from_secs_f64)
     }
 
     /// Sends a packet that the peer must acknowledge.
@@ -194,14 +205,26 @@ impl QuicStreams {
         (self.connection).set_send_window(u64::from(MAX_WINDOW_BYTES) / 4 * 5);
         let byte_count = ready!(sender.poll_write(context, bytes))?;
         self.connection.set_send_window(bulk_window);
-        if is_urgent && byte_count <= MAX_COPY_BYTES {
-            let (offset, bytes) = (self.written_offset, bytes[..byte_count].to_vec().into());
+        self.queue_copy(&bytes[..byte_count], is_urgent);
+        Poll::Ready(Ok(byte_count))
+    }
+
+    /// A copy starts with the pings and pongs before it, since their loss would delay it too.
+    fn queue_copy(&mut self, bytes: &[u8], is_urgent: bool) {
+        self.written_offset += bytes.len() as u64;
+        let mut copy = std::mem::take(&mut self.uncopied_bytes);
+        if copy.len() + bytes.len() > MAX_COPY_BYTES {
+            return;
+        }
+        copy.extend_from_slice(bytes);
+        if is_urgent {
+            let (offset, bytes) = (self.written_offset - copy.len() as u64, copy.into());
             self.outgoing_copies
                 .try_send(Segment { offset, bytes })
                 .ok();
+        } else {
+            self.uncopied_bytes = copy.split_off(copy.len().saturating_sub(MAX_UNCOPIED_BYTES));
         }
-        self.written_offset += byte_count as u64;
-        Poll::Ready(Ok(byte_count))
     }
 
     /// Ends the control stream, and waits until the peer has read it and closed the connection.

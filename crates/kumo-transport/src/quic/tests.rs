@@ -86,7 +86,9 @@ async fn connect_links(shape: Shape, seed: u64, link_count: usize) -> (Network, 
     let [device, hub] = [1, 2].map(|index| {
         let keypair = Keypair::from_seed([index; 32]);
         let tls = Tls::new(&keypair, &DatabaseId([0; 32]), &[LINK_PROTOCOL]);
-        Quic::new(&tls, &keypair, Arc::default())
+        let mut quic = Quic::new(&tls, &keypair, Arc::default());
+        quic.endpoint.rng_seed(Some([index; 32]));
+        quic
     });
     let (network, mut links) = (Network::new(shape, seed), Vec::new());
     let server = hub
@@ -182,6 +184,24 @@ async fn measure_transfers() {
             );
         }
         println!();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfers_in_both_directions_fill_the_link() {
+    let names = ["field", "jitter", "20 kbit/s", "30 connections"];
+    let scenarios = list_scenarios().into_iter();
+    for (name, shape, link_count, kilobytes) in scenarios.filter(|(name, ..)| names.contains(name))
+    {
+        let byte_counts = kilobytes.map(|count| count * 1_000);
+        let seconds = run_transfers(shape, 1, link_count, byte_counts).await;
+        for index in [0, 1] {
+            let capacity = seconds[index] * shape.bytes_per_second[index];
+            assert!(
+                (link_count * byte_counts[index]) as f64 >= 0.7 * capacity,
+                "{name}: {seconds:?}"
+            );
+        }
     }
 }
 
