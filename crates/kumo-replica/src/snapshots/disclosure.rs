@@ -53,17 +53,21 @@ impl Snapshots {
 }
 
 impl Replica {
-    /// Queues the requested chunks if all may be passed on, and refuses the request otherwise.
-    pub(super) fn handle_chunk_request(&mut self, link: LinkId, mut hashes: Vec<Hash>) {
+    /// Queues the requested chunks if all may be passed on, and refuses the request otherwise. Returns
+    /// whether they may.
+    pub(super) fn handle_chunk_request(&mut self, link: LinkId, mut hashes: Vec<Hash>) -> bool {
+        self.snapshots.row_sender.stop_stream(link);
         let version = self.member_updates.get_version(self.storage.chain());
         let snapshots = self.snapshots.iter_disclosable(link, version);
         let chunks: BTreeSet<_> = snapshots
             .flat_map(|snapshot| snapshot.manifest.iter_chunks())
             .collect();
-        if !hashes.iter().all(|hash| chunks.contains(hash)) {
+        let is_allowed = hashes.iter().all(|hash| chunks.contains(hash));
+        if !is_allowed {
             hashes.clear();
             send_message(&mut self.peers, link, SnapshotMessage::ChunksRefused);
         }
         (self.snapshots.uploads).handle_request(self.time.monotonic, link, hashes);
+        is_allowed
     }
 }

@@ -10,6 +10,7 @@ mod disclosure;
 mod installation;
 mod outcomes;
 mod pruning;
+mod rows;
 mod transfer;
 
 use std::{
@@ -19,17 +20,20 @@ use std::{
     time::Duration,
 };
 
-use kumo_log::Hash;
+use kumo_log::{Hash, codec};
 use kumo_store::{Storage, snapshot::SnapshotStore};
 use kumo_sync::{
-    snapshot::{Downloads, ReplayLimits, SharedSnapshot, Uploads},
+    snapshot::{Bases, Downloads, ReplayLimits, SharedSnapshot, Uploads},
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
 
 use self::{
-    candidates::Candidates, certification::Certification, installation::Installation,
+    candidates::Candidates,
+    certification::Certification,
+    installation::Installation,
     outcomes::OutcomeRepair,
+    rows::{RowReceiver, RowSender},
 };
 use crate::{Job, Output, Replica, durability::Waiter};
 
@@ -115,6 +119,9 @@ pub(crate) struct Snapshots {
     outcomes: OutcomeRepair,
     downloads: Downloads,
     uploads: Uploads,
+    row_receiver: RowReceiver,
+    row_sender: RowSender,
+    bases: Bases,
 }
 
 impl Snapshots {
@@ -126,6 +133,10 @@ impl Snapshots {
             None
         });
         let committed = committed.map(Arc::new);
+        let bases = store.read_bases().unwrap_or_else(|error| {
+            tracing::warn!("cannot read the list of base snapshots: {error}");
+            None
+        });
         let config = SnapshotConfig::default();
         let mut snapshots = Self {
             config,
@@ -151,6 +162,9 @@ impl Snapshots {
             installation: Installation::default(),
             downloads: Downloads::default(),
             uploads: Uploads::default(),
+            row_receiver: RowReceiver::default(),
+            row_sender: RowSender::default(),
+            bases: bases.unwrap_or_default(),
         };
         snapshots.list_chunks();
         snapshots
@@ -159,6 +173,7 @@ impl Snapshots {
     pub fn remove_link(&mut self, link: LinkId) {
         self.downloads.remove_link(link);
         self.uploads.remove_link(link);
+        self.row_sender.stop_stream(link);
         self.certification.remove_link(link);
     }
 
@@ -270,6 +285,7 @@ impl Replica {
         self.collect_candidates();
         self.advance_certification();
         self.snapshots.select_copy_target();
+        self.advance_bases();
         if self.is_due(self.snapshots.retry_at) {
             self.advance_installation();
             self.advance_download();
@@ -280,6 +296,7 @@ impl Replica {
         let is_jumping = jump_target.is_some() || self.snapshots.installation.is_view_behind;
         self.view
             .set_replication_state(self.get_replication_state(is_jumping));
+        self.advance_row_streams();
         self.advance_uploads();
         self.advance_outcome_repair();
     }
@@ -362,8 +379,17 @@ impl Replica {
             return;
         };
         let pending = Some(snapshot.clone());
-        let work =
-            move |store: SnapshotStore| Ok::<_, Infallible>((store.commit(&snapshot), snapshot));
+        let bases = self.is_confirmer_key(&self.key).then(|| {
+            self.select_bases();
+            codec::encode(&self.snapshots.bases)
+        });
+        let work = move |store: SnapshotStore| {
+            let result = store.commit(&snapshot);
+            if let Some(Err(error)) = bases.map(|bases| store.write_bases(&bases)) {
+                tracing::warn!("cannot store the list of base snapshots: {error}");
+            }
+            Ok::<_, Infallible>((result, snapshot))
+        };
         self.start_chunk_job(pending, work, |replica, (result, snapshot)| {
             if let Err(error) = result {
                 replica

@@ -52,7 +52,9 @@ impl Replica {
             .map(|(snapshot, _)| snapshot);
         let needed = installing
             .chain(&snapshots.committed)
-            .chain(snapshots.uploads.iter_leases());
+            .chain(snapshots.uploads.iter_leases())
+            .chain(snapshots.row_sender.iter_snapshots())
+            .chain(snapshots.bases.retained());
         let built = snapshots
             .certification
             .built

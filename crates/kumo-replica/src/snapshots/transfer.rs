@@ -60,7 +60,7 @@ impl Snapshots {
     }
 
     /// The copy target, if this node has the view to build it from.
-    fn get_buildable(&self) -> Option<&SharedSnapshot> {
+    pub(super) fn get_buildable(&self) -> Option<&SharedSnapshot> {
         self.copy_target
             .as_ref()
             .filter(|target| self.candidates.find(get_count(target)).is_some())
@@ -87,7 +87,18 @@ impl Replica {
                 .downloads
                 .handle_refusal(self.time.monotonic, link),
             SnapshotMessage::ChunkRequest(hashes) if is_member => {
-                self.handle_chunk_request(link, hashes)
+                self.handle_chunk_request(link, hashes);
+            }
+            SnapshotMessage::RowRequest(request) if is_member => {
+                self.handle_row_request(link, request)
+            }
+            SnapshotMessage::Rows(piece) => self.handle_row_piece(link, piece),
+            SnapshotMessage::RowsDecoded {
+                stream_id,
+                byte_count,
+            } => (self.snapshots.row_sender).handle_acknowledgment(link, stream_id, byte_count),
+            SnapshotMessage::BaseReports(reports) if is_member => {
+                self.handle_base_reports(link, reports)
             }
             SnapshotMessage::Members(update) => self.handle_member_update(link, key, update),
             SnapshotMessage::Signature(signature) => self.handle_manifest_signature(key, signature),
@@ -134,6 +145,11 @@ impl Replica {
         if let Err(error) = Chunk::decompress(bytes, &hash) {
             return self.close_link(link, &error);
         }
+        self.store_chunk(hash, bytes);
+    }
+
+    /// Stores a downloaded chunk whose content has `hash`.
+    pub(super) fn store_chunk(&mut self, hash: Hash, bytes: &[u8]) {
         let result = self.snapshots.store.write_compressed(&hash, bytes);
         self.download_backoff.record_download(self.now(), &result);
         if let Err(error) = result {
@@ -187,10 +203,17 @@ impl Replica {
             .iter()
             .filter(|(_, peer)| chain.confirmers().find_index(&peer.key).is_some());
         let confirmer_links: Vec<_> = confirmer_links.map(|(link, _)| link).collect();
-        let downloads = &mut self.snapshots.downloads;
-        let deadline = downloads.advance(self.time.monotonic, &mut self.peers, |link| {
-            confirmer_links.contains(&link)
-        });
+        let base_count = self.snapshots.get_intact_count();
+        let (downloads, receiver) = (
+            &mut self.snapshots.downloads,
+            &mut self.snapshots.row_receiver,
+        );
+        let deadline = downloads.advance(
+            self.time.monotonic,
+            &mut self.peers,
+            |link| confirmer_links.contains(&link),
+            |link, count, hashes| receiver.build_request(link, count, base_count, hashes),
+        );
         if downloads.count_missing() == 0
             && !self.snapshots.is_job_running
             && let Some(snapshot) = downloads.stop(&mut self.peers)

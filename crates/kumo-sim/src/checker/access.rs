@@ -78,6 +78,10 @@ impl AccessChecker {
                 let count = self.chunk_counts.get(&hash);
                 ("a snapshot chunk", count.copied().unwrap_or(0))
             }
+            Message::Snapshot(SnapshotMessage::Rows(piece)) => {
+                let count = self.chunk_counts.get(&piece.rows.chunk);
+                ("snapshot rows", count.copied().unwrap_or(0))
+            }
             Message::Snapshot(SnapshotMessage::Members(update)) => {
                 ("a member update", update.checkpoint_count)
             }

@@ -215,8 +215,8 @@ fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everyth
     let manifest = store.read_committed().unwrap().unwrap().manifest;
     assert_eq!(
         file_system.list_directory("snapshot").unwrap().len(),
-        1 + manifest.iter_chunks().count(),
-        "one manifest and its chunks"
+        2 + manifest.iter_chunks().count(),
+        "the list of bases, one manifest and its chunks"
     );
     finish_scenario(&mut cluster)
 }

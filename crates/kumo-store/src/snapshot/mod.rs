@@ -5,6 +5,7 @@
 //! the old snapshot or the new one.
 
 mod chunk;
+mod cursor;
 mod key_columns;
 mod rows;
 
@@ -13,6 +14,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use kumo_chain::{CertifiedSnapshot, ChainState, Manifest};
 use kumo_log::{DecodeError, Hash, codec};
+use serde::de::DeserializeOwned;
 
 use crate::{
     FileSystem, RemovedFiles, StoreError,
@@ -21,11 +23,14 @@ use crate::{
     frame::{FrameBuffer, FrameFile},
 };
 pub use chunk::Chunk;
+pub use cursor::RowCursor;
 pub use rows::RowChunker;
 
 const DIRECTORY: &str = "snapshot";
 const MANIFEST_PATH: &str = "snapshot/manifest";
-const MANIFEST_VERSION: u8 = 1;
+const BASES_PATH: &str = "snapshot/bases";
+/// The version of both of those files.
+const RECORD_VERSION: u8 = 1;
 const CHUNK_FRAME: u8 = 0;
 const STATE_CHUNK_BYTES: usize = 1 << 20;
 /// Under earlier rules, release 0.1.0 builds the same snapshots, with pieces of [`STATE_CHUNK_BYTES`].
@@ -45,11 +50,29 @@ impl SnapshotStore {
 
     /// The last committed snapshot, if there is one.
     pub fn read_committed(&self) -> Result<Option<CertifiedSnapshot>, StoreError> {
-        match read_blob(&*self.file_system, MANIFEST_PATH)?.as_deref() {
+        self.read_record(MANIFEST_PATH)
+    }
+
+    /// The last value of [`Self::write_bases`], if there is one.
+    pub fn read_bases<T: DeserializeOwned>(&self) -> Result<Option<T>, StoreError> {
+        self.read_record(BASES_PATH)
+    }
+
+    /// Durably stores the encoded list of the earlier snapshots that this node keeps.
+    pub fn write_bases(&self, encoded: &[u8]) -> Result<(), StoreError> {
+        let content = [&[RECORD_VERSION], encoded].concat();
+        write_blob(&*self.file_system, BASES_PATH, &content)
+    }
+
+    fn read_record<T: DeserializeOwned>(
+        &self,
+        path: &'static str,
+    ) -> Result<Option<T>, StoreError> {
+        match read_blob(&*self.file_system, path)?.as_deref() {
             None => Ok(None),
-            Some([MANIFEST_VERSION, bytes @ ..]) => Ok(Some(codec::decode("manifest", bytes)?)),
+            Some([RECORD_VERSION, bytes @ ..]) => Ok(Some(codec::decode(path, bytes)?)),
             Some(bytes) => Err(StoreError::UnsupportedVersion {
-                path: MANIFEST_PATH.to_owned(),
+                path: path.to_owned(),
                 version: bytes.first().copied().unwrap_or_default(),
             }),
         }
@@ -69,7 +92,7 @@ impl SnapshotStore {
         write_blob(
             &*self.file_system,
             MANIFEST_PATH,
-            &codec::encode(&(MANIFEST_VERSION, snapshot)),
+            &codec::encode(&(RECORD_VERSION, snapshot)),
         )
     }
 
@@ -113,6 +136,11 @@ impl SnapshotStore {
     pub fn read_chunk(&self, hash: &Hash) -> Result<Chunk, StoreError> {
         let chunk = Chunk::decompress(&self.read_compressed(hash)?, hash);
         chunk.or_else(|error| self.remove_chunk(hash).and(Err(error.into())))
+    }
+
+    /// Reads and verifies a row chunk, and returns a cursor at its first row.
+    pub fn open_cursor(&self, hash: &Hash) -> Result<RowCursor, StoreError> {
+        Ok(RowCursor::new(self.read_chunk(hash)?)?)
     }
 
     /// Stores `chunk` unless it is already stored. Returns its hash and its compressed size.

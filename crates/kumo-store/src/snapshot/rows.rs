@@ -1,6 +1,6 @@
 //! Splits sorted rows into content-defined chunks, column by column.
 
-use kumo_log::{DecodeError, codec};
+use kumo_log::codec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Chunk;
@@ -12,14 +12,14 @@ const TARGET_CHUNK_BYTES: usize = 1 << 20;
 const MEAN_OVERSIZED_ROWS: u64 = 256;
 const MAX_CHUNK_BYTES: usize = 2 << 20;
 /// A value up to this length is usually a number, so each of its bytes goes to a column of its own.
-const MAX_SHORT_VALUE_BYTES: usize = 4;
+pub(super) const MAX_SHORT_VALUE_BYTES: usize = 4;
 
 pub(super) const SHARED_LENGTHS: usize = 0;
 pub(super) const SUFFIX_LENGTHS: usize = 1;
 pub(super) const SUFFIXES: usize = 2;
-const VALUE_LENGTHS: usize = 3;
+pub(super) const VALUE_LENGTHS: usize = 3;
 pub(super) const LONG_VALUES: usize = 4;
-const FIRST_SHORT_VALUE_COLUMN: usize = 5;
+pub(super) const FIRST_SHORT_VALUE_COLUMN: usize = 5;
 pub(super) const COLUMN_COUNT: usize = FIRST_SHORT_VALUE_COLUMN + MAX_SHORT_VALUE_BYTES;
 
 /// Takes the rows of one chunk, by ascending key.
@@ -74,46 +74,5 @@ impl RowChunker {
         (self.byte_count > 0).then(|| Chunk {
             columns: self.columns.into(),
         })
-    }
-}
-
-impl Chunk {
-    /// Passes each key and value of a chunk from [`RowChunker`] to `visit`.
-    pub fn visit_rows<E: From<DecodeError>>(
-        &self,
-        mut visit: impl FnMut(&[u8], &[u8]) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let columns: Vec<&[u8]> = self.columns.iter().map(Vec::as_slice).collect();
-        let mut columns: [&[u8]; COLUMN_COUNT] = columns
-            .try_into()
-            .map_err(|_| DecodeError::Invalid("column count of a row chunk"))?;
-        let (mut key, mut short_value) = (Vec::new(), [0; MAX_SHORT_VALUE_BYTES]);
-        while !columns[SHARED_LENGTHS].is_empty() {
-            let shared_length = codec::read_varint(&mut columns[SHARED_LENGTHS])?;
-            key.truncate(codec::check_limit(
-                "shared_length",
-                shared_length,
-                key.len(),
-            )?);
-            let suffix_length = codec::read_varint(&mut columns[SUFFIX_LENGTHS])?;
-            key.extend_from_slice(codec::read_bytes(&mut columns[SUFFIXES], suffix_length)?);
-            let value_length = codec::read_varint(&mut columns[VALUE_LENGTHS])?;
-            if value_length > MAX_SHORT_VALUE_BYTES as u64 {
-                visit(
-                    &key,
-                    codec::read_bytes(&mut columns[LONG_VALUES], value_length)?,
-                )?;
-                continue;
-            }
-            let value = &mut short_value[..value_length as usize];
-            for (byte, column) in value
-                .iter_mut()
-                .zip(&mut columns[FIRST_SHORT_VALUE_COLUMN..])
-            {
-                *byte = codec::read_byte(column)?;
-            }
-            visit(&key, value)?;
-        }
-        Ok(())
     }
 }

@@ -7,7 +7,10 @@ use std::{
 
 use kumo_log::Hash;
 
-use super::{MAX_REQUESTED_CHUNKS, SharedSnapshot, SnapshotMessage, Supply, send_message};
+use super::{
+    MAX_REQUESTED_CHUNKS, ROWS_PROTOCOL_VERSION, SharedSnapshot, SnapshotMessage, Supply,
+    send_message,
+};
 use crate::{
     replication::Peers,
     topology::{LinkId, LinkKind},
@@ -126,16 +129,32 @@ impl Downloads {
             return;
         };
         download.missing.remove(hash);
-        download.is_refused = false;
         if let Some(source) = &mut download.source {
             source.requested.remove(hash);
-            source.progressed_at = now;
         }
+        self.record_progress(now);
+    }
+
+    /// Records that a missing chunk, or a part of one, has arrived.
+    pub fn record_progress(&mut self, now: Duration) {
+        if let Some(download) = &mut self.download {
+            download.is_refused = false;
+            if let Some(source) = &mut download.source {
+                source.progressed_at = now;
+            }
+        }
+    }
+
+    /// Whether a download is in progress, or will be continued when a source appears.
+    pub fn is_unfinished(&self) -> bool {
+        self.download.is_some() || self.interrupted.is_some()
     }
 
     /// Tells each peer that recommends a snapshot which this node has passed, because it withholds the
     /// later checkpoints until it knows. Returns whether there was one.
     pub fn report_passed_offers(&mut self, peers: &mut Peers, checkpoint_count: u64) -> bool {
+        self.interrupted
+            .take_if(|snapshot| get_count(snapshot) <= checkpoint_count);
         let mut has_reported = false;
         for (link, offer) in &mut self.offers {
             if offer.supply != Supply::Available && get_count(&offer.snapshot) <= checkpoint_count {
@@ -227,27 +246,31 @@ impl Downloads {
 
     /// Ends the download, complete or not, and returns its snapshot.
     pub fn stop(&mut self, peers: &mut Peers) -> Option<SharedSnapshot> {
-        let download = self.download.take()?;
-        if let Some(source) = download
-            .source
-            .filter(|source| !source.requested.is_empty())
-        {
+        self.cancel_request(peers);
+        Some(self.download.take()?.snapshot)
+    }
+
+    /// Withdraws the outstanding request. The next [`Self::advance`] makes a new one.
+    pub fn cancel_request(&mut self, peers: &mut Peers) {
+        let source = (self.download.as_mut()).and_then(|download| download.source.take());
+        if let Some(source) = source.filter(|source| !source.requested.is_empty()) {
             send_message(
                 peers,
                 source.link,
                 SnapshotMessage::ChunkRequest(Vec::new()),
             );
         }
-        Some(download.snapshot)
     }
 
     /// Requests the missing chunks from the best source. A download that no peer can continue is
-    /// dropped; its chunks count towards the next one. Returns when to call again.
+    /// dropped; its chunks count towards the next one. `build_request` gives the message that asks a link
+    /// for chunks of the snapshot at a checkpoint count. Returns when to call again.
     pub fn advance(
         &mut self,
         now: Duration,
         peers: &mut Peers,
         is_confirmer: impl Fn(LinkId) -> bool,
+        build_request: impl FnOnce(LinkId, u64, Vec<Hash>) -> SnapshotMessage,
     ) -> Duration {
         let source = self
             .download
@@ -300,9 +323,8 @@ impl Downloads {
             if let Some(previous) = current {
                 send_message(peers, previous, SnapshotMessage::ChunkRequest(Vec::new()));
             }
-            let hashes: Vec<_> = download
-                .missing
-                .iter()
+            let hashes: Vec<_> = (download.snapshot.manifest.iter_chunks())
+                .filter(|hash| download.missing.contains(hash))
                 .take(MAX_REQUESTED_CHUNKS)
                 .copied()
                 .collect();
@@ -311,7 +333,13 @@ impl Downloads {
                 requested: hashes.iter().copied().collect(),
                 progressed_at: now,
             });
-            send_message(peers, link, SnapshotMessage::ChunkRequest(hashes));
+            let request = match peers.get(link).map(|peer| peer.protocol_version) {
+                Some(ROWS_PROTOCOL_VERSION..) => {
+                    build_request(link, get_count(&download.snapshot), hashes)
+                }
+                _ => SnapshotMessage::ChunkRequest(hashes),
+            };
+            send_message(peers, link, request);
         }
         download
             .source

@@ -7,6 +7,7 @@ use kumo_chain::{CertifiedSnapshot, EpochProof, ManifestSignature};
 use kumo_log::{Hash, PublicKey, Signature};
 use serde::{Deserialize, Serialize};
 
+use super::BaseReport;
 use crate::{replication::LogRange, topology::Lane};
 
 /// A message about snapshots.
@@ -52,6 +53,58 @@ pub enum SnapshotMessage {
     },
     /// From a confirmer to a device that lacks membership changes.
     Members(MemberUpdate),
+    /// As `ChunkRequest`, but the receiver may answer with `Rows` instead of row chunks.
+    RowRequest(RowRequest),
+    /// The next piece of a row stream.
+    Rows(RowPiece),
+    /// Lets the sender of a row stream continue.
+    RowsDecoded {
+        /// The stream.
+        stream_id: u32,
+        /// The size of all its pieces that are decoded.
+        byte_count: u64,
+    },
+    /// The snapshots that these members have, on the way to every confirmer.
+    BaseReports(Vec<(PublicKey, BaseReport)>),
+}
+
+/// A request for chunks, with what a row stream may rely on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowRequest {
+    /// Distinguishes the pieces that answer this request from those of earlier ones.
+    pub stream_id: u32,
+    /// The checkpoint count of the snapshot.
+    pub checkpoint_count: u64,
+    /// The checkpoint count of a snapshot that the requester stores, or 0.
+    pub base_count: u64,
+    /// The chunks.
+    pub hashes: Vec<Hash>,
+    /// A chunk of which the requester has the first rows, and their number.
+    pub partial_chunk: Option<(Hash, u32)>,
+}
+
+/// Consecutive rows of one chunk.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowRange {
+    /// The chunk's hash.
+    pub chunk: Hash,
+    /// The indexes of the rows in it.
+    pub indexes: std::ops::Range<u32>,
+}
+
+/// Rows that are coded with the model which the earlier pieces of their stream left.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowPiece {
+    /// The `stream_id` of the request.
+    pub stream_id: u32,
+    /// The rows.
+    pub rows: RowRange,
+    /// Whether they are the last of their chunk.
+    pub is_chunk_end: bool,
+    /// The rows of the requester's snapshot that they are coded against.
+    pub base_rows: Option<RowRange>,
+    /// The output of the row encoder.
+    pub bytes: Bytes,
 }
 
 /// Differences between the current members and those in the receiver's last checkpoint.
@@ -71,7 +124,11 @@ impl SnapshotMessage {
     /// The lane that the message travels on.
     pub fn lane(&self) -> Lane {
         match self {
-            Self::Chunk { .. } | Self::ChunksRefused | Self::OutcomeReply { .. } => Lane::Bulk,
+            Self::Chunk { .. }
+            | Self::Rows(_)
+            | Self::BaseReports(_)
+            | Self::ChunksRefused
+            | Self::OutcomeReply { .. } => Lane::Bulk,
             _ => Lane::Control,
         }
     }

@@ -4,6 +4,7 @@
 //! them for each peer. [`Downloads`] decides whether to follow such a recommendation, and where to get
 //! the chunks. Both decide what to send; the caller verifies and stores the data.
 
+mod bases;
 mod downloads;
 mod message;
 #[cfg(test)]
@@ -14,8 +15,9 @@ use std::sync::Arc;
 
 use kumo_chain::CertifiedSnapshot;
 
+pub use bases::{BaseReport, Bases};
 pub use downloads::Downloads;
-pub use message::{MemberUpdate, SnapshotMessage, Supply};
+pub use message::{MemberUpdate, RowPiece, RowRange, RowRequest, SnapshotMessage, Supply};
 pub use uploads::{Inventory, ReplayLimits, Uploads};
 
 use crate::{
@@ -25,6 +27,9 @@ use crate::{
 
 /// A verified snapshot, shared between the offers that refer to it.
 pub type SharedSnapshot = Arc<CertifiedSnapshot>;
+
+/// The first link protocol version that has row streams and base reports.
+pub const ROWS_PROTOCOL_VERSION: u8 = 2;
 
 /// The most hashes in one request.
 const MAX_REQUESTED_CHUNKS: usize = 4096;

@@ -62,6 +62,10 @@ fn take_messages(peers: &mut Peers) -> Vec<(LinkId, SnapshotMessage)> {
     transmits.map(decode).collect()
 }
 
+fn build_request(_: LinkId, _: u64, hashes: Vec<Hash>) -> SnapshotMessage {
+    SnapshotMessage::ChunkRequest(hashes)
+}
+
 /// A node with one subscribed device.
 #[derive(Default)]
 struct Supplier {
@@ -195,14 +199,24 @@ fn missing_chunks_come_from_a_device_and_after_its_refusal_from_a_hub() {
     }
     let state_chunk = snapshot.manifest.state_chunks[0];
     downloads.start(snapshot, &BTreeSet::from([state_chunk]));
-    downloads.advance(Duration::ZERO, &mut peers, |link| link == HUB);
+    downloads.advance(
+        Duration::ZERO,
+        &mut peers,
+        |link| link == HUB,
+        build_request,
+    );
     let request = |bytes: &[u8]| {
         SnapshotMessage::ChunkRequest(bytes.iter().map(|byte| Hash([*byte; 32])).collect())
     };
     assert_eq!(take_messages(&mut peers), [(DEVICE, request(&[1, 2]))]);
     downloads.record_chunk(Duration::ZERO, &Hash([1; 32]));
     downloads.handle_refusal(Duration::ZERO, DEVICE);
-    downloads.advance(Duration::ZERO, &mut peers, |link| link == HUB);
+    downloads.advance(
+        Duration::ZERO,
+        &mut peers,
+        |link| link == HUB,
+        build_request,
+    );
     assert_eq!(take_messages(&mut peers), [(HUB, request(&[2]))]);
 }
 
@@ -213,7 +227,7 @@ fn chunks_are_not_awaited_from_a_lateral_peer_that_downloads_them_itself() {
     add_peer(&mut peers, DEVICE, LinkKind::Lateral, 0..0);
     downloads.handle_offer(DEVICE, snapshot.clone(), Supply::Forwarded, Duration::ZERO);
     downloads.start(snapshot, &BTreeSet::new());
-    downloads.advance(Duration::ZERO, &mut peers, |_| false);
+    downloads.advance(Duration::ZERO, &mut peers, |_| false, build_request);
     assert_eq!(
         (take_messages(&mut peers), downloads.target()),
         (Vec::new(), None)
@@ -243,7 +257,7 @@ fn download_over_dropping_links(retains_replaced: bool) -> Option<u64> {
         downloads.handle_offer(HUB, newest.clone(), Supply::Recommended, now);
         let target = downloads.select_jump(now, &peers, 0).0?;
         downloads.start(target, &stored);
-        downloads.advance(now, &mut peers, |_| true);
+        downloads.advance(now, &mut peers, |_| true, build_request);
         let Some((_, SnapshotMessage::ChunkRequest(hashes))) = take_messages(&mut peers).pop()
         else {
             panic!("no chunk is requested on connection {index}");
@@ -265,7 +279,7 @@ fn download_over_dropping_links(retains_replaced: bool) -> Option<u64> {
             return Some(downloads.target()?.manifest.checkpoint_count);
         }
         downloads.remove_link(HUB);
-        downloads.advance(now, &mut peers, |_| true);
+        downloads.advance(now, &mut peers, |_| true, build_request);
     }
     None
 }
@@ -282,7 +296,7 @@ fn a_relay_that_lost_its_uplink_requests_nothing_from_a_device_with_an_older_sna
     add_peer(&mut peers, DEVICE, LinkKind::Downstream, 0..100);
     downloads.handle_offer(DEVICE, create_snapshot(100), Supply::Available, now);
     downloads.start(create_snapshot(500), &BTreeSet::new());
-    downloads.advance(now, &mut peers, |_| false);
+    downloads.advance(now, &mut peers, |_| false, build_request);
     assert_eq!(
         (take_messages(&mut peers), downloads.target()),
         (Vec::new(), None)
@@ -293,7 +307,7 @@ fn a_relay_that_lost_its_uplink_requests_nothing_from_a_device_with_an_older_sna
 fn an_interrupted_download_gives_way_to_an_older_snapshot_if_only_that_is_offered() {
     let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
     downloads.start(create_snapshot(600), &BTreeSet::new());
-    downloads.advance(now, &mut peers, |_| true);
+    downloads.advance(now, &mut peers, |_| true, build_request);
     add_peer(&mut peers, HUB, LinkKind::Upstream, 0..550);
     let older = create_snapshot(500);
     downloads.handle_offer(HUB, older.clone(), Supply::Recommended, now);
@@ -307,9 +321,9 @@ fn a_refused_download_is_not_resumed() {
     let newest = create_snapshot(600);
     downloads.handle_offer(HUB, newest.clone(), Supply::Recommended, Duration::ZERO);
     downloads.start(create_snapshot(500), &BTreeSet::new());
-    downloads.advance(Duration::ZERO, &mut peers, |_| true);
+    downloads.advance(Duration::ZERO, &mut peers, |_| true, build_request);
     downloads.handle_refusal(Duration::ZERO, HUB);
-    let retry_time = downloads.advance(Duration::ZERO, &mut peers, |_| true);
+    let retry_time = downloads.advance(Duration::ZERO, &mut peers, |_| true, build_request);
     assert_eq!(downloads.select_jump(retry_time, &peers, 0).0, Some(newest));
 }
 
@@ -343,4 +357,69 @@ fn a_requested_snapshot_is_offered_and_outlasts_other_replaced_ones() {
     let expiry_time = uploads.release_expired(Duration::ZERO);
     assert_eq!(uploads.release_expired(expiry_time), Duration::MAX);
     assert_eq!(uploads.iter_leases().count(), 0);
+}
+
+fn report_base(bases: &mut Bases, member: u8, checkpoint_count: u64) {
+    let report = BaseReport {
+        next_count: checkpoint_count,
+        stored_count: checkpoint_count,
+    };
+    bases.record_report(PublicKey([member; 32]), report, Some(LinkKind::Downstream));
+}
+
+fn list_retained(bases: &Bases) -> BTreeSet<u64> {
+    let retained = bases.retained().iter();
+    retained
+        .map(|snapshot| snapshot.manifest.checkpoint_count)
+        .collect()
+}
+
+#[test]
+fn a_base_is_kept_until_its_members_report_a_later_one_or_are_removed() {
+    let (mut bases, snapshots) = (Bases::default(), [10, 20, 30].map(create_snapshot));
+    for (member, checkpoint_count) in [(1, 10), (2, 30), (2, 20)] {
+        report_base(&mut bases, member, checkpoint_count);
+    }
+    bases.select_retained(snapshots.iter(), |_| true);
+    assert_eq!(list_retained(&bases), BTreeSet::from([10, 30]));
+    report_base(&mut bases, 1, 30);
+    bases.select_retained([].iter(), |_| true);
+    assert_eq!(list_retained(&bases), BTreeSet::from([30]));
+    bases.select_retained(snapshots.iter(), |_| false);
+    assert_eq!(list_retained(&bases), BTreeSet::new());
+}
+
+#[test]
+fn beyond_the_limits_the_oldest_bases_of_the_fewest_members_are_released() {
+    for (byte_count, first_kept_count) in [(1, 38), (1 << 30, 98)] {
+        let mut bases = Bases::default();
+        let mut snapshots: Vec<_> = (1..=100).map(create_snapshot).collect();
+        for (member, snapshot) in (1..).zip(&mut snapshots) {
+            Arc::make_mut(snapshot).byte_count = byte_count;
+            report_base(&mut bases, member, member.into());
+        }
+        report_base(&mut bases, 200, 1);
+        bases.select_retained(snapshots.iter(), |_| true);
+        let expected = (first_kept_count..=100).chain([1]).collect();
+        assert_eq!(list_retained(&bases), expected);
+    }
+}
+
+#[test]
+fn a_peer_of_protocol_version_1_gets_no_report_and_a_plain_request() {
+    let (mut peers, mut bases) = (Peers::default(), Bases::default());
+    let (now, key) = (Duration::ZERO, PublicKey([1; 32]));
+    peers.insert(now, HUB, key, LinkKind::Mesh, Access::Member, 1);
+    peers.handle_status(HUB, Status::default());
+    report_base(&mut bases, 2, 10);
+    bases.send_reports(&mut peers, &key);
+    assert_eq!(take_messages(&mut peers), []);
+
+    let (mut downloads, snapshot) = (Downloads::default(), create_snapshot(500));
+    let expected =
+        SnapshotMessage::ChunkRequest(snapshot.manifest.iter_chunks().copied().collect());
+    downloads.handle_offer(HUB, snapshot.clone(), Supply::Recommended, now);
+    downloads.start(snapshot, &BTreeSet::new());
+    downloads.advance(now, &mut peers, |_| true, |_, _, _| unreachable!());
+    assert_eq!(take_messages(&mut peers), [(HUB, expected)]);
 }

@@ -146,6 +146,21 @@ impl Uploads {
         upload.requested = hashes;
     }
 
+    /// Removes `hashes` from the request of `link`, because a row stream carries them.
+    pub fn remove_requested(&mut self, link: LinkId, hashes: &[Hash]) {
+        let hashes: BTreeSet<_> = hashes.iter().collect();
+        if let Some(upload) = self.links.get_mut(&link) {
+            upload.requested.retain(|hash| !hashes.contains(hash));
+        }
+    }
+
+    /// Reverses [`Self::remove_requested`] for `hashes`.
+    pub fn add_requested(&mut self, link: LinkId, hashes: Vec<Hash>) {
+        if let Some(upload) = self.links.get_mut(&link) {
+            upload.requested.extend(hashes);
+        }
+    }
+
     /// Whether a peer waits for a chunk that is not in `stored`.
     pub fn has_unstored_request(&self, stored: &BTreeSet<Hash>) -> bool {
         self.links

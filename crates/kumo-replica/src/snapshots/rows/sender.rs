@@ -1,0 +1,180 @@
+//! The row streams that a node sends: how many there are, and which one is encoded next.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kumo_log::Hash;
+use kumo_store::{StoreError, snapshot::SnapshotStore};
+use kumo_sync::{
+    snapshot::{RowPiece, RowRequest, SharedSnapshot},
+    topology::LinkId,
+};
+
+use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
+
+/// Each stream has a model of about 30 MB, and one core encodes for about this many 2 Mbit/s links. Further
+/// peers get plain chunks.
+pub(super) const MAX_STREAM_COUNT: usize = 3;
+
+/// The streams to this node's peers. One job runs at a time, so they take one core at most.
+#[derive(Default)]
+pub(in crate::snapshots) struct RowSender {
+    streams: BTreeMap<LinkId, Stream>,
+    /// The link of the last job. The streams take turns.
+    last_link: Option<LinkId>,
+    is_job_running: bool,
+}
+
+struct Stream {
+    id: u32,
+    snapshot: SharedSnapshot,
+    base: Option<SharedSnapshot>,
+    /// The chunks that remain, by ascending key, and the next row of the first.
+    chunks: VecDeque<Hash>,
+    next_row: u32,
+    /// Absent while a job has it.
+    encoder: Option<Box<StreamEncoder>>,
+    sent_bytes: u64,
+    acknowledged_bytes: u64,
+}
+
+impl Stream {
+    fn is_window_full(&self) -> bool {
+        self.sent_bytes.saturating_sub(self.acknowledged_bytes) >= WINDOW_BYTES
+    }
+
+    /// Whether an empty send queue shows that the link is faster than the decoder or the encoder. The first
+    /// bytes only fill the transport's buffers, and unchanged rows of a base give no bytes at any speed.
+    fn is_limited_by_codec(&self) -> bool {
+        self.is_window_full() || (self.base.is_none() && self.sent_bytes >= WINDOW_BYTES)
+    }
+}
+
+/// The encoding of one piece.
+pub(super) struct EncodingJob {
+    pub link: LinkId,
+    encoder: Box<StreamEncoder>,
+    chunk: Hash,
+    first_row: u32,
+}
+
+impl EncodingJob {
+    pub fn run(&mut self) -> Result<RowPiece, StoreError> {
+        self.encoder.encode_piece(self.chunk, self.first_row)
+    }
+}
+
+impl RowSender {
+    /// Starts a stream of the row chunks of `snapshot` that `request` names, unless there are
+    /// [`MAX_STREAM_COUNT`] streams. Returns the chunks that it will carry.
+    pub fn start_stream(
+        &mut self,
+        link: LinkId,
+        store: &SnapshotStore,
+        request: &RowRequest,
+        snapshot: SharedSnapshot,
+        base: Option<SharedSnapshot>,
+    ) -> Vec<Hash> {
+        let mut chunks = snapshot.manifest.row_chunks.clone();
+        chunks.retain(|hash| request.hashes.contains(hash));
+        if chunks.is_empty() || self.streams.len() >= MAX_STREAM_COUNT {
+            return Vec::new();
+        }
+        let base_chunks = base.iter().flat_map(|base| &base.manifest.row_chunks);
+        let base_chunks = base_chunks.copied().collect();
+        let encoder = StreamEncoder::new(store.clone(), request.stream_id, base_chunks);
+        let partial_chunk = request.partial_chunk.filter(|(hash, _)| *hash == chunks[0]);
+        let stream = Stream {
+            id: request.stream_id,
+            snapshot,
+            base,
+            chunks: chunks.iter().copied().collect(),
+            next_row: partial_chunk.map_or(0, |(_, row_count)| row_count),
+            encoder: Some(Box::new(encoder)),
+            sent_bytes: 0,
+            acknowledged_bytes: 0,
+        };
+        self.streams.insert(link, stream);
+        chunks
+    }
+
+    /// Ends the stream on `link`, if there is one. Returns the chunks that it has not completed.
+    pub fn stop_stream(&mut self, link: LinkId) -> Vec<Hash> {
+        let stream = self.streams.remove(&link);
+        stream.map_or_else(Vec::new, |stream| stream.chunks.into())
+    }
+
+    /// Ends the streams on the links for which `is_allowed` is false.
+    pub fn retain_streams(&mut self, is_allowed: impl Fn(LinkId) -> bool) {
+        self.streams.retain(|link, _| is_allowed(*link));
+    }
+
+    /// The snapshots that the streams read.
+    pub fn iter_snapshots(&self) -> impl Iterator<Item = &SharedSnapshot> {
+        self.streams
+            .values()
+            .flat_map(|stream| stream.base.iter().chain([&stream.snapshot]))
+    }
+
+    /// Records that the peer of `link` has decoded `byte_count` bytes of the stream `stream_id`.
+    pub fn handle_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
+        if let Some(stream) = (self.streams.get_mut(&link)).filter(|stream| stream.id == stream_id)
+        {
+            stream.acknowledged_bytes = byte_count.min(stream.sent_bytes);
+        }
+    }
+
+    /// Takes the last chunk from a stream whose link is idle because the codec is slower than it. Sent plain,
+    /// that chunk uses the spare capacity and needs no decoding.
+    pub fn poll_plain_chunk(&mut self, is_idle: impl Fn(LinkId) -> bool) -> Option<(LinkId, Hash)> {
+        let (link, stream) = self.streams.iter_mut().find(|(link, stream)| {
+            stream.is_limited_by_codec() && stream.chunks.len() > 1 && is_idle(**link)
+        })?;
+        Some((*link, stream.chunks.pop_back()?))
+    }
+
+    /// The next job, for a link that `has_capacity`. Pass it to [`Self::finish_job`] after it has run.
+    pub(super) fn poll_job(
+        &mut self,
+        has_capacity: impl Fn(LinkId) -> bool,
+    ) -> Option<EncodingJob> {
+        if self.is_job_running {
+            return None;
+        }
+        let streams = self.streams.iter_mut();
+        let ready =
+            streams.filter(|(link, stream)| !stream.is_window_full() && has_capacity(**link));
+        let (&link, stream) = ready.min_by_key(|(link, _)| Some(**link) <= self.last_link)?;
+        (self.is_job_running, self.last_link) = (true, Some(link));
+        Some(EncodingJob {
+            link,
+            encoder: stream.encoder.take().expect("no job is running"),
+            chunk: stream.chunks[0],
+            first_row: stream.next_row,
+        })
+    }
+
+    /// Records that `job` gave `piece`, or failed. Returns false if its stream has ended meanwhile.
+    pub(super) fn finish_job(&mut self, job: EncodingJob, piece: Option<&RowPiece>) -> bool {
+        assert!(self.is_job_running, "a job finished twice");
+        self.is_job_running = false;
+        // A stream that has its encoder is a later one.
+        let stream = self.streams.get_mut(&job.link);
+        let Some(stream) = stream.filter(|stream| stream.encoder.is_none()) else {
+            return false;
+        };
+        stream.encoder = Some(job.encoder);
+        if let Some(piece) = piece {
+            stream.sent_bytes += count_window_bytes(piece);
+            stream.next_row = piece.rows.indexes.end;
+            if piece.is_chunk_end {
+                stream.chunks.pop_front();
+                stream.next_row = 0;
+            }
+        }
+        if stream.chunks.is_empty() {
+            tracing::info!(byte_count = stream.sent_bytes, "sent a row stream");
+            self.streams.remove(&job.link);
+        }
+        true
+    }
+}

@@ -1,0 +1,94 @@
+//! A returning device gets only the rows that changed.
+
+use kumo_log::Hash;
+use kumo_sim::{Cluster, NodeId, Violation};
+
+use crate::snapshots::{count_jumps, create_config, write_history};
+use crate::support::*;
+
+const DEVICE: NodeId = 3;
+/// The entropy of the rows that never change.
+const UNCHANGED_BYTES: u64 = 128 << 10;
+
+fn measure_snapshot_bytes(cluster: &Cluster, node: NodeId) -> u64 {
+    let file_system = cluster.get_storage(node).unwrap().file_system();
+    let files = file_system.list_directory("snapshot").unwrap();
+    files.iter().map(|file| file.length).sum()
+}
+
+/// The device follows the hubs, leaves between two snapshots, and misses more of them than a hub keeps for
+/// interrupted downloads.
+fn leave_device_behind() -> Result<Cluster, Violation> {
+    let mut config = create_config(1);
+    config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
+    let mut cluster = start_cluster_with(config)?;
+    let format_put = |key: u64, seed: u64| {
+        let hash_index =
+            |index: u64| Hash::compute("value", &[&(seed << 32 | index).to_le_bytes()]);
+        let value: String = (0..128)
+            .map(|index| hash_index(index).to_string())
+            .collect();
+        format!(r#"{{"type":"kv.put","key":"k{key}","value":"{value}"}}"#)
+    };
+    for key in 0..UNCHANGED_BYTES / 4096 {
+        save_operations(&mut cluster, 0, &[format_put(key + 1, key)])?;
+    }
+    write_history(&mut cluster, 6)?;
+    assert_eq!(count_jumps(&cluster, DEVICE), 0);
+    cluster.isolate_nodes(&[DEVICE]);
+    cluster.reset_links(DEVICE);
+    for round in 1..=12 {
+        let puts = [0, 1, 2, 3].map(|index| format_put(0, round * 100 + index));
+        save_operations(&mut cluster, 0, &puts)?;
+        write_history(&mut cluster, 3)?;
+    }
+    run_seconds(&mut cluster, 610)?;
+    Ok(cluster)
+}
+
+/// The bytes of all messages until the device has jumped.
+fn measure_catch_up(cluster: &mut Cluster) -> Result<u64, Violation> {
+    let start_bytes = cluster.statistics().message_bytes;
+    cluster.heal_network();
+    run_seconds(cluster, 5)?;
+    assert_eq!(count_jumps(cluster, DEVICE), 1);
+    Ok(cluster.statistics().message_bytes - start_bytes)
+}
+
+#[test]
+fn a_device_that_followed_the_hubs_gets_only_changed_rows_after_every_node_restarts() -> TestResult
+{
+    let mut cluster = leave_device_behind()?;
+    for node in 0..=DEVICE {
+        cluster.stop_node(node, false);
+        cluster.start_node(node)?;
+        run_seconds(&mut cluster, 10)?;
+    }
+    write_history(&mut cluster, 4)?;
+    let byte_count = measure_catch_up(&mut cluster)?;
+    assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn every_hub_releases_a_base_once_its_device_has_caught_up() -> TestResult {
+    let mut cluster = leave_device_behind()?;
+    let previous_bytes = [0, 1, 2].map(|hub| measure_snapshot_bytes(&cluster, hub));
+    measure_catch_up(&mut cluster)?;
+    for (hub, previous_bytes) in previous_bytes.into_iter().enumerate() {
+        assert!(measure_snapshot_bytes(&cluster, hub) + UNCHANGED_BYTES < previous_bytes);
+    }
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_whose_base_is_damaged_gets_whole_rows() -> TestResult {
+    let mut cluster = leave_device_behind()?;
+    let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
+    let files = file_system.list_directory("snapshot").unwrap();
+    let largest = files.iter().max_by_key(|file| file.length).unwrap();
+    let file = file_system.open_file(&format!("snapshot/{}", largest.name));
+    file.unwrap().write_at(1000, &[0; 64]).unwrap();
+    assert!(measure_catch_up(&mut cluster)? > UNCHANGED_BYTES);
+    finish_scenario(&mut cluster)
+}
