@@ -77,9 +77,9 @@ impl Cluster {
                 && ranks[other].0 < 2
                 && ranks[other] < ranks[node]
                 && self.can_connect(node, other)
-                && is_known(other)
         });
-        candidates.min_by_key(|other| self.hash_pair(node, *other))
+        // A wiped founder knows no other member, and dials its configured addresses.
+        candidates.min_by_key(|other| (!is_known(*other), self.hash_pair(node, *other)))
     }
 
     fn hash_pair(&self, first: usize, second: usize) -> u64 {
