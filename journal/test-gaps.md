@@ -42,15 +42,17 @@ with thousands of logs. A revert of a disk together with its marker is not gener
 
 ## Bugs that the new checks found
 
-| Bug | In 0.1.0 |
+| Bug | In the code of 0.1.0 |
 | --- | --- |
 | With a damaged history, recovery discarded the intact writes of the last sync before a power loss as torn. The first guess, a detached batch dropped by a snapshot, was wrong. | Yes |
 | A relay or hub with a full disk advertised a majority, so the devices behind it stalled silently. | Yes |
 | The rename of a damaged WAL segment was not synced. After a power loss, a recovered hub counted as having lost its data again. | Yes |
+| Checkpoints were appended after a truncated body, inside its stated length, and the next start lost them all. | Yes |
 | A full disk at the commit of a snapshot was not reported. | Yes |
 | A relay whose chain had passed a member update refused the chunks of every later snapshot. | No |
 | Two concurrent confirmer changes merged into a set that neither had requested. | No |
 | A write that followed staged writes was missing from its view's heads hash. | No |
+| An issue that recorded a shortage was `guaranteed`, and then rejected. | No |
 | A lagging admin answered `catching_up`, although it had a view. | No |
 
 ## Exemptions

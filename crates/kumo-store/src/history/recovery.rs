@@ -119,7 +119,7 @@ impl Recovery<'_> {
         let replay = replay_frames(&file, chain, self.durable_count.max(info.indexes.end))?;
         info.indexes.end = replay.chain.checkpoint_count();
         info.positions.end = replay.chain.confirmed_length();
-        self.catalog.damaged_indexes.extend(replay.damaged_indexes);
+        self.catalog.damaged_indexes.extend(&replay.damaged_indexes);
         self.chain = Some(replay.chain);
 
         let has_state = segment::read_state(&file)?.is_some();
@@ -128,7 +128,8 @@ impl Recovery<'_> {
             return self.quarantine_file(file.get_path(), is_active);
         }
         // After damage the file is sealed whole, because the rest of it may be the only copy.
-        let is_intact = info.indexes.end >= self.durable_count;
+        // A frame appended to a truncated body would lie within that body's stated length.
+        let is_intact = info.indexes.end >= self.durable_count && replay.damaged_indexes.is_empty();
         if !(is_active && is_last && is_intact && has_state) {
             return self.seal_segment(&file, info);
         }

@@ -76,6 +76,18 @@ fn repaired_wal_damage_is_no_new_loss_after_a_power_loss() {
 }
 
 #[test]
+fn checkpoints_that_follow_a_truncated_body_survive_a_restart() {
+    let (disk, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..2);
+    let index = 2 * CHECKPOINT_LENGTH;
+    save_entries(&mut storage, index..index + 1);
+    let (path, length) = list_paths(&disk, "history/").pop().unwrap();
+    disk.truncate_file(&path, Some(length - 10));
+    save_checkpoints(&mut open_storage(&disk), 2..4);
+    assert_eq!(get_checkpoint_count(&open_storage(&disk)), 4);
+}
+
+#[test]
 fn a_missing_or_shortened_wal_segment_is_reported() {
     let (original, mut storage) = create_storage();
     save_entries(&mut storage, 0..12);
