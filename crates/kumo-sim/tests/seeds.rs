@@ -176,7 +176,19 @@ fn a_role_that_a_refused_change_grants_is_caught() {
 
 #[test]
 fn a_lost_write_that_the_status_omits_is_caught() {
-    check_defect_is_caught(Defect::EmptyStatus, Property::ExactlyOnce);
+    let device = 1;
+    let mut config = ClusterConfig::new(1, 1);
+    config.defect = Some(Defect::EmptyStatus);
+    let mut cluster = Cluster::start(config).unwrap();
+    cluster.converge().unwrap();
+    cluster.stop_node(0, false);
+    cluster
+        .write_operations(device, &[r#"{"type":"kv.delete","key":"k"}"#], false)
+        .unwrap();
+    cluster.run_for(Duration::from_secs(1)).unwrap();
+    cluster.delete_file(device, "wal/");
+    let violation = cluster.start_node(device).unwrap_err();
+    assert_eq!(violation.property, Property::ExactlyOnce);
 }
 
 #[test]
