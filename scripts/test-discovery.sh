@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Tests LAN discovery on a private network: three nodes with no --peer must find each other, and
-# again after one changes its IP. Needs Linux, iproute2, and root or user namespaces.
+# again after changes of their IPs and after an outage. Takes two minutes. Needs Linux, iproute2, and root
+# or user namespaces.
 #
 # Usage: scripts/test-discovery.sh [KUMO_BINARY]
 set -euo pipefail
@@ -32,7 +33,7 @@ run_kumo() { # NAME ARGUMENT...
 wait_until() { # DESCRIPTION COMMAND...
     local start_seconds=$SECONDS
     until "${@:2}" >/dev/null 2>&1; do
-        if ((SECONDS - start_seconds > 60)); then
+        if ((SECONDS - start_seconds > ${timeout_seconds:-60})); then
             echo "failed: $1" >&2
             tail -n 20 /run/*.log >&2
             exit 1
@@ -53,12 +54,18 @@ put_key() { # NAME KEY
 create_host hub 192.0.2.1
 create_host first 192.0.2.2
 create_host second 192.0.2.3
+create_host late 192.0.2.4
 database=$(run_kumo hub init --name hub --site hub)
 run_kumo hub serve 2>/run/hub.log &
-for name in first second; do
+for name in first second late; do
     key=$(run_kumo $name init --database "$database" --site camp)
     wait_until "$name is enrolled" run_kumo hub member add "$key" --name $name --role writer
 done
+# Its interface stays up, as when a switch further away fails.
+ip link set late nomaster
+run_kumo late serve 2>/run/late.log &
+# Queries at doubling intervals would be sent after 63 s and then after 127 s.
+outage_end_seconds=$((SECONDS + 70))
 run_kumo first serve 2>/run/first.log &
 run_kumo second serve --listen 192.0.2.3:7500 2>/run/second.log &
 wait_until "a device finds the hub" put_key first before
@@ -72,3 +79,14 @@ put_key first after >/dev/null
 sleep 10
 ip link set second master lan
 wait_until "the devices meet again, with no hub and a new IP" has_key second after
+
+ip -n second address flush dev eth0
+ip -n second address add 192.0.2.8/24 dev eth0
+put_key second moved >/dev/null
+wait_until "a device whose --listen IP is gone connects again" has_key first moved
+wait_until "it listens on its new IP" ip netns exec first bash -c ': </dev/tcp/192.0.2.8/7500'
+
+ip link set first down
+sleep $((outage_end_seconds > SECONDS ? outage_end_seconds - SECONDS : 0))
+ip link set late master lan
+timeout_seconds=30 wait_until "a device that started in an outage finds that IP" has_key late moved

@@ -54,6 +54,9 @@ pub enum InvitationError {
     /// The inviter did not enrol this node, for the given reason.
     #[error("the inviting node answered: {0}")]
     Refused(String),
+    /// The enrolled node lost its peers before it had a view.
+    #[error("no peer is reachable")]
+    NoView,
     /// This node cannot invite now.
     #[error(transparent)]
     Node(#[from] NodeError),

@@ -58,7 +58,7 @@ impl TransportConfig {
 #[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct PeerHint {
-    /// The peer's site. A name that starts with `hub` marks a hub until the peer's key is known.
+    /// The peer's site. Until the peer's key is known, [`is_hub_site`] decides whether it is a hub.
     pub site: Option<String>,
     /// Where the peer accepts connections.
     pub address: Address,
@@ -152,9 +152,26 @@ impl From<PeerHint> for String {
     }
 }
 
+/// Whether the first word of `site` is `hub`, as in `hub`, `hub-north` or `hub2`, but not in `hubli`.
+/// It is only a hint: the membership decides which nodes are confirmers.
+pub fn is_hub_site(site: &str) -> bool {
+    site.strip_prefix("hub")
+        .is_some_and(|rest| !rest.starts_with(char::is_lowercase))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn hub_is_a_whole_word_of_the_site() {
+        for site in ["hub", "hub-00", "hub2", "hub_north", "hubNorth"] {
+            assert!(is_hub_site(site), "{site}");
+        }
+        for site in ["hubli", "hubé", "camp-hub", ""] {
+            assert!(!is_hub_site(site), "{site}");
+        }
+    }
 
     #[test]
     fn valid_peers_round_trip() {

@@ -2,12 +2,12 @@
 //!
 //! An announcement is only a hint where to dial: the handshake authenticates the peer.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Duration};
 
 use kumo_log::Hash;
 use kumo_sync::topology::SiteId;
 use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, time::timeout};
 
 use crate::{
     TransportConfig, engine::Input, socket::is_remotely_usable, tls::compute_database_tag,
@@ -18,6 +18,9 @@ const DATABASE_PROPERTY: &str = "database";
 const SITE_PROPERTY: &str = "site";
 /// The most addresses that are taken from one announcement.
 const MAX_ADDRESSES_PER_NODE: usize = 4;
+/// The library doubles the time between queries up to an hour, and cannot see an outage of a switch or
+/// access point. With this restart, queries are at most 8 s apart. Nodes that are known do not answer them.
+const BROWSE_RESTART_INTERVAL: Duration = Duration::from_secs(15);
 
 /// A running responder and querier. Dropping it stops them.
 pub(crate) struct Discovery(ServiceDaemon);
@@ -61,20 +64,38 @@ fn start_daemon(
     let service = describe_service(config, &tag)?;
     let own_name = service.get_fullname().to_owned();
     daemon.register(service)?;
-    let events = daemon.browse(SERVICE_TYPE)?;
+    let daemon = daemon.clone();
     tokio::spawn(async move {
-        while let Ok(event) = events.recv_async().await {
-            if let ServiceEvent::ServiceResolved(service) = event
-                && service.get_fullname() != own_name
-                && let Some((site, addresses)) = parse_service(&service, &tag)
-            {
-                for address in addresses {
-                    inputs.send(Input::Discovered(address.into(), site)).ok();
-                }
-            }
-        }
+        let browse = || report_services(&daemon, &own_name, &tag, &inputs);
+        while timeout(BROWSE_RESTART_INTERVAL, browse()).await.is_err() {}
     });
     Ok(discovery)
+}
+
+/// Replaces the daemon's search, and reports its results. Returns only if the daemon has stopped.
+async fn report_services(
+    daemon: &ServiceDaemon,
+    own_name: &str,
+    tag: &str,
+    inputs: &mpsc::UnboundedSender<Input>,
+) {
+    let events = match daemon.browse(SERVICE_TYPE) {
+        Ok(events) => events,
+        Err(mdns_sd::Error::Again) => std::future::pending().await,
+        Err(_) => return,
+    };
+    while let Ok(event) = events.recv_async().await {
+        if let ServiceEvent::ServiceResolved(service) = event
+            && service.get_fullname() != own_name
+            && let Some((site, addresses)) = parse_service(&service, tag)
+        {
+            for address in addresses {
+                inputs.send(Input::Discovered(address.into(), site)).ok();
+            }
+        }
+    }
+    // The daemon may have ended only this search. The next one shows whether it still runs.
+    std::future::pending().await
 }
 
 /// The announcement has only hashes, so it reveals no key, name or database id.

@@ -30,9 +30,11 @@ use crate::{
     carrier::Established,
     connection::{Channel, Command, Connection, LinkError, Resources, Settings, SharedPathHint},
     connector::{Connector, DialOptions, Dials, TaskGuard},
-    discovery::start_discovery,
+    discovery::{Discovery, start_discovery},
     gossip::Gossip,
     handle::Statistics,
+    is_hub_site,
+    listener::follow_interface,
     resume::PartialMessage,
     socket::is_assigned,
 };
@@ -58,6 +60,7 @@ pub(crate) enum Input {
     Shutdown,
     Accepted(Established),
     Discovered(Address, SiteId),
+    ListenerMoved(TcpListener, SocketAddr),
     Message {
         link: LinkId,
         channel: Channel,
@@ -106,6 +109,13 @@ struct Link {
     kind: Option<LinkKind>,
 }
 
+/// What runs on the current listen address. Dropping it stops all of that.
+struct ListenerTasks {
+    _tcp_acceptor: TaskGuard,
+    quic_acceptor: Option<TaskGuard>,
+    _discovery: Option<Discovery>,
+}
+
 pub(crate) struct Engine {
     config: TransportConfig,
     site: SiteId,
@@ -139,7 +149,7 @@ impl Engine {
         for hint in std::mem::take(&mut config.peers) {
             let source = AddressSource::Configured {
                 site: hint.site.as_deref().map(SiteId::from_name),
-                is_hub: hint.site.is_none_or(|site| site.starts_with("hub")),
+                is_hub: hint.site.is_none_or(|site| is_hub_site(&site)),
             };
             topology.add_address(&hint.address, source);
         }
@@ -169,31 +179,40 @@ impl Engine {
             on_event,
             config,
         };
-        let listen = Some(engine.config.listen).filter(|listen| !listen.ip().is_unspecified());
-        if let Some(address) = engine
-            .config
-            .advertise
-            .clone()
-            .or(listen.map(Address::from))
-        {
-            engine.set_own_address(address);
-        }
+        engine.set_listen_address(engine.config.listen);
         engine
     }
 
-    pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
+    fn set_listen_address(&mut self, listen: SocketAddr) {
+        (self.config.listen, self.connector.source_ip) = (listen, listen.ip());
+        *self.statistics.listen_address.lock() = listen;
+        let specific = (!listen.ip().is_unspecified()).then(|| listen.into());
+        if let Some(address) = self.config.advertise.clone().or(specific) {
+            self.set_own_address(address);
+        }
+    }
+
+    fn start_listener_tasks(&self, listener: TcpListener) -> ListenerTasks {
         let acceptor = tokio::spawn(self.connector.clone().accept_connections(listener));
-        let _acceptor = TaskGuard(acceptor.abort_handle());
-        let _discovery = start_discovery(&self.config, self.resources.inputs.clone());
+        ListenerTasks {
+            _tcp_acceptor: TaskGuard(acceptor.abort_handle()),
+            quic_acceptor: None,
+            _discovery: start_discovery(&self.config, self.resources.inputs.clone()),
+        }
+    }
+
+    pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let mut tasks = self.start_listener_tasks(listener);
+        let follower = follow_interface(self.config.listen, self.resources.inputs.clone());
+        let _follower = TaskGuard(tokio::spawn(follower).abort_handle());
         let mut timer = pin!(sleep_until(self.started_at));
-        let mut quic_acceptor = None;
         loop {
-            if quic_acceptor.is_none() && self.config.quic && self.is_confirmer() {
+            if tasks.quic_acceptor.is_none() && self.config.quic && self.is_confirmer() {
                 let acceptor = self
                     .connector
                     .clone()
                     .accept_quic_connections(self.config.listen);
-                quic_acceptor = Some(TaskGuard(tokio::spawn(acceptor).abort_handle()));
+                tasks.quic_acceptor = Some(TaskGuard(tokio::spawn(acceptor).abort_handle()));
             }
             self.perform_due_actions();
             let deadlines = [
@@ -213,6 +232,11 @@ impl Engine {
                 }
                 input = inputs.recv() => match input {
                     None | Some(Input::Shutdown) => break,
+                    Some(Input::ListenerMoved(listener, address)) => {
+                        drop(tasks);
+                        self.set_listen_address(address);
+                        tasks = self.start_listener_tasks(listener);
+                    }
                     Some(input) => self.handle_input(input),
                 },
                 () = &mut timer, if deadline.is_some() => {}
@@ -303,7 +327,10 @@ impl Engine {
                     self.keep_partial_message(peer, message);
                 }
             }
-            Input::SetMembers(_) | Input::BulkDrained { .. } | Input::Shutdown => {}
+            Input::SetMembers(_)
+            | Input::BulkDrained { .. }
+            | Input::ListenerMoved(..)
+            | Input::Shutdown => {}
         }
     }
 

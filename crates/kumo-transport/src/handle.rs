@@ -69,7 +69,6 @@ pub struct Transport(Arc<Handle>);
 
 struct Handle {
     inputs: mpsc::UnboundedSender<Input>,
-    local_address: SocketAddr,
     advertise: Option<Address>,
     statistics: Arc<Statistics>,
     enrolment_receiver: Mutex<Option<mpsc::Receiver<EnrolmentRequest>>>,
@@ -82,8 +81,8 @@ impl Drop for Handle {
 }
 
 /// What the engine publishes for the handle.
-#[derive(Default)]
 pub(crate) struct Statistics {
+    pub listen_address: Mutex<SocketAddr>,
     pub bytes: Arc<ByteCounters>,
     /// Each link that is up, with its current round trip in microseconds.
     pub links: Mutex<BTreeMap<LinkId, (LinkInfo, Arc<AtomicU64>)>>,
@@ -111,7 +110,13 @@ impl Transport {
             listen: local_address,
             ..config
         };
-        let statistics = Arc::<Statistics>::default();
+        let statistics = Arc::new(Statistics {
+            listen_address: Mutex::new(local_address),
+            bytes: Arc::default(),
+            links: Mutex::default(),
+            timeout_count: AtomicU64::default(),
+            connection_count: AtomicU64::default(),
+        });
         let (inputs, receiver) = mpsc::unbounded_channel();
         let on_event = Box::new(on_event);
         let (enrolment_requests, enrolment_receiver) = mpsc::channel(MAX_QUEUED_ENROLMENTS);
@@ -134,7 +139,6 @@ impl Transport {
         tokio::spawn(engine.run(listener, receiver));
         Ok(Self(Arc::new(Handle {
             inputs,
-            local_address,
             advertise,
             statistics,
             enrolment_receiver: Mutex::new(Some(enrolment_receiver)),
@@ -172,7 +176,7 @@ impl Transport {
 
     /// The address of the listening socket.
     pub fn local_address(&self) -> SocketAddr {
-        self.0.local_address
+        *self.0.statistics.listen_address.lock()
     }
 
     /// The addresses at which a new peer may reach this node: the advertised one, or else the
@@ -180,7 +184,7 @@ impl Transport {
     pub fn list_addresses(&self) -> Vec<Address> {
         match &self.0.advertise {
             Some(address) => vec![address.clone()],
-            None => socket::expand_wildcard(self.0.local_address)
+            None => socket::expand_wildcard(self.local_address())
                 .map(Address::from)
                 .collect(),
         }

@@ -16,6 +16,7 @@ mod event;
 pub mod fuzzing;
 mod gossip;
 mod handle;
+mod listener;
 mod quic;
 mod race;
 mod resume;
@@ -23,7 +24,8 @@ mod socket;
 mod tls;
 
 pub use config::{
-    MAX_SITE_BYTES, ParsePeerError, PeerHint, TransportConfig, parse_address, parse_peers_file,
+    MAX_SITE_BYTES, ParsePeerError, PeerHint, TransportConfig, is_hub_site, parse_address,
+    parse_peers_file,
 };
 pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};

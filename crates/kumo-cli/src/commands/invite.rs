@@ -5,7 +5,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use kumo_chain::Role;
-use kumo_node::{DataDirectory, Invitation};
+use kumo_ledger::Ledger;
+use kumo_node::{DataDirectory, Invitation, InvitationError, SetupError, download_first_view};
 use reqwest::Method;
 use serde_json::json;
 
@@ -88,9 +89,21 @@ pub async fn join_database(arguments: JoinArguments, is_json: bool) -> Result<()
     let settings = arguments.network.into_settings()?;
     let identity = invitation.join_database(&directory, settings).await?;
     let name = invitation.name();
+    if !is_json {
+        eprintln!("Enrolled as {name:?}. Downloading the data; stay connected.");
+    }
+    let next_step = match download_first_view(&directory, Ledger).await {
+        Err(InvitationError::Setup(SetupError::Locked(_))) => {
+            "It is running already; stay connected until the end of `kumo status --wait"
+        }
+        result => {
+            result.context("this device is enrolled, but cannot work until it has the data; repeat the command")?;
+            "It can work offline. Start it with `kumo serve"
+        }
+    };
     let result = json!({"name": name, "database_id": identity.database, "public_key": identity.public_key()});
     let text = format!(
-        "This device is now the member {name:?}. Start it with `kumo serve --data-dir {}`.",
+        "This device is now the member {name:?}. {next_step} --data-dir {}`.",
         directory.path().display()
     );
     Ok(print_result(is_json, &result, &text)?)

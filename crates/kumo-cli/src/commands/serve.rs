@@ -43,7 +43,7 @@ pub struct NetworkArguments {
     /// Address that peers dial, if it differs from --listen.
     #[arg(long, value_name = "ADDR")]
     advertise: Option<String>,
-    /// Name of this node's LAN. Give each hub a site that starts with `hub`.
+    /// Name of this node's LAN. Give each hub a site whose first word is `hub`, such as hub-north.
     #[arg(long)]
     site: Option<String>,
     /// A known node, as HOST:PORT or SITE=HOST:PORT. Repeat it for several.
@@ -93,7 +93,7 @@ pub struct ServeArguments {
     /// Format of the log lines [default: text, or json with --json].
     #[arg(long, env = "KUMO_LOG_FORMAT")]
     log_format: Option<LogFormat>,
-    /// Threads for peers and HTTP [default: up to 4 on a site named hub*, otherwise 1].
+    /// Threads for peers and HTTP [default: up to 4 on a hub's site, otherwise 1].
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     network_threads: Option<u16>,
     /// Shift the wall clock that the node stamps on entries. It is for tests.
@@ -144,7 +144,7 @@ pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
         .or(directory.read_settings()?.site);
     let runtime = build_runtime(
         arguments.network_threads,
-        site.is_some_and(|site| site.starts_with("hub")),
+        site.is_some_and(|site| kumo_node::is_hub_site(&site)),
     )?;
     let result = runtime.block_on(run_node(&directory, options, is_json));
     // A read that is still running has nothing to save.

@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::json;
 
-use crate::support::{TestNode, build_receive, send_request};
+use crate::support::{TestNode, build_issue, build_receive, send_request};
 
 fn invite(hub: &TestNode, arguments: &[&str]) -> String {
     hub.run_text(&[&["invite"], arguments].concat(), b"")
@@ -36,6 +36,27 @@ fn token_enrols_one_device_that_then_writes() {
         json!({"name": "tablet", "public_key": device.identity["public_key"], "roles": ["writer"]});
     assert_eq!(hub.get_items("/v1/members")[1], expected);
     device.assert_command_fails(&["invite", "--name", "other"], b"", "not_admin");
+}
+
+#[test]
+fn device_works_offline_right_after_joining() {
+    for has_snapshot in [false, true] {
+        let mut hub = TestNode::start_founder();
+        hub.write_confirmed(&[build_receive("camp", "water", 5)]);
+        if has_snapshot {
+            hub.write_until_snapshot();
+        }
+        let (stock, mut device) = (hub.get_items("/v1/stock"), TestNode::create());
+        device.set_up(&["join", &invite(&hub, &["--name", "tablet"])]);
+        hub.kill();
+        device.start(&[]);
+        device.wait_until_ready();
+        assert_eq!(device.get_items("/v1/stock"), stock);
+        assert_eq!(
+            device.write(build_issue("camp", "water", 2))["outcome"],
+            "applied"
+        );
+    }
 }
 
 #[test]

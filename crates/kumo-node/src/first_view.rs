@@ -1,0 +1,51 @@
+//! Downloads the first view of a new member, so that it can work offline from then on.
+
+use std::net::Ipv4Addr;
+use std::time::{Duration, Instant};
+
+use kumo_view::{Application, ViewKind, ViewReader};
+
+use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settings};
+
+/// How long the download may be without any link.
+const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
+const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs the node in `directory` until its view includes its own membership, and stops it. Call it after
+/// [`Invitation::join_database`](crate::Invitation::join_database). A repeated call keeps earlier progress.
+pub async fn download_first_view(
+    directory: &DataDirectory,
+    application: impl Application,
+) -> Result<(), InvitationError> {
+    // The node only dials, because its listen address may not be configured yet.
+    let settings = Settings {
+        listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
+        ..Settings::default()
+    };
+    let options = NodeOptions {
+        settings,
+        ..NodeOptions::default()
+    };
+    let node = Node::start(directory, application, options)?;
+    let result = wait_for_membership(&node).await;
+    node.shutdown().await?;
+    result
+}
+
+async fn wait_for_membership(node: &Node) -> Result<(), InvitationError> {
+    let key = node.public_key();
+    let is_member = |reader: &ViewReader| reader.chain().membership().get_member(&key).is_some();
+    let mut linked_at = Instant::now();
+    while linked_at.elapsed() < NO_LINK_TIMEOUT {
+        match node
+            .wait_for_view(ViewKind::Latest, LINK_CHECK_INTERVAL, is_member)
+            .await
+        {
+            Ok(reader) if is_member(&reader) => return Ok(()),
+            Err(NodeError::Stopped) => return Err(NodeError::Stopped.into()),
+            _ if node.transport().list_links().is_empty() => {}
+            _ => linked_at = Instant::now(),
+        }
+    }
+    Err(InvitationError::NoView)
+}
