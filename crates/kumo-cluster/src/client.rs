@@ -144,6 +144,8 @@ pub struct Status {
     pub staged_entry_count: u64,
     /// The number of heads of the latest view.
     pub head_count: u64,
+    /// The links that are up.
+    pub peers: Vec<Peer>,
     /// Bytes sent to peers.
     pub bytes_sent: u64,
     /// Bytes received from peers.
@@ -159,6 +161,13 @@ pub struct Status {
     /// Internal counters, by name.
     #[serde(default)]
     pub counters: BTreeMap<String, u64>,
+}
+
+/// An item of [`Status::peers`].
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Peer {
+    /// The member's name, if the node knows it.
+    pub name: Option<String>,
 }
 
 /// An item of `GET /v1/checkpoints`.
@@ -297,10 +306,15 @@ impl NodeClient {
         self.get_json("/v1/digest").await
     }
 
+    /// Starts a request that shifts the wall clock of the node's running process.
+    pub fn build_clock_request(&self, offset_seconds: f64) -> RequestBuilder {
+        let request = self.build_request(Method::PUT, "/v1/clock");
+        request.json(&serde_json::json!({"offset_seconds": offset_seconds}))
+    }
+
     /// Shifts the wall clock of the node's running process.
     pub async fn set_clock_offset(&self, offset_seconds: f64) -> ClientResult<()> {
-        let request = self.build_request(Method::PUT, "/v1/clock");
-        let request = request.json(&serde_json::json!({"offset_seconds": offset_seconds}));
+        let request = self.build_clock_request(offset_seconds);
         self.fetch_body(request).await.map(drop)
     }
 

@@ -13,6 +13,8 @@ const API_PORT: u16 = 27_403;
 
 /// Subnets are numbered from 2, which leaves 127.0.0.0/15 to the system and to other programs.
 const SUBNET_NUMBERS: std::ops::RangeInclusive<u8> = 2..=254;
+/// With `--packets`, nodes are dialed in this subnet of the cluster's own network namespace.
+pub(crate) const TUNNEL_SUBNET_NUMBER: u8 = 1;
 const HOSTS_PER_OCTET: usize = 250;
 
 /// The number of nodes that fit into one subnet.
@@ -58,31 +60,36 @@ impl Subnet {
 
     /// Returns where the node with index `node_index` listens for peers.
     pub fn get_listen_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(node_index, LISTEN_PORT)
+        compute_address(self.number, node_index, LISTEN_PORT)
     }
 
     /// Returns where the link emulator accepts connections for the node.
     pub fn get_proxy_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(node_index, PROXY_PORT)
+        compute_address(self.number, node_index, PROXY_PORT)
+    }
+
+    /// Returns the address whose packets the link emulator forwards to the node with `--packets`.
+    pub fn get_tunnel_address(&self, node_index: usize) -> SocketAddr {
+        compute_address(TUNNEL_SUBNET_NUMBER, node_index, LISTEN_PORT)
     }
 
     /// Returns where the node serves its HTTP API.
     pub fn get_api_address(&self, node_index: usize) -> SocketAddr {
-        self.get_address(node_index, API_PORT)
+        compute_address(self.number, node_index, API_PORT)
     }
+}
 
-    fn get_address(&self, node_index: usize, port: u16) -> SocketAddr {
-        assert!(
-            node_index < MAX_NODE_COUNT,
-            "node_index {node_index} exceeds the subnet"
-        );
-        let [high, low] = [node_index / HOSTS_PER_OCTET, node_index % HOSTS_PER_OCTET];
-        (
-            Ipv4Addr::new(127, self.number, high as u8 + 1, low as u8 + 1),
-            port,
-        )
-            .into()
-    }
+fn compute_address(subnet_number: u8, node_index: usize, port: u16) -> SocketAddr {
+    assert!(
+        node_index < MAX_NODE_COUNT,
+        "node_index {node_index} exceeds the subnet"
+    );
+    let [high, low] = [node_index / HOSTS_PER_OCTET, node_index % HOSTS_PER_OCTET];
+    (
+        Ipv4Addr::new(127, subnet_number, high as u8 + 1, low as u8 + 1),
+        port,
+    )
+        .into()
 }
 
 #[cfg(test)]

@@ -39,6 +39,25 @@ fn merge_is_verified_when_the_leader_is_killed_in_mid_merge() {
 }
 
 #[test]
+fn merge_is_verified_over_packets_or_names_what_the_system_lacks() {
+    let sandbox = Sandbox::new();
+    let command_line = format!(
+        "{SMALL_MERGE} --backlog 2000 --packets --truck-link rtt_ms=20,kbit=2000,loss_percent=5"
+    );
+    let probe = std::process::Command::new("unshare")
+        .args("--map-current-user --keep-caps --net ip tuntap add mode tun".split(' '))
+        .output();
+    if !probe.is_ok_and(|output| output.status.success()) {
+        return sandbox.assert_command_fails(&command_line, "--packets needs user namespaces");
+    }
+    let report = sandbox.run_json(&command_line);
+    assert_eq!(report["verified"], true);
+    let lost_count = report["truck_packet_counts"][0]["lost_count"].as_u64();
+    assert!(lost_count.unwrap() > 0, "{report}");
+    sandbox.assert_clean();
+}
+
+#[test]
 fn merge_is_verified_with_a_workload_directory() {
     let sandbox = Sandbox::new();
     fs::create_dir_all(sandbox.get_path("workload/devices")).unwrap();

@@ -133,6 +133,23 @@ fn partition_separates_sides_and_survives_a_restart() {
 }
 
 #[test]
+fn clock_of_a_paused_node_has_its_last_offset_after_the_resume() {
+    let cluster = TestCluster::new();
+    let _launcher = cluster.launch("--confirmers 1 --camps 1 --devices 1");
+    cluster.control("pause device-0000");
+    cluster.control("clock device-0000 --offset-seconds 500");
+    cluster.control("clock device-0000 --offset-seconds -86400");
+    cluster.control("resume device-0000");
+    let position = &cluster.write("device-0000", "wait=confirmed&timeout_ms=100000")["position"];
+    let entry = &cluster.get("device-0000", &format!("/v1/history?from={position}"))["items"][0];
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert!(
+        entry["timestamp_ms"].as_u64().unwrap() <= now_ms - 86_400_000,
+        "{entry}"
+    );
+}
+
+#[test]
 fn pause_clock_and_invalid_requests() {
     let cluster = TestCluster::new();
     let _launcher = cluster.launch("--confirmers 1 --camps 1 --devices 1");

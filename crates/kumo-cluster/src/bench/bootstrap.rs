@@ -134,6 +134,7 @@ struct Benchmark<'a> {
 
 impl BootstrapArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        self.links.enter_namespace()?;
         ensure!(self.camps > 0, "--camps is 0; expected at least 1");
         ensure!(
             self.joiners_per_camp > 0,

@@ -73,6 +73,7 @@ struct ThroughputReport {
 
 impl ThroughputArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        self.links.enter_namespace()?;
         ensure!(self.devices > 0, "--devices is 0; expected at least 1");
         let plan = ClusterPlan::new(self.confirmers, self.devices, self.devices)?;
         let workload =

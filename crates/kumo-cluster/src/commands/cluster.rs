@@ -145,6 +145,7 @@ impl ClusterCommand {
         let (cluster, request) = match self {
             Self::Up(args) => {
                 let UpArgs { shape, links } = *args;
+                links.enter_namespace()?;
                 let config = ClusterConfig {
                     links: links.build_profile(),
                     ..shape.build_config()?

@@ -58,6 +58,10 @@ pub(super) fn serve_cluster(config: ClusterConfig, is_json: bool) -> anyhow::Res
     run_until_signal::<()>(async {
         let has_emulator = matches!(config.placement, Placement::Local);
         let is_benchmark_host = config.plan.trucks.iter().any(|truck| !truck.is_empty());
+        if config.links.uses_tunnel {
+            let pid = std::process::id();
+            eprintln!("Run other commands after `nsenter --target {pid} --user --net --preserve-credentials`.");
+        }
         let cluster = Cluster::create(config)?;
         let token = hex::encode(kumo_node::generate_random_bytes::<32>());
         let launcher = Arc::new(Launcher {
@@ -184,7 +188,13 @@ impl Launcher {
                 self.write_cluster_file().and(result)
             }
             ControlRequest::Pause(names) => set_paused(&names, true),
-            ControlRequest::Resume(names) => set_paused(&names, false),
+            ControlRequest::Resume(names) => {
+                set_paused(&names, false)?;
+                for node in self.find_nodes(&names)? {
+                    cluster.wait_for_clock(node).await?;
+                }
+                Ok(())
+            }
             ControlRequest::Clock {
                 name,
                 offset_seconds,

@@ -3,14 +3,17 @@
 //! Every node listens on its own loopback IP address and advertises a port of the emulator, which
 //! identifies a source by its IP address. A partition is silent. It drops datagrams; TCP bytes, closes
 //! and new connections stall, and continue after the heal if both ends are still open. The TCP proxy
-//! does not model congestion control, acknowledgments or retransmission backoff.
+//! does not model congestion control, acknowledgments or retransmission backoff; `--packets` replaces both
+//! proxies with a tunnel for IP packets, which does.
 
 mod connection;
+mod namespace;
 mod packet;
 mod profile;
 mod route;
 #[cfg(test)]
 mod tests;
+mod tunnel;
 mod udp;
 
 use std::collections::{BTreeMap, HashMap};
@@ -35,6 +38,8 @@ const MAX_THREAD_COUNT: usize = 8;
 const RESERVED_FILES_PER_NODE: usize = 6;
 /// The limit on UDP flows, each of which has a socket, is this or the number of nodes.
 const MIN_FLOW_LIMIT: usize = 512;
+/// A flow is forgotten when its sender has been silent for this long.
+const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -93,6 +98,11 @@ impl Emulator {
             runtime: Some(runtime),
         };
         let _context = handle.enter();
+        if profile.uses_tunnel {
+            let tunnel = tunnel::Tunnel::new(network, namespace::create_device()?);
+            handle.spawn(tunnel.forward_packets());
+            return Ok(emulator);
+        }
         for (target, endpoint) in network.nodes.iter().enumerate() {
             let Some(address) = endpoint.proxy_address else {
                 continue;
@@ -122,7 +132,13 @@ impl Emulator {
         });
     }
 
-    /// Closes the established connections that cross the partition, as a long outage would.
+    /// Returns whether the partition separates the nodes with these indexes.
+    pub fn is_partitioned(&self, first: usize, second: usize) -> bool {
+        self.network.is_partitioned(first, second)
+    }
+
+    /// Closes the TCP connections that cross the partition, as a long outage would. UDP flows that cross it
+    /// stay silent even after the heal, so their ends time out.
     pub fn disconnect_partitioned(&self) {
         let side_indexes = self.network.conditions.borrow().side_indexes.clone();
         self.network.disconnections.send_replace(side_indexes);

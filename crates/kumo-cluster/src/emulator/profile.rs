@@ -67,6 +67,8 @@ pub struct LinkProfile {
     pub hub_link: LinkShape,
     /// Each connection inside a camp or truck.
     pub site_link: LinkShape,
+    /// Whether the links carry the nodes' IP packets; see [`LinkArgs::enter_namespace`].
+    pub uses_tunnel: bool,
 }
 
 /// The name of a [`LinkProfile`].
@@ -100,9 +102,23 @@ pub struct LinkArgs {
     /// Overrides for the links inside a camp or truck.
     #[arg(long, value_name = "OVERRIDES")]
     pub site_link: Option<LinkOverride>,
+    /// Carries TCP as packets too, with the kernel's congestion control and retransmissions. Runs the
+    /// cluster in a private network namespace.
+    // Turn it on to measure links with loss or outages. It is off because it needs user namespaces, hides
+    // the APIs from other programs and costs CPU time. See journal/packet-links.md.
+    #[arg(long)]
+    pub packets: bool,
 }
 
 impl LinkArgs {
+    /// With `--packets`, restarts this program in a new network namespace, and returns only there.
+    pub fn enter_namespace(&self) -> anyhow::Result<()> {
+        if self.packets {
+            super::namespace::enter_namespace()?;
+        }
+        Ok(())
+    }
+
     /// Returns the named profile with the overrides applied.
     pub fn build_profile(&self) -> LinkProfile {
         let [uplink, hub_link, site_link] = match self.links {
@@ -121,6 +137,7 @@ impl LinkArgs {
             truck_uplink: apply(self.truck_link, camp_uplink),
             hub_link: apply(self.hub_link, hub_link),
             site_link: apply(self.site_link, site_link),
+            uses_tunnel: self.packets,
         }
     }
 }

@@ -5,22 +5,19 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
 
 use socket2::SockRef;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
-use super::Network;
 use super::packet::create_packet_channel;
+use super::{FLOW_IDLE_TIMEOUT, Network};
 
 /// The IPv4 and UDP headers.
 const HEADER_SIZE: usize = 28;
 /// The payload of a 1,500-byte packet. Larger datagrams are dropped.
 const MAX_DATAGRAM_SIZE: usize = 1_472;
-/// A flow ends when its client has sent nothing for this long.
-const FLOW_IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Holds the datagrams that arrive while the emulator has no core. The kernel may grant less.
 const RECEIVE_BUFFER_SIZE: usize = 4 << 20;
 

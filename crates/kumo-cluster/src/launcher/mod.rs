@@ -10,6 +10,7 @@
 //! # Ok(()) }
 //! ```
 
+mod clock;
 mod files;
 mod logs;
 mod node;
@@ -42,13 +43,11 @@ use process::Processes;
 pub use process::execute_as_child;
 pub use program::ProgramArgs;
 
-use crate::client::{NodeClient, create_connection_pool};
+use crate::client::{NodeClient, Peer, Status, create_connection_pool};
 use crate::emulator::{Emulator, Endpoint, LinkProfile};
 use crate::subnet::Subnet;
-use crate::tasks::run_with_timeout;
 
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(5);
-const CLOCK_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What to launch, and where.
@@ -128,7 +127,7 @@ impl Cluster {
                 &http,
             )
         };
-        let addresses = placement.assign_addresses(&plan, &subnet)?;
+        let addresses = placement.assign_addresses(&plan, &subnet, links.uses_tunnel)?;
         let nodes: Vec<Node> = addresses.into_iter().enumerate().map(create_node).collect();
         let endpoints = nodes
             .iter()
@@ -277,23 +276,24 @@ impl Cluster {
         self.nodes[node].remove_boot_marker(&self.genesis);
     }
 
-    /// Shifts the wall clock of `node` now, if it runs, and in its later processes.
-    pub async fn set_clock_offset(&self, node: usize, offset_seconds: i64) -> anyhow::Result<()> {
-        let client = self.get_client(node);
-        if self.get_pid(node).is_some() {
-            let request = client.set_clock_offset(offset_seconds as f64);
-            let description = format!(
-                "the clock of {}, which must not be paused",
-                client.get_name()
-            );
-            run_with_timeout(CLOCK_REQUEST_TIMEOUT, &description, async {
-                Ok(request.await?)
-            })
-            .await?;
+    /// Waits until no running node lists a peer across the partition. After
+    /// [`Emulator::disconnect_partitioned`], that takes the timeout of the links on UDP.
+    pub async fn wait_until_disconnected(&self) -> anyhow::Result<()> {
+        for node in self.list_nodes() {
+            let is_crossing = |peer: &Peer| {
+                let peer = peer
+                    .name
+                    .as_ref()
+                    .and_then(|name| self.find_node(name).ok());
+                peer.is_some_and(|peer| self.emulator.is_partitioned(node, peer))
+            };
+            if self.get_pid(node).is_some() {
+                let is_disconnected = |status: &Status| !status.peers.iter().any(is_crossing);
+                self.get_client(node)
+                    .wait_for_status(is_disconnected)
+                    .await?;
+            }
         }
-        self.nodes[node]
-            .clock_offset_seconds
-            .store(offset_seconds, Ordering::Relaxed);
         Ok(())
     }
 
@@ -340,7 +340,7 @@ impl Cluster {
             return Ok(false);
         }
         node.prepare_directory(&self.genesis, &self.directory.get_peers_path(), false)?;
-        let offset_seconds = node.clock_offset_seconds.load(Ordering::Relaxed);
+        let offset_seconds = node.clock_offset.get_seconds();
         let arguments: [OsString; 4] = [
             "serve".into(),
             "--data-dir".into(),

@@ -3,7 +3,7 @@
 use std::fs;
 use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicI64;
+use std::sync::Arc;
 
 use kumo_chain::Genesis;
 use kumo_log::Keypair;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use rustix::thread::CpuSet;
 
 use super::ClusterPlan;
+use super::clock::ClockOffset;
 use super::placement::Addresses;
 use crate::client::NodeClient;
 use crate::names::SiteKind;
@@ -33,7 +34,7 @@ pub struct Node {
     pub(crate) keypair: Keypair,
     pub(super) addresses: Addresses,
     hub_count: Option<NonZeroU8>,
-    pub(super) clock_offset_seconds: AtomicI64,
+    pub(super) clock_offset: Arc<ClockOffset>,
     /// The CPU affinity of its next processes, unless that is the launcher's.
     pub(super) cores: Mutex<Option<CpuSet>>,
 }
@@ -58,7 +59,7 @@ impl Node {
             keypair: plan.derive_keypair(index),
             addresses,
             hub_count: NonZeroU8::new(plan.confirmer_count as u8),
-            clock_offset_seconds: AtomicI64::new(0),
+            clock_offset: Arc::default(),
             cores: Mutex::new(None),
         }
     }

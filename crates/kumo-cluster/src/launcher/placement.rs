@@ -70,12 +70,21 @@ impl Placement {
         &self,
         plan: &ClusterPlan,
         subnet: &Subnet,
+        uses_tunnel: bool,
     ) -> anyhow::Result<Vec<Addresses>> {
+        ensure!(
+            !uses_tunnel || matches!(self, Placement::Local),
+            "--packets cannot reach other hosts; omit it and shape the real network"
+        );
+        let get_dial_address = |node| match uses_tunnel {
+            true => subnet.get_tunnel_address(node),
+            false => subnet.get_proxy_address(node),
+        };
         let mut addresses: Vec<Addresses> = (0..plan.get_node_count())
             .map(|node| Addresses {
                 listen: subnet.get_listen_address(node),
                 api: subnet.get_api_address(node),
-                dial: self.uses_emulator().then(|| subnet.get_proxy_address(node)),
+                dial: self.uses_emulator().then(|| get_dial_address(node)),
                 is_local: self.uses_emulator(),
                 is_confined: matches!(self, Placement::Trucks(_)),
             })
@@ -175,7 +184,7 @@ mod tests {
             own_host,
         });
         let shares = [first, second, Placement::Trucks(hosts)]
-            .map(|placement| placement.assign_addresses(&plan, &subnet).unwrap());
+            .map(|placement| placement.assign_addresses(&plan, &subnet, false).unwrap());
         for node in 0..plan.get_node_count() {
             assert_eq!(
                 shares.iter().filter(|share| share[node].is_local).count(),

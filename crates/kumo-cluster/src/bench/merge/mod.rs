@@ -94,6 +94,7 @@ struct Benchmark {
 
 impl MergeArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
+        self.links.enter_namespace()?;
         let report = run_command(async {
             let benchmark = Benchmark::create(self)?;
             benchmark.cluster.supervise(benchmark.run()).await

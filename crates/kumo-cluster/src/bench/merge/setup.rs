@@ -65,6 +65,7 @@ impl Benchmark {
         ));
         let confirmed_length = self.start_caught_up(&self.fleet).await?;
         print_step("waiting until every node is idle");
+        cluster.wait_until_disconnected().await?;
         wait_until_quiet(cluster).await?;
         self.check_backlog_is_unknown(&backlog_lengths).await?;
         Ok(Setup {

@@ -144,6 +144,7 @@ impl HealArgs {
 
         print_step("the partition ends");
         cluster.get_emulator().disconnect_partitioned();
+        cluster.wait_until_disconnected().await?;
         reset_peak_memory(cluster);
         let (before, start) = (outage.fetch_statuses(&nodes).await?, Instant::now());
         cluster.get_emulator().set_partition(&[]);

@@ -150,6 +150,7 @@ async fn measure_trial(
     );
     let (before, status) = (read_digest(holder).await?, holder.get_status().await?);
     emulator.disconnect_partitioned();
+    outage.cluster.wait_until_disconnected().await?;
     let count_bytes =
         || emulator.get_node_bytes(HOLDER).received + emulator.get_node_bytes(HOLDER).sent;
     let byte_count = count_bytes();

@@ -217,6 +217,7 @@ async fn measure_truck(
     let truck_client = cluster.get_client(groups.truck[0]);
     let last_id = read_last_id(truck_client).await?;
     cluster.get_emulator().disconnect_partitioned();
+    cluster.wait_until_disconnected().await?;
     reset_peak_memory(cluster);
     let before = outage.fetch_statuses(fleet).await?;
     let min_length = read_digest(cluster.get_client(groups.connected[0]))

@@ -13,7 +13,7 @@ use super::timeline::{Stage, build_timeline};
 use crate::bench::probe::ProbeKind;
 use crate::bench::statistics::Samples;
 use crate::bench::threads::{ThreadUsages, compute_mean_increases};
-use crate::emulator::{ByteCounts, ProfileName};
+use crate::emulator::{ByteCounts, PacketCounts, ProfileName};
 use crate::verify::{LogSummary, Verification};
 
 #[derive(Debug, Serialize)]
@@ -21,6 +21,9 @@ pub(super) struct MergeReport {
     verified: bool,
     pub(super) verification_error: Option<String>,
     links: ProfileName,
+    packets: bool,
+    /// The packet-level traffic of the first truck's uplink: up, then down.
+    truck_packet_counts: [PacketCounts; 2],
     peer_count: usize,
     merged_operations: u64,
     missed_operations: u64,
@@ -204,6 +207,11 @@ impl Benchmark {
                 .err()
                 .map(|error| format!("{error:#}")),
             links: self.args.links.links,
+            packets: self.args.links.packets,
+            truck_packet_counts: self
+                .cluster
+                .get_emulator()
+                .get_uplink_packets(&self.cluster.get_nodes()[self.truck[0]].site),
             peer_count: self.cluster.get_nodes().len(),
             merged_operations: setup.backlog_count,
             missed_operations: setup.missed_operation_count,
