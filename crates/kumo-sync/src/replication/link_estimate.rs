@@ -16,6 +16,8 @@ const SAMPLE_BYTES: u64 = 1 << 20;
 pub struct LinkEstimate {
     round_trip: Option<Duration>,
     send_rate: Option<u64>,
+    /// The round trip of the path that `send_rate` is measured on.
+    rate_round_trip: Duration,
     sample: Option<RateSample>,
 }
 
@@ -52,6 +54,11 @@ impl LinkEstimate {
     }
 
     pub(super) fn record_round_trip(&mut self, round_trip: Duration) {
+        let previous = self.rate_round_trip;
+        if round_trip.abs_diff(previous) > previous.min(round_trip).max(MAX_LOCAL_ROUND_TRIP) {
+            // The connection has moved to another path.
+            (self.send_rate, self.sample, self.rate_round_trip) = (None, None, round_trip);
+        }
         self.round_trip = Some(round_trip);
     }
 
@@ -105,6 +112,15 @@ mod tests {
         for (round_trip_ms, is_slow) in [(2, false), (600, true)] {
             let estimate = measure_link(round_trip_ms, 500, 1);
             assert_eq!((estimate.send_rate(), estimate.is_slow()), (None, is_slow));
+        }
+    }
+
+    #[test]
+    fn a_much_longer_round_trip_discards_the_rate() {
+        let mut estimate = measure_link(2, 4, 4);
+        for (round_trip_ms, is_slow) in [(15, false), (300, true)] {
+            estimate.record_round_trip(Duration::from_millis(round_trip_ms));
+            assert_eq!(estimate.is_slow(), is_slow);
         }
     }
 
