@@ -13,7 +13,7 @@ use kumo_log::batch::{MAX_BATCH_BYTES, MAX_BATCH_RUNS, split_runs};
 use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag};
 use kumo_log::{DatabaseId, DecodeError, EntriesBuilder, EntryFields, Payload, Run, Slice};
 
-use crate::model::{Domain, Model, Predictor, tune};
+use crate::model::{Domain, Model, Predictor};
 use directory::{LogTable, RunHeader, SliceHeader};
 use heads::{HeadModel, RecentEntries};
 use payload::PayloadModel;
@@ -140,7 +140,7 @@ struct EntryCodec {
 impl EntryCodec {
     fn new(database: DatabaseId) -> Self {
         Self {
-            model: Model::new(Predictor::new(tune(16, 16) as u32, tune(17, 17) as u32)),
+            model: Model::default(),
             logs: LogTable::new(database),
             heads: HeadModel::default(),
             payloads: PayloadModel::default(),

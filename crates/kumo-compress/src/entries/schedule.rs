@@ -10,10 +10,12 @@ use kumo_log::codec::check_limit;
 use kumo_log::{DecodeError, Entry, LogId, Slice};
 
 use super::directory::{LogTable, SliceHeader, Slot};
-use crate::model::{Alphabet, Contexts, Domain, Predictor, count_bits, hash_parts, tune};
+use crate::model::{Alphabet, Contexts, Domain, Predictor, count_bits, hash_parts};
 
 /// The most logs among which the next one is chosen.
 const MAX_RANK_COUNT: usize = 64;
+/// Bounds the time for one choice. Any order of the logs round-trips.
+const MAX_CHECKED_HEADS: usize = 32;
 
 /// What predicts a log's timestamps.
 #[derive(Default)]
@@ -84,7 +86,11 @@ pub fn code_crews(
     slices: &[Slice],
 ) -> Result<Vec<Vec<Cursor>>, DecodeError> {
     let (mut cursors, mut indexes) = (Vec::new(), HashMap::new());
-    for (slice_index, &SliceHeader { slot, .. }) in headers.iter().enumerate() {
+    for (slice_index, &SliceHeader { slot, .. }) in headers
+        .iter()
+        .enumerate()
+        .filter(|(_, header)| header.entry_count > 0)
+    {
         let index = *indexes
             .entry(logs.get_log(slot).id)
             .or_insert(cursors.len());
@@ -99,7 +105,7 @@ pub fn code_crews(
     }
     // A disjoint-set forest of the logs, in which a root is the first log of its crew.
     let mut parents = Vec::from_iter(0..cursors.len());
-    for slice in slices {
+    for slice in slices.iter().filter(|slice| !slice.entries.is_empty()) {
         let own_index = indexes[&slice.log];
         let heads = slice.entries.iter().flat_map(|entry| entry.heads);
         for &index in heads.filter_map(|head| indexes.get(&head.log)) {
@@ -182,7 +188,7 @@ impl Schedule {
         let (time, cursor_index) = self.code_choice(predictor, slices)?;
         self.queue.remove(&(time, cursor_index));
         // An entry that precedes one with an earlier timestamp shows that their clocks differ.
-        let error_ms = time.saturating_sub(first_time) / 8 * tune(18, 4) as i64;
+        let error_ms = time.saturating_sub(first_time) / 2;
         for (index, change_ms) in [(first_index, error_ms), (cursor_index, -error_ms)] {
             let clock = &mut logs.get_log_mut(self.cursors[index].slot).clock;
             clock.correction_ms = clock.correction_ms.saturating_add(change_ms);
@@ -241,8 +247,8 @@ impl Schedule {
     fn is_ready(&self, index: usize, slices: &[Slice]) -> bool {
         self.cursors[index]
             .peek_entry(slices)
-            .is_none_or(|(mut entry, _)| {
-                entry.heads.all(|head| {
+            .is_none_or(|(entry, _)| {
+                entry.heads.take(MAX_CHECKED_HEADS).all(|head| {
                     let next = self
                         .cursor_indexes
                         .get(&head.log)

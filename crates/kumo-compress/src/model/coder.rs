@@ -2,6 +2,8 @@
 
 use kumo_log::DecodeError;
 
+use super::math::compute_logarithm;
+
 /// The probability 1. A coded probability is between 1 and `CERTAINTY - 1`.
 pub const CERTAINTY: u32 = 1 << 16;
 /// The zero bytes that a decoder reads after the end of a valid message.
@@ -69,13 +71,27 @@ impl Coder {
         let (mut start, mut end) = (0, count);
         while end - start > 1 {
             let middle = start.midpoint(end);
-            let probability = u64::from(CERTAINTY) * (end - middle) as u64 / (end - start) as u64;
+            let probability = match (end - start) % 2 {
+                0 => u64::from(CERTAINTY / 2),
+                _ => u64::from(CERTAINTY) * (end - middle) as u64 / (end - start) as u64,
+            };
             match self.code_bit(value >= middle, probability as u32) {
                 true => start = middle,
                 false => end = middle,
             }
         }
         start
+    }
+
+    /// Returns the logarithm of the inverse probability of everything coded so far, plus a constant.
+    pub fn measure_information(&self) -> i64 {
+        let byte_count = if self.is_decoder {
+            self.read_count
+        } else {
+            self.bytes.len()
+        };
+        byte_count as i64 * i64::from(compute_logarithm(256))
+            - i64::from(compute_logarithm(self.high - self.low))
     }
 
     /// Codes incompressible `bytes`.

@@ -6,8 +6,10 @@ use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 
 /// The longest value that gets an id.
 const MAX_VALUE_BYTES: usize = 128;
-/// The size of all dictionaries at which they are cleared. It keeps ids below the largest index.
+/// The size of all dictionaries at which they are cleared.
 const MAX_TOTAL_BYTES: usize = 8 << 20;
+/// The size at which one dictionary is cleared. It keeps ids below the largest index.
+const MAX_COLUMN_BYTES: usize = 3 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 16;
 const COLUMN_OVERHEAD_BYTES: usize = 256;
 /// A column takes this many values, and [`VALUES_PER_HIT`] more for each one that recurs.
@@ -102,6 +104,11 @@ impl Dictionaries {
             self.byte_count += COLUMN_OVERHEAD_BYTES;
             Dictionary::default()
         });
+        let column_bytes = values.bytes.len() + values.len() * VALUE_OVERHEAD_BYTES;
+        if column_bytes >= MAX_COLUMN_BYTES {
+            self.byte_count -= column_bytes;
+            (*values, *ids, *hit_count) = Default::default();
+        }
         let id = values.len() as u32;
         if u64::from(id) >= INITIAL_VALUE_COUNT + VALUES_PER_HIT * *hit_count {
             return None;

@@ -100,10 +100,10 @@ pub fn hash_parts<const N: usize>(parts: [u64; N]) -> u64 {
 pub struct Counter(pub u32);
 
 impl Counter {
-    /// Returns a counter that starts at `probability`, with the weight of `count` observations.
+    /// Returns a counter that starts at `probability`.
     #[inline(always)]
-    pub fn new(probability: u32, count: u32) -> Self {
-        Self((probability ^ 0x8000) << 16 | count)
+    pub fn new(probability: u32) -> Self {
+        Self((probability ^ 0x8000) << 16)
     }
 
     #[inline(always)]

@@ -9,7 +9,6 @@ use super::math::{
     Counter, MAX_LOGIT, compute_logarithm, count_bits, hash_parts, to_logit, to_probability,
 };
 use super::table::{COUNT_MASK, Histogram, Line, Table};
-use super::tune;
 
 /// The most dense contexts, and the most sparse ones, of a symbol.
 pub const MAX_CONTEXTS: usize = 4;
@@ -17,6 +16,12 @@ const UNIT_WEIGHT: i32 = 1 << 16;
 const CONFIDENCE_LEVELS: usize = 12;
 /// The decisions that one line of a dense context predicts.
 const LINE_DEPTH: u32 = 4;
+/// The count of a decision from which a dense context, other than the first, gets a line below it.
+const MIN_PARENT_COUNT: u32 = 6;
+/// The magnitude of an input that has only a sign.
+const BIAS_LOGIT: i32 = 128;
+const MIN_LEARNING_RATE: i32 = 6;
+const LEARNING_RATE_SCALE: i32 = 4096;
 
 /// The weights for one combination of sparse contexts that have a prediction.
 #[derive(Clone, Copy, Default)]
@@ -39,12 +44,12 @@ pub struct Weights {
 impl Default for Weights {
     fn default() -> Self {
         let mut dense =
-            [std::array::from_fn(|level| level as i32 * UNIT_WEIGHT / tune(0, 24)); MAX_CONTEXTS];
+            [std::array::from_fn(|level| level as i32 * UNIT_WEIGHT / 24); MAX_CONTEXTS];
         dense[0] = std::array::from_fn(|level| (level as i32 + 1).min(5) * UNIT_WEIGHT / 5);
         Self {
             sets: Default::default(),
             dense,
-            sparse: [[[UNIT_WEIGHT * tune(1, 25) / 100; _]; _]; _],
+            sparse: [[[UNIT_WEIGHT / 4; _]; _]; _],
         }
     }
 }
@@ -122,6 +127,26 @@ fn find_dense_line(table: &mut Table, context: u64, path: u32, depth: u32) -> us
     table.find_line(context, |line| Counter(line[1]).get_count())
 }
 
+/// Returns the counter with `word` in the first dense context. Deep decisions are nearly uniform, so a new
+/// counter there moves slowly.
+#[inline(always)]
+fn read_base_counter(word: u32, depth: u32) -> Counter {
+    let initial_count = u32::from(depth >= 2 * LINE_DEPTH);
+    Counter(if word == 0 { initial_count } else { word })
+}
+
+/// Multiplies `mass` by the probability of `bit`, which is true with `probability`.
+#[inline(always)]
+fn scale_mass(mass: u64, probability: u32, bit: bool) -> u64 {
+    (mass
+        * u64::from(std::hint::select_unpredictable(
+            bit,
+            probability,
+            CERTAINTY - probability,
+        )))
+        >> 16
+}
+
 /// Codes `path` with the counters of one dense `context`.
 #[inline(always)]
 pub fn code_unmixed_path(
@@ -131,19 +156,35 @@ pub fn code_unmixed_path(
     context: u64,
     path: u32,
 ) -> u32 {
-    let (mut coded_path, mut depth) = (0, 0);
+    code_path_suffix(coder, table, alphabet, context, path, (0, 0)).0
+}
+
+/// Codes the decisions of `path` after the first `depth`, which gave `coded_path`. Returns the whole path,
+/// and the probability of those decisions times 2^31.
+#[inline(always)]
+fn code_path_suffix(
+    coder: &mut Coder,
+    table: &mut Table,
+    alphabet: Alphabet,
+    context: u64,
+    path: u32,
+    (mut coded_path, mut depth): (u32, u32),
+) -> (u32, u64) {
+    let mut mass = 1 << 31;
     while depth < alphabet.get_path_length(coded_path) {
         let index = find_dense_line(table, context, coded_path, depth);
         let (line, mut node) = (table.get_line(index), 1);
         for _ in 0..LINE_DEPTH.min(alphabet.get_path_length(coded_path) - depth) {
-            let counter = Counter(line[node % 16]);
-            let bit = coder.code_bit(path << depth >> 31 != 0, counter.get_probability());
+            let counter = read_base_counter(line[node % 16], depth);
+            let probability = counter.get_probability();
+            let bit = coder.code_bit(path << depth >> 31 != 0, probability);
+            mass = scale_mass(mass, probability, bit);
             line[node % 16] = counter.add_bit(bit).0;
             coded_path |= u32::from(bit) << (31 - depth);
             (node, depth) = (2 * node + usize::from(bit), depth + 1);
         }
     }
-    coded_path
+    (coded_path, mass)
 }
 
 impl<const S: usize> Mixer<'_, S> {
@@ -158,19 +199,33 @@ impl<const S: usize> Mixer<'_, S> {
         let mut counters = [Counter(u32::MAX); D];
         while depth < alphabet.get_path_length(coded_path) {
             // A context gets a deeper line only where it is frequent, so random values take few lines.
-            let mut lines = [None; D];
-            for input in 0..D {
-                if counters[input].get_count()
-                    >= if input == 0 { tune(2, 1) } else { tune(3, 6) } as u32
-                {
-                    lines[input] = Some(find_dense_line(
-                        self.table,
-                        contexts[input],
-                        coded_path,
-                        depth,
-                    ));
-                }
+
+            let is_frequent = |counter: &Counter| counter.get_count() >= MIN_PARENT_COUNT;
+            if !counters[1..].iter().any(is_frequent)
+                && self
+                    .candidates
+                    .iter()
+                    .all(|candidates| candidates.total_count == 0)
+                && depth > 0
+            {
+                let (path, mass) = code_path_suffix(
+                    self.coder,
+                    self.table,
+                    alphabet,
+                    contexts[0],
+                    path,
+                    (coded_path, depth),
+                );
+                (self.base_mass, self.mixed_mass) = (
+                    (self.base_mass * mass) >> 31,
+                    (self.mixed_mass * mass) >> 31,
+                );
+                return path;
             }
+            let lines: [_; D] = std::array::from_fn(|input| {
+                (input == 0 || is_frequent(&counters[input]))
+                    .then(|| find_dense_line(self.table, contexts[input], coded_path, depth))
+            });
             let mut node = 1;
             for _ in 0..LINE_DEPTH.min(alphabet.get_path_length(coded_path) - depth) {
                 for input in 0..D {
@@ -178,8 +233,9 @@ impl<const S: usize> Mixer<'_, S> {
                         lines[input].map_or(0, |index| self.table.get_line(index)[node % 16]),
                     );
                 }
+                counters[0] = read_base_counter(counters[0].0, depth);
                 let bit = self.code_decision(&counters, depth, node, path << depth >> 31 != 0);
-                let inherited = Counter::new(counters[0].get_probability(), tune(4, 1) as u32);
+                let inherited = Counter::new(counters[0].get_probability());
                 for input in 0..D {
                     if let Some(index) = lines[input] {
                         let is_new = input > 0 && counters[input].0 == 0;
@@ -195,6 +251,12 @@ impl<const S: usize> Mixer<'_, S> {
     }
 
     #[inline(always)]
+    fn update_masses(&mut self, base_masses: [u64; 2], probability: u32, bit: bool) {
+        self.base_mass = base_masses[usize::from(bit)].max(1 << 8);
+        self.mixed_mass = scale_mass(self.mixed_mass, probability, bit);
+    }
+
+    #[inline(always)]
     fn code_decision<const D: usize>(
         &mut self,
         counters: &[Counter; D],
@@ -203,13 +265,19 @@ impl<const S: usize> Mixer<'_, S> {
         bit: bool,
     ) -> bool {
         let base_probability = counters[0].get_probability();
-        let base_logit = to_logit(base_probability);
+
         let one_mass = (self.base_mass * u64::from(base_probability)) >> 16;
         let masses = [self.base_mass - one_mass, one_mass];
         let is_deep = depth >= LINE_DEPTH;
         let set_index = (0..S).fold(0, |mask, input| {
             mask | usize::from(self.candidates[input].total_count > 0) << input
         });
+        if D == 1 && is_deep && set_index == 0 {
+            let bit = self.coder.code_bit(bit, base_probability);
+            self.update_masses(masses, base_probability, bit);
+            return bit;
+        }
+        let base_logit = to_logit(base_probability);
         let Weights {
             sets,
             dense,
@@ -218,7 +286,7 @@ impl<const S: usize> Mixer<'_, S> {
         let set = &mut sets[set_index][usize::from(is_deep)];
         let bias_index = if is_deep { 0 } else { node % 16 };
         let multiply = |logit: i32, weight: i32| i64::from(logit) * i64::from(weight);
-        let mut sum = multiply(tune(5, 128), set.biases[bias_index]);
+        let mut sum = multiply(BIAS_LOGIT, set.biases[bias_index]);
 
         let mut dense_inputs = [(0, 0); D];
         for (input, counter) in counters.iter().enumerate() {
@@ -246,18 +314,16 @@ impl<const S: usize> Mixer<'_, S> {
         let probability = to_probability((sum >> 16) as i32);
         let bit = self.coder.code_bit(bit, probability);
         let error = (i32::from(bit) << 16) - probability as i32;
-        self.base_mass = masses[usize::from(bit)].max(1 << 8);
-        self.mixed_mass = (self.mixed_mass * u64::from(CERTAINTY - error.unsigned_abs())) >> 16;
 
         // The learning rate falls with the square root of the number of updates.
         set.update_count = set.update_count.saturating_add(1);
-        let rate =
-            tune(6, 6) + (tune(7, 1024) >> (count_bits(u64::from(set.update_count) + 32) / 2));
+        let rate = MIN_LEARNING_RATE
+            + (LEARNING_RATE_SCALE >> (count_bits(u64::from(set.update_count) + 32) / 2));
         let step = (error * rate) >> 10;
         let update = |weight: &mut i32, logit: i32| {
             *weight = weight.wrapping_add((logit * step + 1024) >> 11)
         };
-        update(&mut set.biases[bias_index], tune(5, 128));
+        update(&mut set.biases[bias_index], BIAS_LOGIT);
         for (input, (logit, level)) in dense_inputs.into_iter().enumerate() {
             update(&mut set.dense[input], logit);
             update(&mut dense[input][level], logit);
@@ -271,12 +337,13 @@ impl<const S: usize> Mixer<'_, S> {
                 candidates.retain_matches(depth, bit, value.one_count);
             }
         }
+        self.update_masses(masses, probability, bit);
         bit
     }
 }
 
-/// Estimates each branch as its count plus its share of the escapes. `masses` has the base probabilities
-/// of the two branches.
+/// Estimates each branch as its count, less one half, plus its share of the escapes.
+/// `masses` has the base probabilities of the two branches.
 #[inline(always)]
 fn compute_sparse_input(
     candidates: &Candidates,
@@ -287,16 +354,14 @@ fn compute_sparse_input(
     let one_count = candidates.count_ones(depth);
     let zero_count = candidates.total_count - one_count;
     let estimate = |count: u32, mass: u64| {
-        let discounted = (u64::from(count) << 32).saturating_sub((tune(8, 8) as u64) << 28);
-        compute_logarithm(
-            discounted + mass * u64::from(candidates.escape_count + tune(9, 1) as u32),
-        )
+        let discounted = (u64::from(count) << 32).saturating_sub(1 << 31);
+        compute_logarithm(discounted + mass * u64::from(candidates.escape_count + 1))
     };
     let logit = estimate(one_count, masses[1]) - estimate(zero_count, masses[0]);
     let last = candidates.words[1];
     SparseInput {
         logit: logit.clamp(-MAX_LOGIT, MAX_LOGIT) - base_logit,
-        recency: i32::from(last != 0) * ((last << depth >> 31) as i32 * 2 - 1) * tune(10, 128),
+        recency: i32::from(last != 0) * ((last << depth >> 31) as i32 * 2 - 1) * BIAS_LOGIT,
         one_count,
         class: 2 * usize::from(depth >= LINE_DEPTH) + usize::from(one_count.min(zero_count) == 0),
         level: (count_bits(candidates.total_count.into()) as usize).min(CONFIDENCE_LEVELS - 1),

@@ -3,10 +3,12 @@
 mod alphabet;
 mod coder;
 mod dictionary;
+mod formats;
 mod literal;
 mod math;
 mod mixer;
 mod predictor;
+mod shortcut;
 mod table;
 mod text;
 mod tokenizer;
@@ -23,11 +25,6 @@ pub use math::{count_bits, hash_parts};
 pub use predictor::{Contexts, NO_CONTEXT, Predictor};
 
 const FORMAT_VERSION: u8 = 1;
-
-#[inline(always)]
-pub fn tune(_index: usize, default: i32) -> i32 {
-    default
-}
 
 /// Separates the contexts of the kinds of symbols. The discriminants are part of the format.
 #[derive(Clone, Copy)]
@@ -105,23 +102,27 @@ pub struct Model {
     pub predictor: Predictor,
     pub dictionaries: Dictionaries,
     scripts: text::ScopeScripts,
+    formats: formats::Formats,
     state: StreamState,
     output_bytes: u64,
     max_output_bytes: usize,
 }
 
-impl Model {
-    pub fn new(predictor: Predictor) -> Self {
+impl Default for Model {
+    fn default() -> Self {
         Self {
-            predictor,
+            predictor: Predictor::default(),
             dictionaries: Dictionaries::default(),
             scripts: text::ScopeScripts::default(),
+            formats: formats::Formats::default(),
             state: StreamState::New,
             output_bytes: 0,
             max_output_bytes: usize::MAX,
         }
     }
+}
 
+impl Model {
     pub fn start_encoding(&mut self) {
         let is_first =
             std::mem::replace(&mut self.state, StreamState::InMessage) == StreamState::New;
@@ -175,6 +176,11 @@ impl Model {
         self.output_bytes = self.output_bytes.saturating_add(byte_count);
         check_limit("decoded_bytes", self.output_bytes, self.max_output_bytes)?;
         self.predictor.coder.check_input()
+    }
+
+    /// Takes back `byte_count` reserved bytes that only described the output.
+    pub fn release_output(&mut self, byte_count: u64) {
+        self.output_bytes -= byte_count;
     }
 
     /// Clears full dictionaries and the statistics of their ids, and returns whether it did.

@@ -4,16 +4,24 @@ use hashbrown::HashMap;
 
 use super::alphabet::Alphabet;
 use super::coder::Coder;
-use super::math::{Counter, compute_logarithm, count_bits, hash_parts};
+use super::math::{compute_logarithm, count_bits, hash_parts};
 use super::mixer::{Candidates, MAX_CONTEXTS, Mixer, Weights, code_unmixed_path};
+use super::shortcut::{MixingGain, Outcome, Shortcut};
 use super::table::{Histogram, Table};
-use super::tune;
 
 /// A sparse context that is left out.
 pub const NO_CONTEXT: u64 = 0;
 /// Further classes share the parameters of earlier ones.
 const MAX_CLASS_COUNT: usize = 512;
-const GAIN_INDEX_BITS: u32 = 14;
+/// The tables take 4 MiB and 8 MiB.
+const DENSE_INDEX_BITS: u32 = 16;
+const SPARSE_INDEX_BITS: u32 = 17;
+/// The symbols over which the gain of mixing in a class is averaged.
+const CLASS_WINDOW: u32 = 2_048;
+/// Mixing must save this logarithm, about 0.02 bits, over the first dense context.
+const MIN_GAIN: i32 = 3;
+/// The gain that is assumed for a symbol that took a shortcut.
+const SHORTCUT_GAIN: i32 = 256;
 /// The top bits of a magnitude that are modelled.
 const SIGNIFICANT_BITS: u64 = 6;
 /// The integers below this are symbols of their own.
@@ -58,16 +66,10 @@ impl<const D: usize, const S: usize> Contexts<D, S> {
 
 #[derive(Default)]
 struct ClassParameters {
+    /// Over the first dense context.
+    gain: MixingGain<CLASS_WINDOW>,
+    shortcuts: [Shortcut; MAX_CONTEXTS],
     weights: Weights,
-    /// How often each sparse context repeats its last symbol, by the bit count of its run length.
-    repetitions: [[Counter; 7]; MAX_CONTEXTS],
-}
-
-/// What mixing has recently saved over the first dense context alone.
-#[derive(Clone, Copy, Default)]
-struct MixingGain {
-    average: i32,
-    symbol_count: u32,
 }
 
 /// The coder with the statistics of all contexts.
@@ -77,81 +79,105 @@ pub struct Predictor {
     sparse_table: Table,
     class_indexes: HashMap<u64, usize>,
     classes: Vec<ClassParameters>,
-    gains: Vec<MixingGain>,
     /// The histograms that the last symbol was added to.
     last_lines: SymbolLines,
     /// For each of `last_lines`, whether it had that symbol already.
     last_matches: [bool; MAX_CONTEXTS],
-    last_gain: i32,
 }
 
 /// The index of the histogram of each sparse context of a symbol.
 pub type SymbolLines = [Option<usize>; MAX_CONTEXTS];
 
-impl Predictor {
-    /// The tables have `2^dense_bits` and `2^sparse_bits` lines of 64 bytes.
-    pub fn new(dense_bits: u32, sparse_bits: u32) -> Self {
+impl Default for Predictor {
+    fn default() -> Self {
         Self {
             coder: Coder::default(),
-            dense_table: Table::new(dense_bits),
-            sparse_table: Table::new(sparse_bits),
+            dense_table: Table::new(DENSE_INDEX_BITS),
+            sparse_table: Table::new(SPARSE_INDEX_BITS),
             class_indexes: HashMap::new(),
             classes: Vec::new(),
-            gains: vec![MixingGain::default(); 1 << GAIN_INDEX_BITS],
             last_lines: [None; _],
             last_matches: [false; _],
-            last_gain: 0,
         }
     }
+}
 
+impl Predictor {
     pub fn clear_statistics(&mut self) {
         self.dense_table.clear();
         self.sparse_table.clear();
     }
 
-    /// Codes `symbol`. It takes one decision if a sparse context almost always repeats its last symbol.
+    /// Codes `symbol`. It uses the first dense context alone if the others gain nothing in its class.
+    #[inline(always)]
     pub fn code_symbol<const D: usize, const S: usize>(
         &mut self,
         alphabet: Alphabet,
         contexts: &Contexts<D, S>,
         symbol: u32,
     ) -> u32 {
+        let class_index = self.find_class(contexts.class);
+        if !self.classes[class_index].gain.poll_mixing(MIN_GAIN) {
+            (self.last_lines, self.last_matches) = ([None; _], [false; _]);
+            return self.code_unmixed_symbol(alphabet, contexts.dense[0], symbol);
+        }
+        let (symbol, gain) = self.code_mixed_symbol(alphabet, class_index, contexts, symbol);
+        self.classes[class_index].gain.add_sample(gain);
+        symbol
+    }
+
+    /// Returns the coded symbol, and what its contexts saved over the first dense one.
+    fn code_mixed_symbol<const D: usize, const S: usize>(
+        &mut self,
+        alphabet: Alphabet,
+        class_index: usize,
+        contexts: &Contexts<D, S>,
+        symbol: u32,
+    ) -> (u32, i32) {
         contexts
             .sparse
             .iter()
             .for_each(|&context| self.sparse_table.prefetch_line(context));
-        contexts
-            .dense
-            .iter()
-            .for_each(|&context| self.dense_table.prefetch_line(context));
-        let class_index = self.find_class(contexts.class);
         let ClassParameters {
-            weights,
-            repetitions,
+            weights, shortcuts, ..
         } = &mut self.classes[class_index];
-        let (mut lines, mut tested_path, mut repeated_path) = ([None; MAX_CONTEXTS], None, None);
+        let (mut path, mut lines, mut outcome) = (
+            alphabet.to_path(symbol),
+            [None; MAX_CONTEXTS],
+            Outcome::Untried,
+        );
+        let mut missed_input = S;
         for input in (0..S).filter(|&input| contexts.sparse[input] != NO_CONTEXT) {
             let index = self
                 .sparse_table
                 .find_line(contexts.sparse[input], Histogram::sum_counts);
             lines[input] = Some(index);
-            let histogram = Histogram(self.sparse_table.get_line(index));
-            let level = count_bits(histogram.get_run_length().into()) as usize;
-            let probability = repetitions[input][level].get_probability();
-            if level > 0 && probability >= 65536 - tune(11, 1000) as u32 && tested_path.is_none() {
-                let candidate = alphabet.to_symbol(histogram.get_last_path());
-                tested_path = Some(alphabet.to_path(candidate));
-                if self.coder.code_bit(symbol == candidate, probability) {
-                    repeated_path = tested_path;
-                    break;
-                }
+            if outcome == Outcome::Untried {
+                let histogram = Histogram(self.sparse_table.get_line(index));
+                (outcome, missed_input) = (
+                    shortcuts[input].code_path(&mut self.coder, &histogram, path),
+                    input,
+                );
+            }
+            if matches!(outcome, Outcome::Hit(_)) {
+                break;
             }
         }
-        self.last_gain = 256;
-        let path = repeated_path.unwrap_or_else(|| {
-            let candidates = std::array::from_fn(|input| match lines[input] {
-                Some(index) => Candidates::new(self.sparse_table.get_line(index), tested_path),
-                None => Candidates::default(),
+        let (mut gain, mut mixed_logarithm) = (SHORTCUT_GAIN, None);
+        if let Outcome::Hit(coded_path) = outcome {
+            path = coded_path;
+        } else {
+            contexts
+                .dense
+                .iter()
+                .for_each(|&context| self.dense_table.prefetch_line(context));
+            let candidates = std::array::from_fn(|input| match (lines[input], outcome) {
+                (None, _) => Candidates::default(),
+                (_, Outcome::NotInHistogram) if input == missed_input => Candidates::default(),
+                (Some(index), Outcome::NotRepeated(last_path)) => {
+                    Candidates::new(self.sparse_table.get_line(index), Some(last_path))
+                }
+                (Some(index), _) => Candidates::new(self.sparse_table.get_line(index), None),
             });
             let mut mixer = Mixer::<S> {
                 coder: &mut self.coder,
@@ -161,47 +187,21 @@ impl Predictor {
                 base_mass: 1 << 32,
                 mixed_mass: 1 << 32,
             };
-            let path = mixer.code_path(alphabet, &contexts.dense, alphabet.to_path(symbol));
-            self.last_gain =
-                compute_logarithm(mixer.mixed_mass) - compute_logarithm(mixer.base_mass);
-            path
-        });
-        (self.last_lines, self.last_matches) = (lines, [repeated_path.is_some(); _]);
+            path = mixer.code_path(alphabet, &contexts.dense, path);
+            let logarithm = compute_logarithm(mixer.mixed_mass);
+            gain = logarithm - compute_logarithm(mixer.base_mass);
+            mixed_logarithm =
+                matches!(outcome, Outcome::Untried | Outcome::Sampled).then_some(logarithm);
+        }
+        (self.last_lines, self.last_matches) = (lines, [matches!(outcome, Outcome::Hit(_)); _]);
         for input in 0..S {
             if let Some(index) = lines[input] {
-                let mut histogram = Histogram(self.sparse_table.get_line(index));
-                let counter =
-                    &mut repetitions[input][count_bits(histogram.get_run_length().into()) as usize];
-                *counter = counter.add_bit(histogram.get_last_path() == path);
-                self.last_matches[input] = histogram.add_path(path);
+                let histogram = Histogram(self.sparse_table.get_line(index));
+                self.last_matches[input] =
+                    shortcuts[input].record_path(histogram, path, mixed_logarithm);
             }
         }
-        alphabet.to_symbol(path)
-    }
-
-    /// Like [`Self::code_symbol`], but uses the first dense context alone where the others have gained
-    /// nothing, as in the random part of an identifier. That is faster, and avoids the noise of mixing.
-    #[inline(always)]
-    pub fn code_symbol_with_bypass<const D: usize, const S: usize>(
-        &mut self,
-        alphabet: Alphabet,
-        base_context: u64,
-        build_contexts: impl FnOnce() -> Contexts<D, S>,
-        symbol: u32,
-    ) -> u32 {
-        let index = (base_context >> (64 - GAIN_INDEX_BITS)) as usize;
-        let gain = &mut self.gains[index];
-        gain.symbol_count = gain.symbol_count.wrapping_add(1);
-        let is_sampled =
-            gain.symbol_count < tune(12, 256) as u32 || gain.symbol_count.is_multiple_of(32);
-        if !is_sampled && gain.average < tune(13, 512) {
-            return self.code_unmixed_symbol(alphabet, base_context, symbol);
-        }
-        let mut contexts = build_contexts();
-        contexts.dense[0] = base_context;
-        let symbol = self.code_symbol(alphabet, &contexts, symbol);
-        self.gains[index].average += self.last_gain - (self.gains[index].average >> 6);
-        symbol
+        (alphabet.to_symbol(path), gain)
     }
 
     /// Codes `symbol` in the one dense `context`, which must be a hash.
@@ -290,7 +290,8 @@ impl Predictor {
         for line in lines.into_iter().flatten() {
             let mut histogram = Histogram(self.sparse_table.get_line(line));
             histogram.remove_last_path();
-            histogram.add_path(Alphabet::Index.to_path(index));
+            let path = Alphabet::Index.to_path(index);
+            histogram.add_path(path, histogram.find_path(path));
         }
     }
 

@@ -100,12 +100,27 @@ impl Histogram<'_> {
         self.0[1] -= u32::from(self.0[1] & COUNT_MASK > 0);
     }
 
-    /// Counts an occurrence of `path`, and returns whether the line had it.
     #[inline(always)]
-    pub fn add_path(&mut self, path: u32) -> bool {
+    pub fn get_escape_count(&self) -> u32 {
+        self.0[0] & COUNT_MASK
+    }
+
+    #[inline(always)]
+    pub fn get_total_count(&self) -> u32 {
+        Self::sum_counts(self.0) - self.get_escape_count()
+    }
+
+    /// Returns the index of the word that counts `path`.
+    #[inline(always)]
+    pub fn find_path(&self, path: u32) -> Option<usize> {
+        (1..16).find(|&index| (self.0[index] ^ path).wrapping_sub(1) < COUNT_MASK)
+    }
+
+    /// Counts an occurrence of `path`. `found` is the result of [`Self::find_path`].
+    #[inline(always)]
+    pub fn add_path(&mut self, path: u32, found: Option<usize>) {
         let run_length = self.get_run_length();
         let line = &mut *self.0;
-        let found = (1..16).find(|&index| (line[index] ^ path).wrapping_sub(1) < COUNT_MASK);
         let run_length = if found == Some(1) {
             (run_length + 1).min(MAX_RUN_LENGTH)
         } else {
@@ -127,6 +142,5 @@ impl Histogram<'_> {
             line.iter_mut()
                 .for_each(|word| *word -= (*word & COUNT_MASK) / 2);
         }
-        found.is_some()
     }
 }

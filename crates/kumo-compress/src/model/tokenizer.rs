@@ -54,11 +54,11 @@ pub fn read_token<'a>(input: &mut &'a [u8]) -> (TokenKind, &'a [u8]) {
 /// Whether `text` starts with a digit, or with a byte of a letter of a script that has spaces.
 fn starts_with_letter(text: &[u8]) -> bool {
     match text {
-        // Thai, Lao, Tibetan, Burmese, Khmer, and everything from the general punctuation on.
+        // Thai, Lao, Tibetan, Burmese, Khmer, and everything but Hangul from the general punctuation on.
         []
         | [0xe0, 0xb8..=0xff, ..]
         | [0xe1, 0x80..=0x82 | 0x9e | 0x9f, ..]
-        | [0xe2..=0xff, ..] => false,
+        | [0xe2..=0xe9 | 0xee..=0xff, ..] => false,
         [first, ..] => first.is_ascii_alphanumeric() || !first.is_ascii(),
     }
 }

@@ -40,14 +40,19 @@ pub fn read_segment<'a>(kind: u8, input: &mut &'a [u8]) -> Option<Segment<'a>> {
 }
 
 /// Returns what follows a segment of `kind` in `input`, unless that is implausible: a string must be text.
-fn skip_plausible_segment(kind: u8, mut input: &[u8], min_length: usize) -> Option<&[u8]> {
+/// Unless `is_known_layout`, it must also have at least 3 bytes, and no line break or tab.
+fn skip_plausible_segment(kind: u8, mut input: &[u8], is_known_layout: bool) -> Option<&[u8]> {
     let Segment { bytes, .. } = read_segment(kind, &mut input)?;
-    let is_text = || {
-        bytes.len() >= min_length
-            && bytes.iter().all(|&byte| byte >= b' ')
-            && str::from_utf8(bytes).is_ok()
+    let (min_length, allows_whitespace) = match (kind, is_known_layout) {
+        (INTEGER, _) => return Some(input),
+        (STRING, true) => (0, true),
+        (_, true) => (1, false),
+        (_, false) => (3, false),
     };
-    (kind == INTEGER || is_text()).then_some(input)
+    let is_printable =
+        |byte: &u8| *byte >= b' ' || (allows_whitespace && byte.is_ascii_whitespace());
+    (bytes.len() >= min_length && bytes.iter().all(is_printable) && str::from_utf8(bytes).is_ok())
+        .then_some(input)
 }
 
 /// The layouts of the current table with their use counts, the most frequent first.
@@ -73,8 +78,7 @@ impl LayoutCache {
             return &[REMAINDER];
         }
         let fits = |layout: &[u8]| {
-            let skip =
-                |input, &kind| skip_plausible_segment(kind, input, usize::from(kind == REMAINDER));
+            let skip = |input, &kind| skip_plausible_segment(kind, input, true);
             layout
                 .iter()
                 .try_fold(value, skip)
@@ -101,7 +105,7 @@ impl LayoutCache {
 fn parse_greedily(mut value: &[u8]) -> Vec<u8> {
     let mut layout = Vec::new();
     while !value.is_empty() {
-        let try_kind = |kind| Some((kind, skip_plausible_segment(kind, value, 3)?));
+        let try_kind = |kind| Some((kind, skip_plausible_segment(kind, value, false)?));
         let found = [STRING, REMAINDER, INTEGER].into_iter().find_map(try_kind);
         let kind;
         (kind, value) = found

@@ -7,7 +7,7 @@ mod values;
 use kumo_log::DecodeError;
 use kumo_log::codec::check_limit;
 
-use crate::model::{Alphabet, Contexts, Domain, Model, Predictor, ValueList, hash_parts, tune};
+use crate::model::{Alphabet, Contexts, Domain, Model, ValueList, hash_parts};
 use keys::{KeyFeatures, KeyModel};
 use values::ValueModel;
 
@@ -145,20 +145,11 @@ const KEPT: u32 = 0;
 const CHANGED: u32 = 1;
 const DELETED: u32 = 2;
 
+#[derive(Default)]
 struct RowCodec {
     model: Model,
     keys: KeyModel,
     values: ValueModel,
-}
-
-impl Default for RowCodec {
-    fn default() -> Self {
-        Self {
-            model: Model::new(Predictor::new(tune(14, 17) as u32, tune(15, 17) as u32)),
-            keys: KeyModel::default(),
-            values: ValueModel::default(),
-        }
-    }
 }
 
 impl RowCodec {

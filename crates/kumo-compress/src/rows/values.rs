@@ -5,13 +5,17 @@ use kumo_log::codec::{check_limit, decode_zigzag, encode_zigzag, write_varint};
 
 use super::keys::KeyFeatures;
 use super::layout::{INTEGER, LayoutCache, MAX_SEGMENT_COUNT, STRING, read_segment};
-use crate::model::{Contexts, Domain, Model, NO_CONTEXT, Origin, count_bits, hash_parts};
+use crate::model::{
+    Contexts, Domain, MAX_REFERENCE_BYTES, Model, NO_CONTEXT, Origin, count_bits, hash_parts,
+};
 
 /// Consecutive keys of equal length that differ only in this many last bytes form a **series**, whose rows
 /// probably have one author.
 const MAX_SERIAL_BYTES: usize = 3;
 /// Replaces the hash of a segment that is unlikely to recur.
 const UNIQUE_SEGMENT: u64 = 1;
+/// The most capacity that the buffer of one string position keeps.
+const MAX_RETAINED_BYTES: usize = 4 << 10;
 
 /// The state of the integers at one position of a layout.
 #[derive(Clone, Copy, Default)]
@@ -120,12 +124,14 @@ impl ValueModel {
                     base.map(|base| base.bytes),
                     segment.bytes,
                 )?;
-                let string = &self.strings[string_count].previous;
+                let string = &mut self.strings[string_count].previous;
                 if kind == STRING {
                     write_varint(&mut self.value, string.len() as u64);
                     model.reserve_output((self.value.len() - start) as u64)?;
                 }
                 self.value.extend_from_slice(string);
+                string.truncate(MAX_REFERENCE_BYTES);
+                string.shrink_to(MAX_RETAINED_BYTES);
                 if string_count == 0 {
                     row.first_string_hash = hash;
                 }
@@ -191,6 +197,7 @@ impl ValueModel {
             &mut self.layout,
         )?;
         check_limit("segment_count", self.layout.len() as u64, MAX_SEGMENT_COUNT)?;
+        model.release_output(self.layout.len() as u64);
         self.layout_hash = coded.id.map_or(u64::MAX, u64::from);
         row.format = hash_parts([row.format, self.layout_hash]);
         Ok(())
@@ -225,13 +232,21 @@ impl ValueModel {
         let class = hash_parts([Domain::Segment.hash_member(1), table, position as u64, mode]);
         let [first, second] = state.previous_numbers.map(count_bits);
         let recent = hash_parts([row.format, first, base.map_or(second, count_bits)]);
-        let contexts = Contexts::new(class, [row.format, recent, suffix, prefix], []);
+
         let number = if is_difference {
             compute_difference(integer)
         } else {
             integer
         };
-        let number = model.predictor.code_magnitude(&contexts, number);
+        let number = match suffix {
+            0 => model
+                .predictor
+                .code_magnitude(&Contexts::new(class, [row.format, recent], []), number),
+            _ => model.predictor.code_magnitude(
+                &Contexts::new(class, [row.format, recent, suffix, prefix], []),
+                number,
+            ),
+        };
         let integer = if is_difference {
             reference.wrapping_add(decode_zigzag(number) as u64)
         } else {

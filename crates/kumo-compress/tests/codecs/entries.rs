@@ -101,7 +101,9 @@ fn any_runs_round_trip_in_any_order() {
                 _ => runs = join_runs(runs),
             }
             if random.random_bool(0.3) {
-                let slices = Vec::from_iter(runs.iter().map(|run| run.slice.clone()));
+                // The first entries of each log are left out, so some slices are empty.
+                let slices =
+                    Vec::from_iter(runs.iter().map(|run| run.slice.intersect(2..u64::MAX)));
                 let bytes = encoder.encode_slices(&slices);
                 assert_eq!(
                     decoder.decode_slices(&bytes, MAX_BATCH_BYTES),
