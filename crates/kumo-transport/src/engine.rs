@@ -594,8 +594,7 @@ impl Engine {
             }
             Action::Close(link) => drop(self.links.remove(&link)),
             Action::LinkUp { link, peer, kind } => {
-                let is_quic = self.links.get(&link).is_some_and(|state| state.is_quic);
-                tracing::debug!(link = link.0, ?peer, ?kind, is_quic, "link up");
+                tracing::debug!(link = link.0, ?peer, ?kind, "link up");
                 self.set_kind(link, kind);
                 self.offer_partial_messages(link);
                 let protocol_version = self
@@ -629,6 +628,10 @@ impl Engine {
             return;
         };
         state.kind = Some(kind);
+        if kind == LinkKind::Upstream && self.topology.members().confirmers.contains(&state.peer) {
+            let transport = if state.is_quic { "QUIC" } else { "TCP" };
+            tracing::info!(link = link.0, hub = ?state.peer, transport, "uplink established");
+        }
         let info = LinkInfo {
             link,
             peer: state.peer,
