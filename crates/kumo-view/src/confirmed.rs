@@ -170,6 +170,22 @@ impl ConfirmedView {
         self.executor.table.memory_bytes()
     }
 
+    /// Frees the unflushed rows that later ones have replaced. No flush may be running.
+    pub fn merge_layers(&mut self) {
+        assert_eq!(self.flushing_count, 0);
+        self.join_released_captures();
+        self.uncached_rows = None;
+        self.layers.merge_layers();
+        let mut stack = RowStack::from_store(self.store.snapshot());
+        for changes in &mut self.captured {
+            changes.layers.merge_layers();
+            stack = stack.with_layers(&changes.layers);
+            if let Some(rows) = changes.rows.upgrade() {
+                *rows.write() = stack.clone();
+            }
+        }
+    }
+
     pub fn drop_cache(&mut self) {
         self.executor = self.executor.clone_empty();
         self.uncached_rows = None;

@@ -45,6 +45,9 @@ pub struct MergeArguments {
     /// The simulated time between two targets, in microseconds.
     #[arg(long, default_value_t = 100_000)]
     interval_us: u64,
+    /// The budget of the cache of resolved rows, in MiB.
+    #[arg(long, default_value_t = ViewConfig::default().cache_bytes >> 20)]
+    cache_mib: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -167,7 +170,11 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
     *history.0.write().unwrap() = std::iter::repeat_n(placeholder, first_index)
         .chain(checkpoints)
         .collect();
-    let (handle, mut worker) = open_disk_view(directory.path(), ViewConfig::default(), &history)?;
+    let config = ViewConfig {
+        cache_bytes: arguments.cache_mib << 20,
+        ..ViewConfig::default()
+    };
+    let (handle, mut worker) = open_disk_view(directory.path(), config, &history)?;
     let (mut graph, interval) = (
         Graph::new(&chain),
         Duration::from_micros(arguments.interval_us),

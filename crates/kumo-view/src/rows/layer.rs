@@ -177,6 +177,18 @@ impl LayerList {
         Self(lists.flat_map(Self::layers).cloned().collect())
     }
 
+    /// Replaces the layers by one, which has only the newest change of each key.
+    pub fn merge_layers(&mut self) {
+        if self.0.len() > 1 {
+            let mut merged = Layer::default();
+            let Ok(()) = self.visit_rows(|key, value| {
+                merged.push(key, value);
+                Ok::<_, std::convert::Infallible>(())
+            });
+            self.0 = vec![Arc::new(merged)];
+        }
+    }
+
     /// Puts the layers of `older` below these.
     pub fn prepend(&mut self, older: Self) {
         self.0.splice(..0, older.0);

@@ -30,6 +30,7 @@ pub(super) struct Maintenance {
     idle_time: Option<Duration>,
     /// The entries applied since `idle_time` was reset.
     recent_entry_count: usize,
+    has_unmerged_layers: bool,
     is_store_compacted: bool,
     /// Whether the spilled overlay is compacted, and reusable after a restart.
     is_overlay_saved: bool,
@@ -41,6 +42,7 @@ impl Maintenance {
         self.recent_entry_count += entry_count;
         if self.recent_entry_count >= BUSY_ENTRY_COUNT {
             (self.idle_time, self.recent_entry_count) = (None, 0);
+            self.has_unmerged_layers = true;
         }
     }
 
@@ -152,7 +154,10 @@ impl ViewWorker {
 
     /// Starts the most urgent write, and returns whether there was one.
     fn start_write(&mut self, now: Duration, is_idle: bool) -> Result<bool, ViewError> {
-        if self.is_flush_due(is_idle) {
+        if is_idle && std::mem::take(&mut self.maintenance.has_unmerged_layers) {
+            self.confirmed.merge_layers();
+            self.publish_again();
+        } else if self.is_flush_due(is_idle) {
             let job = self.confirmed.create_flush_job();
             self.start_job(job, now)?;
         } else if !is_idle || self.tracker.is_none() {
@@ -174,9 +179,10 @@ impl ViewWorker {
     }
 
     fn is_flush_due(&self, is_idle: bool) -> bool {
-        let max_replay_cost = self.config.replay_entry_count * if is_idle { 1 } else { 2 };
-        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes
-            || self.confirmed.unflushed_replay_cost() > max_replay_cost
+        let factor = if is_idle { 1 } else { 2 };
+        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes / 2 * factor
+            || self.confirmed.unflushed_replay_cost()
+                > self.config.replay_entry_count * factor as u64
     }
 
     fn is_history_durable(&self) -> bool {
