@@ -30,8 +30,7 @@ pub struct LateArgs {
     /// Trials of each kind. Each has its own device, whose writes precede everything before.
     #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=30))]
     trials: u8,
-    /// Seconds before each trial. Once the tail's credit for reorders is spent, trials less than 20 s
-    /// apart count as a stream, and wait for more.
+    /// Seconds before each trial.
     #[arg(long, default_value_t = 6)]
     interval_seconds: u16,
     #[command(flatten)]
@@ -91,7 +90,7 @@ impl LateArgs {
             outage
                 .write_operations(&[device], &[], late_count, LATE_BATCH_SIZE)
                 .await?;
-            sleep(Duration::from_millis(2)).await;
+            sleep(Duration::from_millis(kumo_log::TIMESTAMP_UNIT_MS as u64)).await;
         }
         (outage.write_operations(&[HOLDER], &[], self.operations, MAX_PAGE_SIZE)).await?;
 
