@@ -98,6 +98,8 @@ struct Stream {
     uncertified: UncertifiedChain,
     /// Set from a failure until the source repeats what was lost.
     is_interrupted: bool,
+    /// Set once a partial pack could not be completed.
+    needs_whole_packs: bool,
     restart_at: Option<Duration>,
 }
 
@@ -132,7 +134,9 @@ impl Replica {
             .map_or(0, |item| item.checkpoint.index.saturating_add(1));
         self.subscriptions
             .record_received(&mut self.peers, link, end);
-        let delay = match self.receive_checkpoints(Some(link), items) {
+        let result = self.receive_checkpoints(Some(link), items);
+        let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
+        let delay = match result {
             Ok(()) => return,
             Err(IntakeError::Gap { .. } | IntakeError::Incomplete(_)) => Duration::ZERO,
             Err(IntakeError::Store(error)) => {
@@ -146,6 +150,7 @@ impl Replica {
             .streams
             .entry(Some(link))
             .or_default();
+        stream.needs_whole_packs |= is_incomplete;
         if !std::mem::replace(&mut stream.is_interrupted, true) {
             stream.restart_at = Some(self.time.monotonic + delay);
         }
@@ -210,8 +215,12 @@ impl Replica {
                 .is_some()
                 && is_source
             {
-                self.subscriptions
-                    .restart_source(&mut self.peers, link, checkpoint_count);
+                self.subscriptions.restart_source(
+                    &mut self.peers,
+                    link,
+                    checkpoint_count,
+                    !stream.needs_whole_packs,
+                );
             }
             deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
             is_source

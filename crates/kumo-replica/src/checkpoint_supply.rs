@@ -43,7 +43,7 @@ const TYPICAL_ENTRY_BYTES: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct CheckpointSupply {
-    fanout: CodedFanout,
+    pub fanout: CodedFanout,
     /// The index of the first checkpoint for which coding has not been decided.
     next_index: u64,
     congested_until: Duration,
@@ -82,9 +82,8 @@ impl Replica {
                 && awaited_count >= MIN_OMITTED_ENTRIES
                 && self.is_confirmer_key(&self.key);
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
-            let accepts_coded = subscriber.allows_partial_packs
-                && !is_partial
-                && self.peers.get(link).is_some_and(accepts_coded_checkpoints);
+            let accepts_coded =
+                !is_partial && self.peers.get(link).is_some_and(accepts_coded_checkpoints);
             let next = accepts_coded.then(|| {
                 (self.checkpoint_supply.fanout).take_message(self.time.monotonic, link, first_index)
             });

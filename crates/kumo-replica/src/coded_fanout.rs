@@ -163,6 +163,13 @@ impl CodedFanout {
         }
     }
 
+    /// Sends `link` no further message of this stream if it has been sent one, which it may have discarded.
+    pub fn handle_subscribe(&mut self, link: LinkId) {
+        if let Some(sent_count) = self.sent_counts.get_mut(&link) {
+            *sent_count = u64::MAX;
+        }
+    }
+
     /// When [`Self::end_stream`] is due.
     pub fn get_idle_deadline(&self) -> Duration {
         match self.checkpoints.is_empty() || self.is_encoding {

@@ -75,12 +75,15 @@ impl Replica {
                     allows_partial_packs,
                 },
                 ..,
-            ) => self.subscriptions.handle_subscribe(
-                &mut self.peers,
-                link,
-                first_index,
-                allows_partial_packs,
-            ),
+            ) => {
+                self.checkpoint_supply.fanout.handle_subscribe(link);
+                self.subscriptions.handle_subscribe(
+                    &mut self.peers,
+                    link,
+                    first_index,
+                    allows_partial_packs,
+                );
+            }
             (Message::Unsubscribe, ..) => {
                 self.subscriptions.handle_unsubscribe(&mut self.peers, link)
             }

@@ -136,13 +136,19 @@ impl Subscriptions {
         }
     }
 
-    /// Asks the source on `link` to continue from `first_index`, with whole packs.
-    pub fn restart_source(&self, peers: &mut Peers, link: LinkId, first_index: u64) {
+    /// Asks the source on `link` to continue from `first_index`.
+    pub fn restart_source(
+        &self,
+        peers: &mut Peers,
+        link: LinkId,
+        first_index: u64,
+        allows_partial_packs: bool,
+    ) {
         peers.send(
             link,
             &Message::Subscribe {
                 first_index,
-                allows_partial_packs: false,
+                allows_partial_packs,
             },
         );
     }
