@@ -200,6 +200,11 @@ impl Network {
     fn handle_input(&mut self, node: usize, input: Input) {
         let time = self.get_time();
         if let Some(node) = self.nodes.get_mut(&node) {
+            let job = match &input {
+                Input::Message { link, bytes } => node.replica.prepare_message(*link, bytes, true),
+                _ => None,
+            };
+            let input = job.map_or(input, |job| Input::JobFinished(job.run()));
             node.replica.handle(time, input);
         }
     }

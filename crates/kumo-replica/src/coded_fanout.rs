@@ -1,10 +1,10 @@
 //! One coded stream of large checkpoints, which a confirmer shares among its subscribers on slow links.
 //!
 //! A model per subscriber would multiply the confirmer's work by their number. A subscriber that has not
-//! received every earlier message of the stream gets packs until the next stream.
+//! received every earlier message of the stream gets packs. If many have not, a new stream starts.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Mutex,
     time::Duration,
 };
@@ -43,16 +43,20 @@ pub(crate) struct CodedFanout {
     /// `None` before the first task, and while one runs.
     encoder: Option<Box<EntryEncoder>>,
     is_encoding: bool,
-    /// The checkpoints of the stream, from `first_stream_index` on.
+    /// The newest coded checkpoints.
     checkpoints: VecDeque<CodedCheckpoint>,
-    first_stream_index: u64,
-    /// The number of messages that each subscriber has been sent.
-    sent_counts: BTreeMap<LinkId, u64>,
+    /// The index of the last coded checkpoint that each subscriber has been sent.
+    sent_indexes: BTreeMap<LinkId, Option<u64>>,
+    /// The subscribers that have missed the start of the newest stream.
+    excluded_links: BTreeSet<LinkId>,
     used_at: Duration,
 }
 
 struct CodedCheckpoint {
     index: u64,
+    /// The number of earlier checkpoints in its stream, and the index of the last of them.
+    stream_index: u64,
+    previous_index: Option<u64>,
     confirmed_length: u64,
     /// Present until a task takes it.
     item: Option<CheckpointItem>,
@@ -98,8 +102,15 @@ impl CodedFanout {
         let waiting = self.checkpoints.iter().filter(|coded| coded.item.is_some());
         if waiting.count() < MAX_WAITING_CHECKPOINTS {
             self.used_at = now;
+            let is_restarted = 4 * self.excluded_links.len() > self.sent_indexes.len();
+            if is_restarted {
+                self.excluded_links.clear();
+            }
+            let previous = self.checkpoints.back().filter(|_| !is_restarted);
             self.checkpoints.push_back(CodedCheckpoint {
                 index,
+                stream_index: previous.map_or(0, |previous| previous.stream_index + 1),
+                previous_index: previous.map(|previous| previous.index),
                 confirmed_length: item.checkpoint.confirmed_length,
                 item: Some(item),
                 message: None,
@@ -111,12 +122,12 @@ impl CodedFanout {
         if self.is_encoding {
             return None;
         }
-        let mut checkpoints = (self.first_stream_index..).zip(&mut self.checkpoints);
+        let mut checkpoints = self.checkpoints.iter_mut();
         let (stream_index, item) =
-            checkpoints.find_map(|(index, coded)| Some((index, coded.item.take()?)))?;
+            checkpoints.find_map(|coded| Some((coded.stream_index, coded.item.take()?)))?;
         self.is_encoding = true;
         Some(FanoutTask {
-            encoder: self.encoder.take(),
+            encoder: self.encoder.take().filter(|_| stream_index > 0),
             stream_index,
             item,
         })
@@ -140,34 +151,46 @@ impl CodedFanout {
             .pop_front_if(|_| byte_count > MAX_RETAINED_BYTES)
         {
             byte_count -= oldest.message.map_or(0, |message| message.len());
-            self.first_stream_index += 1;
         }
         Vec::new()
     }
 
     /// Chooses how checkpoint `index` is sent on `link`. The caller must send a returned message.
     pub fn take_message(&mut self, now: Duration, link: LinkId, index: u64) -> NextMessage {
-        let sent_count = self.sent_counts.get(&link).copied().unwrap_or(0);
-        let offset = sent_count.checked_sub(self.first_stream_index);
-        match offset.and_then(|offset| self.checkpoints.get(offset as usize)) {
-            Some(coded) if coded.index > index => NextMessage::PacksUntil(coded.index),
-            Some(coded) if coded.index == index => match coded.message.clone() {
-                None => NextMessage::Encoding,
-                Some(message) => {
-                    self.used_at = now;
-                    self.sent_counts.insert(link, sent_count + 1);
-                    NextMessage::Coded(message, coded.confirmed_length)
-                }
-            },
-            _ => NextMessage::PacksUntil(u64::MAX),
+        let offset = self
+            .checkpoints
+            .partition_point(|coded| coded.index < index);
+        let mut following = self.checkpoints.range(offset..);
+        let Some(coded) = following.next() else {
+            return NextMessage::PacksUntil(u64::MAX);
+        };
+        if coded.stream_index > 0 && self.sent_indexes.get(&link) != Some(&coded.previous_index) {
+            let next_start = following.find(|coded| coded.stream_index == 0);
+            self.excluded_links
+                .extend(next_start.is_none().then_some(link));
+            return NextMessage::PacksUntil(next_start.map_or(u64::MAX, |coded| coded.index));
+        }
+        match coded.message.clone() {
+            _ if coded.index > index => NextMessage::PacksUntil(coded.index),
+            None => NextMessage::Encoding,
+            Some(message) => {
+                self.used_at = now;
+                self.sent_indexes.insert(link, Some(index));
+                NextMessage::Coded(message, coded.confirmed_length)
+            }
         }
     }
 
-    /// Sends `link` no further message of this stream if it has been sent one, which it may have discarded.
+    /// Sends `link` no further message of its stream, since it may have discarded one.
     pub fn handle_subscribe(&mut self, link: LinkId) {
-        if let Some(sent_count) = self.sent_counts.get_mut(&link) {
-            *sent_count = u64::MAX;
+        if let Some(sent_index) = self.sent_indexes.get_mut(&link) {
+            *sent_index = None;
         }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.sent_indexes.remove(&link);
+        self.excluded_links.remove(&link);
     }
 
     /// When [`Self::end_stream`] is due.
@@ -180,7 +203,7 @@ impl CodedFanout {
 
     /// Frees the model. Returns the links whose peers have one.
     pub fn end_stream(&mut self) -> Vec<LinkId> {
-        std::mem::take(self).sent_counts.into_keys().collect()
+        std::mem::take(self).sent_indexes.into_keys().collect()
     }
 }
 
@@ -246,12 +269,22 @@ mod tests {
     use crate::test_support::{STOLEN, append_run, create_graph, open_log};
 
     #[test]
-    fn only_a_subscriber_with_every_earlier_message_gets_the_next_one() {
+    fn a_late_subscriber_gets_packs_until_a_new_stream_starts() {
         let (graph, now) = (create_graph(), Duration::ZERO);
         let (database, mut log) = (*graph.chain().database(), open_log(&graph, STOLEN, 0));
         let (mut fanout, mut intake) = (CodedFanout::default(), FanoutIntake::default());
         let (link, late_link) = (LinkId(1), LinkId(2));
-        for index in [5, 7] {
+        for index in [5, 7, 9] {
+            if index == 9 {
+                assert_eq!(
+                    fanout.take_message(now, late_link, 7),
+                    NextMessage::PacksUntil(u64::MAX)
+                );
+                assert!(
+                    intake.take_decoder(link, 1).is_none()
+                        && intake.take_decoder(late_link, 2).is_none()
+                );
+            }
             let pack = pack::encode(&[append_run(&mut log, &[], b"payload").slice]);
             let expected = CheckpointItem {
                 checkpoint: Checkpoint {
@@ -292,14 +325,15 @@ mod tests {
         }
         assert_eq!(
             fanout.take_message(now, late_link, 7),
-            NextMessage::PacksUntil(u64::MAX)
+            NextMessage::PacksUntil(9)
         );
-        assert!(
-            intake.take_decoder(link, 1).is_none() && intake.take_decoder(late_link, 2).is_none()
-        );
+        assert!(matches!(
+            fanout.take_message(now, late_link, 9),
+            NextMessage::Coded(..)
+        ));
         assert_eq!(
             (fanout.get_idle_deadline(), fanout.end_stream()),
-            (IDLE_TIMEOUT, vec![link])
+            (IDLE_TIMEOUT, vec![link, late_link])
         );
     }
 }

@@ -41,6 +41,7 @@ impl Replica {
         self.entry_intake.coded_streams.remove_link(link);
         self.recovery.remove_link(link);
         self.checkpoint_intake.remove_link(link);
+        self.checkpoint_supply.fanout.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);
     }
