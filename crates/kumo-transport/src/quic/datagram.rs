@@ -18,6 +18,8 @@ pub(super) const MAX_COPY_BYTES: usize = 1_100;
 const COPY_DELAY: Duration = Duration::from_millis(60);
 /// The most bytes per second of copies, as a share of the path's rate and in total.
 const COPY_RATE: (f64, f64) = (0.04, 2_000.0);
+/// The share during a transfer, which every copy delays.
+const BUSY_COPY_SHARE: f64 = 0.004;
 /// The headers of a copy's packet and of its acknowledgment.
 const COPY_OVERHEAD_BYTES: usize = 120;
 /// A path gets no copies after this many packets with no loss, or if a retransmission takes under this many seconds.
@@ -59,7 +61,10 @@ pub(super) async fn receive_datagrams(
 ) {
     let started_at = Instant::now();
     while let Ok(bytes) = connection.read_datagram().await {
-        path.state.lock().last_heard_at = Instant::now();
+        if path.state.lock().record_datagram() {
+            let window = path.state.lock().compute_bulk_window();
+            connection.set_send_window(window);
+        }
         match codec::decode("datagram", &bytes) {
             Ok(Datagram::Probe { sequence }) => {
                 let report = Datagram::Report {
@@ -80,15 +85,17 @@ pub(super) async fn receive_datagrams(
     }
 }
 
+pub(super) fn send_probe(connection: &noq::Connection, path: &SharedPath) {
+    let sequence = path.state.lock().start_probe();
+    send_datagram(connection, &Datagram::Probe { sequence });
+}
+
 pub(super) async fn send_probes(connection: &noq::Connection, path: &SharedPath) {
     let mut timer = pin!(sleep_until(Instant::now()));
     loop {
         let probe_time = path.state.lock().get_probe_time();
         match probe_time {
-            Some(time) if time <= Instant::now() => {
-                let sequence = path.state.lock().start_probe();
-                send_datagram(connection, &Datagram::Probe { sequence });
-            }
+            Some(time) if time <= Instant::now() => send_probe(connection, path),
             Some(time) => {
                 timer.as_mut().reset(time);
                 tokio::select! {
@@ -145,5 +152,10 @@ fn compute_copy_rate(path: &SharedPath) -> Option<f64> {
     let state = path.state.lock();
     let is_useful = state.packets_since_loss < COPY_THRESHOLD.0
         && state.controller.get_round_trip() > COPY_THRESHOLD.1;
-    is_useful.then(|| (COPY_RATE.0 * state.controller.get_delivery_rate()).min(COPY_RATE.1))
+    let share = if state.is_transferring() {
+        BUSY_COPY_SHARE
+    } else {
+        COPY_RATE.0
+    };
+    is_useful.then(|| (share * state.controller.get_delivery_rate()).min(COPY_RATE.1))
 }

@@ -24,6 +24,8 @@ pub(super) struct PathState {
     pub last_heard_at: Instant,
     pub packets_since_loss: u64,
     started_at: Instant,
+    /// Until when the window has room for new bytes besides those that an outage has lost.
+    resuming_until: Instant,
     in_flight_bytes: u64,
     allowed_bytes: f64,
     last_sent_at: f64,
@@ -36,6 +38,26 @@ pub(super) struct PathState {
 impl PathState {
     fn convert_time(&self, time: impl Into<Instant>) -> f64 {
         (time.into() - self.started_at).as_secs_f64()
+    }
+
+    /// Returns whether the datagram ends an outage. It does so half a round trip before any acknowledgment.
+    pub fn record_datagram(&mut self) -> bool {
+        let (now, round_trip) = (
+            Instant::now(),
+            Duration::from_secs_f64(self.controller.get_round_trip()),
+        );
+        let silence = now - std::mem::replace(&mut self.last_heard_at, now);
+        let ends_outage = self.is_transferring() && silence > 3 * round_trip;
+        if ends_outage {
+            self.resuming_until = now + round_trip;
+        }
+        ends_outage
+    }
+
+    /// The most unacknowledged bytes up to which bulk data may be written.
+    pub fn compute_bulk_window(&self) -> u64 {
+        let window = self.controller.compute_window();
+        window + window / 2 * u64::from(Instant::now() < self.resuming_until)
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -115,6 +137,7 @@ impl SharedPath {
             last_heard_at: Instant::now(),
             packets_since_loss: 0,
             started_at: Instant::now(),
+            resuming_until: Instant::now(),
             in_flight_bytes: 0,
             allowed_bytes: 0.0,
             last_sent_at: 0.0,

@@ -24,8 +24,9 @@ const STARTUP_GAIN: f64 = 4.0;
 const MAX_RANDOM_LOSS: f64 = 0.15;
 /// The share of the highest measured rate that is defended against flows that fill the queue.
 const COMPETITIVE_SHARE: f64 = 0.45;
-/// The smallest one-way delay expires after one to two periods of this length, for clock drift and route changes.
-const BASE_DELAY_PERIOD: f64 = 20.0;
+/// The smallest one-way delay expires after one to two periods of this many round trips, for clock drift and route changes.
+const BASE_PERIOD_ROUNDS: f64 = 32.0;
+const MIN_BASE_PERIOD: f64 = 8.0;
 
 /// One probe's passage over the path.
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,18 +53,42 @@ struct Round {
     is_busy: bool,
 }
 
+/// The smallest value of the current and the previous period.
+#[derive(Debug, Default)]
+struct ExpiringMinimum {
+    values: Option<[f64; 2]>,
+    period_end: f64,
+}
+
+impl ExpiringMinimum {
+    fn get_value(&self) -> Option<f64> {
+        self.values.map(|[current, previous]| current.min(previous))
+    }
+
+    /// Returns whether a new period has started.
+    fn record_value(&mut self, now: f64, value: f64, period: f64) -> bool {
+        let values = self.values.filter(|_| now < self.period_end + period);
+        let [current, previous] = values.unwrap_or([value; 2]);
+        let is_new_period = now > self.period_end;
+        self.values = Some([current.min(value), previous]);
+        if is_new_period {
+            (self.values, self.period_end) = (Some([value, current]), now + period);
+        }
+        is_new_period
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct RateController {
     pub sent_bytes: f64,
-    pub base_round_trip: Option<f64>,
+    base_round_trip: ExpiringMinimum,
     /// The time from a probe to its report.
     feedback_delay: f64,
     queue_delay: f64,
     /// `queue_delay` without its jitter: it falls at once and rises slowly.
     standing_delay: f64,
-    /// The smallest one-way delays of the current and the previous period, with the clocks' offset.
-    base_delays: Option<[f64; 2]>,
-    period_end: f64,
+    /// The one-way delay with no queue, plus the offset between the two clocks.
+    base_delay: ExpiringMinimum,
     /// Consecutive samples between which the sender had data.
     samples: VecDeque<Sample>,
     delivery_rate: f64,
@@ -79,8 +104,14 @@ pub(crate) struct RateController {
 }
 
 impl RateController {
+    pub fn get_measured_round_trip(&self) -> Option<f64> {
+        self.base_round_trip.get_value()
+    }
+
     pub fn get_round_trip(&self) -> f64 {
-        self.base_round_trip.unwrap_or(0.1).max(MIN_ROUND_TRIP)
+        self.get_measured_round_trip()
+            .unwrap_or(0.1)
+            .max(MIN_ROUND_TRIP)
     }
 
     /// The rate at which the path delivers this connection's bytes.
@@ -154,7 +185,8 @@ impl RateController {
 
     pub fn record_acknowledgment(&mut self, now: f64, sent_at: f64, byte_count: f64) {
         let round_trip = (now - sent_at).max(0.0);
-        self.base_round_trip = Some(round_trip.min(self.base_round_trip.unwrap_or(round_trip)));
+        self.base_round_trip
+            .record_value(now, round_trip, self.compute_base_period() / 2.0);
         self.round.acknowledged_bytes += byte_count;
         if sent_at > self.round.started_at && now > self.round.started_at + MIN_ROUND_TRIP {
             self.finish_round(now);
@@ -223,18 +255,18 @@ impl RateController {
         }
     }
 
+    fn compute_base_period(&self) -> f64 {
+        (BASE_PERIOD_ROUNDS * self.get_round_trip()).max(MIN_BASE_PERIOD)
+    }
+
     fn update_queue_delay(&mut self, now: f64, delay: f64) {
-        let [mut current, mut previous] = self.base_delays.unwrap_or([delay; 2]);
-        if now > self.period_end {
-            let period = BASE_DELAY_PERIOD.max(20.0 * self.get_round_trip());
-            let is_expired = now > self.period_end + period;
-            (current, previous) = (delay, if is_expired { delay } else { current });
-            self.period_end = now + period;
+        if self
+            .base_delay
+            .record_value(now, delay, self.compute_base_period())
+        {
             self.peak_rate *= 0.9;
         }
-        current = current.min(delay);
-        self.base_delays = Some([current, previous]);
-        self.queue_delay = delay - current.min(previous);
+        self.queue_delay = delay - self.base_delay.get_value().unwrap_or(delay);
         self.standing_delay =
             (0.75 * self.standing_delay + 0.25 * self.queue_delay).min(self.queue_delay);
     }
@@ -300,11 +332,11 @@ impl RateController {
         let predicted_delay = (self.queue_delay + sent_duration - self.feedback_delay).max(0.0);
         let round_trip = self.feedback_delay.max(0.1);
         // The queue is emptied once per period, or it would become part of the base delay.
-        let target =
-            match now > self.period_end - 2.5 * round_trip && now < self.period_end - round_trip {
-                true => -round_trip / 32.0,
-                false => self.compute_allowed_delay(),
-            };
+        let remaining_rounds = (self.base_delay.period_end - now) / round_trip;
+        let target = match (1.0..2.5).contains(&remaining_rounds) {
+            true => -round_trip / 32.0,
+            false => self.compute_allowed_delay(),
+        };
         (1.0 + (target - predicted_delay) / (round_trip / 2.0)).clamp(0.5, 3.0)
     }
 }

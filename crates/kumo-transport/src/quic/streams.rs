@@ -95,16 +95,14 @@ impl QuicStreams {
         self.path.state.lock().last_heard_at
     }
 
-    /// The smallest round trip so far.
+    /// The smallest recent round trip.
     pub fn get_round_trip(&self) -> Option<Duration> {
-        (self.path.state.lock().controller.base_round_trip).map(Duration::from_secs_f64)
+        (self.path.state.lock().controller.get_measured_round_trip()).map(Duration::from_secs_f64)
     }
 
-    /// Sends a packet that the peer must acknowledge.
+    /// Sends a packet that the peer must answer.
     pub fn send_keepalive(&self) {
-        if let Some(path) = self.connection.path(noq::PathId::ZERO) {
-            path.ping().ok();
-        }
+        datagram::send_probe(&self.connection, &self.path);
     }
 
     /// Limits the bytes that the peer may send ahead of this end's reads.
@@ -196,7 +194,7 @@ impl QuicStreams {
         is_urgent: bool,
     ) -> Poll<io::Result<usize>> {
         // noq has one send window for all streams, so it is raised for the duration of a control write.
-        let bulk_window = self.path.state.lock().controller.compute_window();
+        let bulk_window = self.path.state.lock().compute_bulk_window();
         let sender = Pin::new(&mut self.senders[stream_index]);
         if stream_index == BULK_STREAM {
             self.connection.set_send_window(bulk_window);
