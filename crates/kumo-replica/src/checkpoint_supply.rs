@@ -38,6 +38,8 @@ const CODED_CHECKPOINT_DIVISOR: u64 = 4;
 const CONGESTED_LAG_RATIO: u64 = 4;
 /// For how long large checkpoints are coded after that.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// A subscriber that awaits this many confirmed entries gets no coded checkpoints.
+const MIN_UPLOADER_ENTRIES: u64 = 1024;
 /// Converts the bytes in a send queue to entries.
 const TYPICAL_ENTRY_BYTES: usize = 8;
 
@@ -82,8 +84,9 @@ impl Replica {
                 && awaited_count >= MIN_OMITTED_ENTRIES
                 && self.is_confirmer_key(&self.key);
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
-            let accepts_coded =
-                !is_partial && self.peers.get(link).is_some_and(accepts_coded_checkpoints);
+            // A partial pack is smaller only for the subscriber that has uploaded the backlog.
+            let accepts_coded = (!is_partial || awaited_count < MIN_UPLOADER_ENTRIES)
+                && self.peers.get(link).is_some_and(accepts_coded_checkpoints);
             let next = accepts_coded.then(|| {
                 (self.checkpoint_supply.fanout).take_message(self.time.monotonic, link, first_index)
             });

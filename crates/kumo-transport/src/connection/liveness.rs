@@ -12,6 +12,8 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_DELAY: Duration = Duration::from_secs(20);
 /// How long the peer may be silent after messages were exchanged before it is pinged.
 const ACTIVE_PING_DELAY: Duration = Duration::from_millis(750);
+/// Only links between sites have a heartbeat interval of this length.
+const MIN_UPLINK_INTERVAL: Duration = Duration::from_secs(3);
 /// A timer that fires later than this shows that the machine is overloaded or was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
 /// How long a QUIC connection may be silent in the middle of a transfer, besides its usual timeout. A new connection
@@ -172,6 +174,14 @@ impl Liveness {
             return self.is_active.then(|| self.last_ping_at + self.interval);
         }
         (self.is_active && self.pinged_at.is_none()).then(|| self.last_heard_at + ACTIVE_PING_DELAY)
+    }
+
+    /// Whether data that is sent at `now` takes a ping with it. On a busy uplink no other ping would show that
+    /// the path has become longer.
+    pub fn is_ping_due(&self, now: Duration) -> bool {
+        let is_tcp_uplink = !self.is_quic && self.interval >= MIN_UPLINK_INTERVAL;
+        (is_tcp_uplink && self.is_active && now >= self.last_ping_at + ACTIVE_PING_DELAY)
+            || self.get_active_ping_time().is_some_and(|time| time <= now)
     }
 
     /// When the peer has failed if no byte arrives until then.

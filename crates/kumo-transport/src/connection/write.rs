@@ -137,7 +137,7 @@ impl Connection {
         let now = self.started_at.elapsed();
         self.update_last_heard(now);
         self.liveness.record_sent(now);
-        let is_due = (self.liveness.get_active_ping_time()).is_some_and(|time| time <= now);
+        let is_due = self.liveness.is_ping_due(now);
         if std::mem::take(&mut self.is_ping_needed) || is_due {
             let interval_ms = self.liveness.interval.as_millis() as u16;
             Frame::Ping { interval_ms }.encode(batch);
