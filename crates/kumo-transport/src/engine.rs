@@ -475,6 +475,10 @@ impl Engine {
             return;
         };
         let settings = self.compute_settings(link, state.peer, state.is_outbound);
+        if settings.is_mesh && state.is_quic && state.is_outbound {
+            // This node has become a hub. It dials again over TCP, which reports a crashed peer at once.
+            return self.handle_input(Input::CloseLink(link));
+        }
         let site = state.kind.and(self.topology.get_peer_site(link));
         self.gossip
             .update_link(self.get_time(), link, site, settings.is_mesh);
@@ -575,7 +579,7 @@ impl Engine {
             Action::Dial { address, is_urgent } => {
                 let tries_quic = self.config.quic
                     && !self.is_confirmer()
-                    && self.topology.is_hub_address(&address);
+                    && self.topology.is_remote_hub(&address);
                 let options = DialOptions {
                     is_urgent,
                     tries_quic,

@@ -187,9 +187,12 @@ impl Topology {
         route.path.last().map(|hop| hop.site)
     }
 
-    /// Whether the node at `address` is known or assumed to be a hub.
-    pub fn is_hub_address(&self, address: &Address) -> bool {
-        (self.targets.by_address.get(address)).is_some_and(|target| target.is_hub)
+    /// Whether the node at `address` is known or assumed to be a hub, and does not share a named site with this node.
+    pub fn is_remote_hub(&self, address: &Address) -> bool {
+        let has_site = self.node.site != SiteId::from_name("");
+        (self.targets.by_address.get(address)).is_some_and(|target| {
+            target.is_hub && !(has_site && target.site == Some(self.node.site))
+        })
     }
 
     /// Reports an authenticated connection: the result of the dial to `dialed`, or an inbound one.

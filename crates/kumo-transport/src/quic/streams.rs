@@ -157,7 +157,9 @@ impl QuicStreams {
         }
         let result =
             ready!(pin!(self.receivers[stream_index].read_chunk(usize::MAX)).poll(context));
-        self.path.state.lock().last_heard_at = Instant::now();
+        if matches!(result, Ok(Some(_))) {
+            self.path.state.lock().last_heard_at = Instant::now();
+        }
         Poll::Ready(match result {
             Err(noq::ReadError::ConnectionLost(noq::ConnectionError::ApplicationClosed(close)))
                 if close.reason.is_empty() =>

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_transport::{Lane, MAX_MESSAGE_BYTES};
 
-use crate::support::{Pair, Shape, create_message};
+use crate::support::{Pair, Shape, create_members, create_message};
 
 #[tokio::test]
 async fn messages_of_every_size_cross_a_quic_link() {
@@ -45,4 +45,12 @@ async fn long_link_with_no_udp_runs_on_tcp() {
     pair.wait_for_link().await;
     assert!(!pair.device.transport.list_links()[0].is_quic);
     assert_eq!(pair.hub.transport.connection_count(), 1);
+}
+
+#[tokio::test]
+async fn device_that_becomes_a_hub_closes_its_quic_link() {
+    let mut pair = Pair::start_quic().await;
+    let (_, link) = pair.wait_for_link().await;
+    pair.device.transport.set_members(create_members(2, 2));
+    assert_eq!(pair.device.wait_for_link_down().await, link);
 }
