@@ -131,6 +131,10 @@ impl ConfirmedView {
         &mut **self.store.store_mut()
     }
 
+    pub fn store_owner_mut(&mut self) -> &mut StoreOwner {
+        &mut self.store
+    }
+
     pub fn point(&self) -> &ConfirmedPoint {
         &self.point
     }

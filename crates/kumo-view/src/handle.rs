@@ -17,7 +17,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
-    ReplicationState, SnapshotImport, ViewError, ViewKind, ViewReader, WriteGuard,
+    ReplicationState, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader, WriteGuard,
     execution::OrderedBatch,
     published::{LocalWrite, Published},
     visibility::Visibility,
@@ -54,6 +54,7 @@ pub struct ViewStatus {
 
 /// A request that the worker runs between steps.
 pub(crate) enum Command {
+    StageSnapshot(Option<SnapshotPart>),
     InstallSnapshot(SnapshotImport),
     ImportOutcomes(EntryId, Vec<ConfirmedOutcome>),
     PruneOutcomes(u64, PublicKey),
@@ -328,6 +329,12 @@ impl ViewHandle {
     /// snapshot's checkpoint count.
     pub fn install_snapshot(&self, import: SnapshotImport) {
         self.shared.push_command(Command::InstallSnapshot(import));
+    }
+
+    /// Writes `part` of a snapshot ahead of [`Self::install_snapshot`], which is then quick. The view does not
+    /// change. `None` discards the parts so far.
+    pub fn stage_snapshot(&self, part: Option<SnapshotPart>) {
+        self.shared.push_command(Command::StageSnapshot(part));
     }
 
     /// Computes the confirmed view and every outcome again from the first checkpoint. The published view

@@ -51,7 +51,7 @@ pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
-    SnapshotImport,
+    SnapshotImport, SnapshotPart,
 };
 pub use store_job::StoreJob;
 pub use worker::{ReplicationState, Step, ViewWorker, open_view};

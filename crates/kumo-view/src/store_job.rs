@@ -5,6 +5,8 @@ use std::sync::Arc;
 use kumo_store::view_store::{StoreSnapshot, ViewStore, ViewStoreError};
 use parking_lot::Mutex;
 
+use crate::{ConfirmedPoint, SnapshotPart, rows::RowStack, snapshot::Staging};
+
 pub(crate) type StoreResult = Result<(), ViewStoreError>;
 pub(crate) type StoreWork = Box<dyn FnOnce(&mut dyn ViewStore) -> StoreResult + Send>;
 
@@ -33,6 +35,8 @@ impl StoreJob {
 pub(crate) struct StoreOwner {
     location: Location,
     result: Option<StoreResult>,
+    /// Present if the job stages a snapshot.
+    staging: Option<Staging>,
 }
 
 enum Location {
@@ -46,6 +50,7 @@ impl StoreOwner {
         Self {
             location: Location::Local(store),
             result: None,
+            staging: None,
         }
     }
 
@@ -56,8 +61,9 @@ impl StoreOwner {
         }
     }
 
-    /// Finishes any job first.
+    /// Finishes any job first, and cancels one that stages a snapshot.
     pub fn store_mut(&mut self) -> &mut Box<dyn ViewStore> {
+        self.staging = None;
         if let Location::Job(job, _) = &self.location {
             job.run();
             let state = job.0.lock().take().expect("only the owner takes the state");
@@ -82,6 +88,41 @@ impl StoreOwner {
             result: Ok(()),
         });
         StoreJob(state)
+    }
+
+    /// Returns a job that blocks until its rows are committed or the store is needed.
+    pub fn create_staging_job(&mut self, checkpoint_count: u64) -> StoreJob {
+        let (staging, work) = Staging::new(checkpoint_count);
+        self.staging = Some(staging);
+        self.create_job(work)
+    }
+
+    /// Passes `part` to the job that stages its snapshot, if there still is one.
+    pub fn stage_part(&mut self, part: SnapshotPart) {
+        if let Some(staging) = &self.staging
+            && staging.checkpoint_count == part.checkpoint_count
+        {
+            staging.write_part(part.read_rows);
+        }
+    }
+
+    pub fn cancel_staging(&mut self) {
+        if self.staging.is_some() {
+            self.store_mut();
+        }
+    }
+
+    /// Returns whether the rows of `point` were staged, and have replaced those of the store.
+    pub fn commit_staged_rows(
+        &mut self,
+        point: &ConfirmedPoint,
+        old_rows: Option<RowStack>,
+    ) -> bool {
+        let is_of_point =
+            |staging: &mut Staging| staging.checkpoint_count == point.checkpoint_count;
+        let staging = self.staging.take_if(is_of_point);
+        staging
+            .is_some_and(|staging| staging.commit_rows(*point, old_rows, || _ = self.store_mut()))
     }
 
     /// Returns the result of a finished job, once. It does not block.

@@ -7,7 +7,7 @@ use std::{
 
 use kumo_log::codec;
 use kumo_sync::snapshot::SharedSnapshot;
-use kumo_view::{SnapshotImport, ViewError};
+use kumo_view::{SnapshotImport, SnapshotPart, ViewError};
 
 use super::get_count;
 use crate::Replica;
@@ -23,13 +23,52 @@ pub(super) struct Installation {
     pub running: Option<(SharedSnapshot, SharedResult)>,
     /// Whether the chain has jumped and the view has not.
     pub is_view_behind: bool,
+    /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
+    staged: Option<(SharedSnapshot, usize)>,
+    /// The checkpoint count of the last one. None is staged twice, or each retry would fill a small disk.
+    last_staged_count: u64,
 }
 
 impl Replica {
+    /// Gives the view the chunks of the jump target in key order, as far as they are stored.
+    fn stage_stored_chunks(&mut self) {
+        let target = (self.snapshots.get_jump_target(self.get_checkpoint_count())).cloned();
+        let snapshots = &mut self.snapshots;
+        let installation = &mut snapshots.installation;
+        match target {
+            _ if installation.is_view_behind => {}
+            Some(target) if get_count(&target) != installation.last_staged_count => {
+                installation.last_staged_count = get_count(&target);
+                installation.staged = Some((target, 0));
+            }
+            None if !snapshots.downloads.is_unfinished() && installation.staged.is_some() => {
+                installation.staged = None;
+                self.view.stage_snapshot(None);
+            }
+            _ => {}
+        }
+        while let Some((snapshot, index)) = &mut installation.staged
+            && let Some(&hash) = snapshot.manifest.row_chunks.get(*index)
+            && snapshots.stored_chunks.contains(&hash)
+        {
+            let store = snapshots.store.clone();
+            self.view.stage_snapshot(Some(SnapshotPart {
+                checkpoint_count: get_count(snapshot),
+                is_first: *index == 0,
+                read_rows: Box::new(move |sink| {
+                    store.read_chunk(&hash)?.visit_rows(sink)?;
+                    Ok(store.sync_chunk(&hash)?)
+                }),
+            }));
+            *index += 1;
+        }
+    }
+
     pub(super) fn advance_installation(&mut self) {
         if !self.finish_installation() {
             return;
         }
+        self.stage_stored_chunks();
         let Some(snapshot) = self.snapshots.get_intact().cloned() else {
             return;
         };

@@ -9,7 +9,10 @@ mod cursor;
 mod key_columns;
 mod rows;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError},
+};
 
 use bytes::Bytes;
 use kumo_chain::{CertifiedSnapshot, ChainState, Manifest};
@@ -40,12 +43,19 @@ const STABLE_STATE_CHUNKS_RULES_VERSION: u32 = 2;
 #[derive(Clone, Debug)]
 pub struct SnapshotStore {
     file_system: Arc<dyn FileSystem>,
+    sync_states: Arc<Mutex<SyncStates>>,
 }
+
+/// A cell is set once its chunk is synced. Writing the chunk again removes the cell.
+type SyncStates = BTreeMap<Hash, Arc<OnceLock<()>>>;
 
 impl SnapshotStore {
     /// Uses the directory `snapshot` of `file_system`. It is created with the first chunk.
     pub fn new(file_system: Arc<dyn FileSystem>) -> Self {
-        Self { file_system }
+        Self {
+            file_system,
+            sync_states: Arc::default(),
+        }
     }
 
     /// The last committed snapshot, if there is one.
@@ -84,7 +94,7 @@ impl SnapshotStore {
         self.create_directory()?;
         for hash in snapshot.manifest.iter_chunks() {
             self.read_compressed(hash)?;
-            FrameFile::open(&*self.file_system, &format_path(hash))?.sync()?;
+            self.sync_chunk(hash)?;
         }
         self.file_system
             .sync_directory(DIRECTORY)
@@ -94,6 +104,22 @@ impl SnapshotStore {
             MANIFEST_PATH,
             &codec::encode(&(RECORD_VERSION, snapshot)),
         )
+    }
+
+    /// Syncs the content of a chunk, unless this store or a clone has done so since it was written. A chunk
+    /// whose sync fails is removed, because a second sync could succeed without writing it.
+    pub fn sync_chunk(&self, hash: &Hash) -> Result<(), StoreError> {
+        let state = self.lock_sync_states().entry(*hash).or_default().clone();
+        if state.get().is_none() {
+            let result = FrameFile::open(&*self.file_system, &format_path(hash))?.sync();
+            result.or_else(|error| self.remove_chunk(hash).and(Err(error)))?;
+            state.get_or_init(|| ());
+        }
+        Ok(())
+    }
+
+    fn lock_sync_states(&self) -> MutexGuard<'_, SyncStates> {
+        (self.sync_states.lock()).unwrap_or_else(PoisonError::into_inner)
     }
 
     /// The hashes of the chunks that have a file.
@@ -119,9 +145,9 @@ impl SnapshotStore {
             }
             result => result?,
         };
-        file.append(&frames)
-            .map(drop)
-            .or_else(|error| self.remove_chunk(hash).and(Err(error)))
+        let result = file.append(&frames).map(drop);
+        self.lock_sync_states().remove(hash);
+        result.or_else(|error| self.remove_chunk(hash).and(Err(error)))
     }
 
     /// Reads a chunk as it is sent to a peer. A damaged one is removed.
@@ -165,7 +191,10 @@ impl SnapshotStore {
         &self,
         hashes: impl IntoIterator<Item = Hash>,
     ) -> Result<RemovedFiles, StoreError> {
-        let paths = hashes.into_iter().map(|hash| format_path(&hash));
+        let paths = hashes.into_iter().map(|hash| {
+            self.lock_sync_states().remove(&hash);
+            format_path(&hash)
+        });
         RemovedFiles::remove_paths(&*self.file_system, paths)
     }
 

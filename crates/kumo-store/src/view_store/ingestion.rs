@@ -88,14 +88,18 @@ struct UnfinishedTables<'a> {
     first_id: Option<u64>,
 }
 
+impl UnfinishedTables<'_> {
+    fn iter_paths(&self) -> impl DoubleEndedIterator<Item = PathBuf> {
+        let ids = (self.first_id).map_or(0..0, |first_id| first_id..self.tree.next_table_id());
+        ids.map(|id| self.directory.join(id.to_string()))
+    }
+}
+
 impl Drop for UnfinishedTables<'_> {
     fn drop(&mut self) {
-        for id in self
-            .first_id
-            .map_or(0..0, |first_id| first_id..self.tree.next_table_id())
-        {
+        for path in self.iter_paths() {
             // A file that cannot be deleted now is deleted when the store is next opened.
-            let _ = fs::remove_file(self.directory.join(id.to_string()));
+            let _ = fs::remove_file(path);
         }
     }
 }
@@ -186,6 +190,13 @@ impl Ingestion for PageIngestion<'_> {
         check_next_key(self.editor.changed_key(), key)?;
         self.merge_change(key, value)
             .inspect_err(|_| self.has_failed = true)
+    }
+
+    fn sync_written(&mut self) -> Result<(), ViewStoreError> {
+        // The library has synced the earlier tables.
+        let path = self.unfinished_tables.iter_paths().next_back();
+        let result = path.map_or(Ok(()), |path| fs::File::open(path)?.sync_data());
+        Ok(result.inspect_err(|_| self.has_failed = true)?)
     }
 
     fn commit(mut self: Box<Self>) -> Result<(), ViewStoreError> {

@@ -77,6 +77,11 @@ pub trait Ingestion {
     /// Sets `key` to `value`, or deletes it if `value` is `None`.
     fn write(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), ViewStoreError>;
 
+    /// Syncs what is written so far, which shortens the commit. Nothing becomes visible.
+    fn sync_written(&mut self) -> Result<(), ViewStoreError> {
+        Ok(())
+    }
+
     /// Makes all writes visible to later snapshots.
     fn commit(self: Box<Self>) -> Result<(), ViewStoreError>;
 }

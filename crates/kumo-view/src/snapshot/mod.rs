@@ -2,17 +2,20 @@
 
 mod builder;
 mod changed_ranges;
+mod staging;
 #[cfg(test)]
 mod tests;
 
 use std::sync::Arc;
 
 use kumo_chain::Checkpoint;
-use kumo_store::view_store::{Ingestion, IngestionMode, ViewStoreError};
+use kumo_store::view_store::{Ingestion, IngestionMode, ViewStore, ViewStoreError};
 use parking_lot::{Mutex, RwLock};
 
 pub use self::builder::{BuiltRows, RowChunkBuilder};
 pub(crate) use self::changed_ranges::ChangedRanges;
+pub use self::staging::SnapshotPart;
+pub(crate) use self::staging::Staging;
 use crate::{
     AdditiveHash, ConfirmedPoint, RowVisitor, Rows, ViewError,
     confirmed::ConfirmedView,
@@ -84,27 +87,62 @@ pub(crate) fn replace_rows(
     read_rows: RowSource,
     keeps_outcomes: bool,
 ) -> Result<(), ViewError> {
-    let old_rows = confirmed.build_stack();
-    let mut ingestion = confirmed
-        .store_mut()
-        .begin_ingestion(IngestionMode::Replace)?;
-    let mut actual = AdditiveHash::default();
-    read_rows(&mut |key, value| {
-        if key >= VIEW_KEY_END {
-            return Err(kumo_log::DecodeError::Invalid("snapshot key").into());
+    let old_rows = keeps_outcomes.then(|| confirmed.build_stack());
+    if confirmed
+        .store_owner_mut()
+        .commit_staged_rows(point, old_rows.clone())
+    {
+        return Ok(());
+    }
+    let mut replacement = Replacement::begin(confirmed.store_mut())?;
+    replacement.write_rows(read_rows)?;
+    replacement.commit_rows(point, old_rows.as_ref())
+}
+
+/// An ingestion that replaces every row of a store.
+struct Replacement<'a> {
+    ingestion: Box<dyn Ingestion + 'a>,
+    view_hash: AdditiveHash,
+}
+
+impl<'a> Replacement<'a> {
+    fn begin(store: &'a mut dyn ViewStore) -> Result<Self, ViewError> {
+        Ok(Self {
+            ingestion: store.begin_ingestion(IngestionMode::Replace)?,
+            view_hash: AdditiveHash::default(),
+        })
+    }
+
+    /// Returns the bytes of the keys and values.
+    fn write_rows(&mut self, read_rows: RowSource) -> Result<usize, ViewError> {
+        let mut byte_count = 0;
+        read_rows(&mut |key, value| {
+            if key >= VIEW_KEY_END {
+                return Err(kumo_log::DecodeError::Invalid("snapshot key").into());
+            }
+            self.view_hash += AdditiveHash::from_row(key, value);
+            byte_count += key.len() + value.len();
+            Ok(self.ingestion.write(key, Some(value))?)
+        })?;
+        Ok(byte_count)
+    }
+
+    /// Checks the rows against `point`, and commits them with the receipts of `old_rows`.
+    fn commit_rows(
+        mut self,
+        point: &ConfirmedPoint,
+        old_rows: Option<&RowStack>,
+    ) -> Result<(), ViewError> {
+        let (expected, actual) = (point.digest.view_hash, self.view_hash);
+        if actual != expected {
+            return Err(ViewError::SnapshotMismatch { expected, actual });
         }
-        actual += AdditiveHash::from_row(key, value);
-        Ok(ingestion.write(key, Some(value))?)
-    })?;
-    let expected = point.digest.view_hash;
-    if actual != expected {
-        return Err(ViewError::SnapshotMismatch { expected, actual });
+        if let Some(old_rows) = old_rows {
+            copy_receipts(old_rows, &mut *self.ingestion)?;
+        }
+        self.ingestion.write(METADATA_KEY, Some(&point.encode()))?;
+        Ok(self.ingestion.commit()?)
     }
-    if keeps_outcomes {
-        copy_receipts(&old_rows, &mut *ingestion)?;
-    }
-    ingestion.write(METADATA_KEY, Some(&point.encode()))?;
-    Ok(ingestion.commit()?)
 }
 
 fn copy_receipts(old_rows: &RowStack, ingestion: &mut dyn Ingestion) -> Result<(), ViewError> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kumo_store::view_store::ViewStoreError;
 
 use super::{Step, ViewWorker};
-use crate::{StoreJob, ViewError, rows::LayerList};
+use crate::{SnapshotPart, StoreJob, ViewError, rows::LayerList};
 
 /// The view is idle once it has applied fewer than [`BUSY_ENTRY_COUNT`] entries for this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -71,7 +71,7 @@ impl ViewWorker {
     /// Passes each flush and compaction to `start_job`, so that steps do not wait for the disk. The caller runs
     /// the job on another thread, and then wakes the worker. Without a runner, jobs run inside a step.
     pub fn set_job_runner(&mut self, start_job: impl Fn(StoreJob) + Send + 'static) {
-        self.job_runner = Box::new(start_job);
+        self.job_runner = Some(Box::new(start_job));
     }
 
     /// Commits the confirmed view, so that a restart replays nothing. Call it before a clean shutdown, once
@@ -93,6 +93,9 @@ impl ViewWorker {
 
     /// Handles the result of a finished job, and starts one for imported outcomes.
     pub(super) fn advance_jobs(&mut self, now: Duration) -> Result<(), ViewError> {
+        if !self.maintenance.imported_outcomes.layers().is_empty() {
+            self.confirmed.store_owner_mut().cancel_staging();
+        }
         self.collect_job(now)?;
         let maintenance = &mut self.maintenance;
         if maintenance.is_job_running || maintenance.imported_outcomes.layers().is_empty() {
@@ -104,6 +107,30 @@ impl ViewWorker {
             .confirmed
             .create_local_rows_job(maintenance.committing_outcomes.clone());
         self.start_job(job, now)
+    }
+
+    /// Stages `part`, or discards the staged rows if it is `None`.
+    pub(super) fn stage_snapshot_part(
+        &mut self,
+        part: Option<SnapshotPart>,
+        now: Duration,
+    ) -> Result<(), ViewError> {
+        let Some(part) = part else {
+            self.confirmed.store_owner_mut().cancel_staging();
+            return Ok(());
+        };
+        if part.is_first {
+            self.confirmed.store_mut();
+            self.collect_job(now)?;
+            let job = (self.confirmed.store_owner_mut()).create_staging_job(part.checkpoint_count);
+            self.maintenance.is_job_running = true;
+            // The job blocks, so without a runner it runs when the snapshot is installed.
+            if let Some(start_job) = &self.job_runner {
+                start_job(job);
+            }
+        }
+        self.confirmed.store_owner_mut().stage_part(part);
+        Ok(())
     }
 
     /// Keeps the confirmed view within its budgets, between batches.
@@ -195,7 +222,10 @@ impl ViewWorker {
 
     fn start_job(&mut self, job: StoreJob, now: Duration) -> Result<(), ViewError> {
         self.maintenance.is_job_running = true;
-        (self.job_runner)(job);
+        match &self.job_runner {
+            Some(start_job) => start_job(job),
+            None => job.run(),
+        }
         self.collect_job(now)
     }
 

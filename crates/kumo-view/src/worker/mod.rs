@@ -53,7 +53,7 @@ pub fn open_view(
         retry_deadline: None,
         scheduler: ViewScheduler::new(),
         maintenance: Maintenance::default(),
-        job_runner: Box::new(|job| job.run()),
+        job_runner: None,
         status: ViewStatus::default(),
     };
     (ViewHandle { shared }, worker)
@@ -118,7 +118,7 @@ pub struct ViewWorker {
     retry_deadline: Option<Duration>,
     scheduler: ViewScheduler,
     maintenance: Maintenance,
-    job_runner: Box<dyn Fn(StoreJob) + Send>,
+    job_runner: Option<Box<dyn Fn(StoreJob) + Send>>,
     status: ViewStatus,
 }
 
@@ -152,7 +152,7 @@ impl ViewWorker {
         let command = self.shared.inbox.lock().commands.pop_front();
         if let Some(command) = command {
             self.retry_deadline = None;
-            self.run_command(command)?;
+            self.run_command(command, now)?;
             return Ok(Step::Busy);
         }
         self.advance_jobs(now)?;
@@ -187,8 +187,9 @@ impl ViewWorker {
         }
     }
 
-    fn run_command(&mut self, command: Command) -> Result<(), ViewError> {
+    fn run_command(&mut self, command: Command, now: Duration) -> Result<(), ViewError> {
         match command {
+            Command::StageSnapshot(part) => return self.stage_snapshot_part(part, now),
             Command::InstallSnapshot(import) => {
                 let result = snapshot::replace_rows(
                     &mut self.confirmed,

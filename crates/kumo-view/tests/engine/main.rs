@@ -8,5 +8,6 @@ mod rebase;
 mod receipts;
 mod recovery;
 mod scheduling;
+mod staging;
 mod threads;
 mod world;

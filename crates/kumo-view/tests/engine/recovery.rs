@@ -183,7 +183,7 @@ fn newer_rules_stop_applying_and_writing() {
 }
 
 #[derive(Clone, Default)]
-struct CaptureAtIndex(u64, Arc<Mutex<Option<ConfirmedCapture>>>);
+pub struct CaptureAtIndex(pub u64, pub Arc<Mutex<Option<ConfirmedCapture>>>);
 
 impl CheckpointObserver for CaptureAtIndex {
     fn is_capture_due(&self, checkpoint: &Checkpoint, _: u64) -> bool {
