@@ -8,7 +8,7 @@ use kumo_store::{StoreError, snapshot::Chunk};
 use kumo_sync::{
     replication::{Access, Message, Peers},
     snapshot::{Inventory, SharedSnapshot, SnapshotMessage, Supply, send_message},
-    topology::{Lane, LinkId},
+    topology::{Lane, LinkId, LinkKind},
 };
 
 use super::{Snapshots, get_count};
@@ -224,6 +224,11 @@ impl Replica {
     }
 
     fn start_download(&mut self, min_count: Option<u64>) {
+        for (link, peer) in self.peers.iter() {
+            if peer.kind == LinkKind::Upstream && self.is_confirmer_key(&peer.key) {
+                self.snapshots.downloads.presume_offer(link);
+            }
+        }
         let now = self.now();
         let own_count = self
             .get_checkpoint_count()

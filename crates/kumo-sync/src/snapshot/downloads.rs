@@ -85,6 +85,18 @@ impl Downloads {
         }
     }
 
+    /// Lets an interrupted download continue at the confirmer on `link` before its offer has arrived, which
+    /// saves a round trip on each connection. A confirmer keeps replaced snapshots, and refuses if it has not.
+    pub fn presume_offer(&mut self, link: LinkId) {
+        if let Some(snapshot) = &self.interrupted {
+            self.offers.entry(link).or_insert_with(|| Offer {
+                snapshot: snapshot.clone(),
+                supply: Supply::Recommended,
+                retry_at: Duration::ZERO,
+            });
+        }
+    }
+
     /// Records that the peer of `link` cannot supply the requested chunks.
     pub fn handle_refusal(&mut self, now: Duration, link: LinkId) {
         // A peer that forwards chunks refuses while its own download is interrupted.

@@ -423,3 +423,17 @@ fn a_peer_of_protocol_version_1_gets_no_report_and_a_plain_request() {
     downloads.advance(now, &mut peers, |_| true, |_, _, _| unreachable!());
     assert_eq!(take_messages(&mut peers), [(HUB, expected)]);
 }
+
+#[test]
+fn an_interrupted_download_continues_before_the_next_hub_has_made_its_offer() {
+    let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
+    downloads.presume_offer(HUB);
+    assert_eq!(downloads.select_jump(now, &peers, 0).0, None);
+    downloads.start(create_snapshot(500), &BTreeSet::new());
+    downloads.advance(now, &mut peers, |_| true, build_request);
+    downloads.presume_offer(HUB);
+    assert_eq!(
+        downloads.select_jump(now, &peers, 0).0,
+        Some(create_snapshot(500))
+    );
+}
