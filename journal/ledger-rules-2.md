@@ -72,3 +72,8 @@ under version 2 (338 to 378). Its entries have no recorded fields.
 - `kumo check` found an issue that was `guaranteed` and then rejected: its writer had seen the reservation short, and a tentative inflow covered it.
 - A count with `needs_recount` could at first go below the reserved quantity. Its figure is a guess, so only an exact count may.
 - Shipment records were first limited to 1,000 per name. Each change copies them, so one batch could take over 300 MB (estimate). The limit is now 16 KiB.
+- A correction at first skipped every receipt of a `condition_failed` batch, so that a second import added nothing. That dropped real
+  receipts: a kit's assembly kept only its issues, and an import of over 10,000 lots, which share entries, lost its new lots. The rules now check each
+  import marker, and record every other movement.
+- Two devices that spelled out the corrections of a cause and of its consequence ended 60 too high, with no flag if 0.1.0 had written
+  the batches. And `conflict.correct` repeated a duplicate correction that version 1 had listed as a conflict.

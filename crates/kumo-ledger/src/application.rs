@@ -91,9 +91,7 @@ impl Application for Ledger {
         if reason != Reason::WRITER_REVOKED {
             let mut executor = Executor::new(context, transaction);
             // This changes no quantity on hand, so no check fails.
-            let _ = visit_operations::<false, Reason>(bytes, |operation, observed| {
-                executor.record_rejection(operation, observed, reason)
-            });
+            let _ = executor.record_rejected_entry(bytes);
         }
         true
     }

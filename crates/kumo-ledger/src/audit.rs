@@ -13,7 +13,7 @@ use crate::json::normalize_name;
 use crate::operation::{Count, Operation, Transfer, Withdrawal, list_resolved_ids};
 use crate::overlay::RowOverlay;
 use crate::rows::{Balance, Handoff, Table, decode_key};
-use crate::rules::{Executor, declare_keys};
+use crate::rules::{Executor, declare_keys, is_marker_key};
 
 /// One change of an item's stock at a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -141,7 +141,7 @@ impl StockCard {
             let is_other_item = is_table(&[Table::Stock, Table::Loss, Table::LastCount])
                 && decode_key(&key).is_ok_and(|[_, item, _]| item != self.item);
             if is_other_item
-                || is_table(&[Table::Task, Table::Value])
+                || (is_table(&[Table::Task, Table::Value]) && !is_marker_key(&key))
                 || self.rows.get(&key) == Some(&None)
             {
                 self.rows.remove(&key);

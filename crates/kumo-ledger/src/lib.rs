@@ -34,3 +34,4 @@ pub use json::{
     parse_recorded_operation, write_operation_json,
 };
 pub use limits::*;
+pub use rules::IMPORT_MARKER_PREFIX;

@@ -3,11 +3,12 @@
 use kumo_log::EntryId;
 use kumo_view::{Conflict, KeyList, Reason, Transaction};
 
+use super::import::{MarkerState, find_marker};
 use super::{Executor, Mode, Verdict, declare_keys, decode_row, ensure};
 use crate::goods::GoodsMovement;
 use crate::observed::{Fact, Observed};
-use crate::operation::{Operation, count_operations, visit_operations};
-use crate::reason::{CONDITION_FAILED, NOT_FOUND, OVERFLOW};
+use crate::operation::{Operation, count_operations, list_resolved_ids, visit_operations};
+use crate::reason::{NOT_FOUND, OVERFLOW};
 use crate::rows::StockKey;
 use crate::{Ledger, MAX_LIST_LENGTH, MAX_QUANTITY};
 
@@ -53,10 +54,17 @@ pub(crate) fn apply_correction(
     let (Some(reason), Some(_)) = (reason, count_operations(conflict.operation)) else {
         return Ok(());
     };
+    // Rules version 1 lists a rejected correction, whose goods are those of the conflict that it names.
+    if !list_resolved_ids(conflict.operation).is_empty() {
+        return Ok(());
+    }
+    let mut marker_state = MarkerState::Absent;
     visit_operations::<false, Reason>(conflict.operation, |operation, observed| {
+        marker_state = marker_state.advance(operation, transaction);
         let has_goods = operation.is_handoff_end()
+            || find_marker(operation).is_some()
             || GoodsMovement::from_operation(operation, observed).is_some();
-        if !has_goods || is_duplicate_receipt(operation, reason) {
+        if !has_goods || marker_state != MarkerState::Absent {
             return Ok(());
         }
         let mut keys = KeyList::default();
@@ -79,15 +87,10 @@ pub(crate) fn apply_correction(
             corrected_count: 0,
         };
         if reason == Reason::WRITER_REVOKED {
-            executor.record_rejection(operation, observed, reason)?;
+            executor.record_rejection(operation, observed)?;
         }
         executor.execute_outlined(operation, observed)
     })
-}
-
-/// A client makes a receipt conditional so that it counts once. A failed condition means that it has.
-fn is_duplicate_receipt(operation: &Operation<'_>, reason: Reason) -> bool {
-    reason == CONDITION_FAILED && matches!(operation, Operation::Receive(..))
 }
 
 fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
@@ -97,15 +100,23 @@ fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
 }
 
 impl Executor<'_> {
-    /// Records that the goods of a rejected operation have moved. It changes no quantity.
-    pub fn record_rejection(
-        &mut self,
-        operation: &Operation<'_>,
-        observed: &Observed<'_>,
-        reason: Reason,
-    ) -> Verdict {
+    /// Records that the goods of the rejected entry `bytes` have moved. It changes no quantity.
+    pub fn record_rejected_entry(&mut self, bytes: &[u8]) -> Verdict {
+        let mut marker_state = MarkerState::Absent;
+        visit_operations::<false, Reason>(bytes, |operation, observed| {
+            marker_state = marker_state.advance(operation, self.transaction);
+            match (marker_state, operation) {
+                (MarkerState::Absent, _) => self.record_rejection(operation, observed),
+                (MarkerState::OtherQuantity, Operation::Receive(stock, _)) => {
+                    self.request_recount(stock)
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    fn record_rejection(&mut self, operation: &Operation<'_>, observed: &Observed<'_>) -> Verdict {
         match operation {
-            _ if is_duplicate_receipt(operation, reason) => return Ok(()),
             Operation::Count(count) => self.record_rejected_count(count, observed)?,
             Operation::OfferHandoff(name, transfer) => {
                 self.record_rejected_offer(name, transfer)?
@@ -190,19 +201,31 @@ impl Executor<'_> {
         originals: &[ResolvedMovement<'_>],
     ) -> Verdict {
         let slot = self.take_slot();
-        let revision = self.read_balance(slot)?.revision;
-        self.credit_stock(slot, stock, quantity, observed)?;
+        let balance = self.read_balance(slot)?;
         let movements = originals.iter().map(|original| original.movement);
         let debits = movements.filter(|movement| movement.debited == Some(*stock));
-        let shortfall = quantity.min(debits.map(|movement| movement.quantity).sum());
-        if shortfall == 0 {
+        let debited_quantity: u64 = debits.map(|movement| movement.quantity).sum();
+        let covered_quantity = quantity.min(debited_quantity);
+        let missing_quantity =
+            debited_quantity.saturating_sub(balance.quantity.saturating_sub(balance.reserved));
+        // An inflow that the writer had not seen, such as a concurrent correction of the cause, supplies
+        // the surplus. An entry of rules version 1 does not record what its writer saw.
+        let observed_revision = observed.get(Fact::Revision);
+        let surplus = match observed_revision == Some(balance.revision) {
+            true => 0,
+            false => covered_quantity.saturating_sub(missing_quantity),
+        };
+        self.credit_stock(slot, stock, quantity - surplus, observed)?;
+        if covered_quantity == 0 {
             return Ok(());
         }
+        // The goods may instead have come from a reservation, or from a movement that the client missed.
+        let needs_recount = balance.reserved > 0
+            || surplus > 0
+            || observed_revision.is_some_and(|revision| revision != balance.revision);
         self.update_balance(stock, |balance| {
-            balance.shortfall = MAX_QUANTITY.min(balance.shortfall + shortfall);
-            // The goods may instead have come from a reservation, or from a movement that the client missed.
-            balance.needs_recount |= balance.reserved > 0
-                || (observed.get(Fact::Revision)).is_some_and(|observed| observed != revision);
+            balance.shortfall = MAX_QUANTITY.min(balance.shortfall + covered_quantity - surplus);
+            balance.needs_recount |= needs_recount;
         })
     }
 }

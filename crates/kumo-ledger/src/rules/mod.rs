@@ -8,6 +8,7 @@
 
 mod correction;
 mod handoff;
+mod import;
 mod instance;
 mod keys;
 mod observe;
@@ -20,6 +21,8 @@ use kumo_log::{DecodeError, EntryId};
 use kumo_view::{Conflict, Context, Reason, Slot, Transaction};
 
 pub(crate) use self::correction::apply_correction;
+pub use self::import::IMPORT_MARKER_PREFIX;
+pub(crate) use self::import::is_marker_key;
 pub(crate) use self::instance::compute_task_instance;
 pub(crate) use self::keys::declare_keys;
 pub(crate) use self::stock::{check_reserved_withdrawal, decode_observed_reservation};

@@ -23,8 +23,8 @@ fn build_resolution(id: EntryId, movement: &Value, site: &str, shortfall: u64) -
 }
 
 /// Returns a hub that lacks one unit for a move of 100, and so rejects the issue of 60 that follows it too.
-fn create_cascade() -> (Device, [(EntryId, Value); 2]) {
-    let mut hub = Device::new("hub", 2);
+fn create_cascade(rules_version: u32) -> (Device, [(EntryId, Value); 2]) {
+    let mut hub = Device::new("hub", rules_version);
     hub.write(build_receipt(100));
     let transfer = build_transfer("stock.move", json!({"quantity": 100}));
     let issue = build_stock("issue", json!({"site": "south", "quantity": 60}));
@@ -39,7 +39,7 @@ fn create_cascade() -> (Device, [(EntryId, Value); 2]) {
 
 #[test]
 fn group_names_its_cause_and_previews_its_correction() {
-    let (mut hub, [(move_id, _), (issue_id, _)]) = create_cascade();
+    let (mut hub, [(move_id, _), (issue_id, _)]) = create_cascade(2);
     let [group] = &hub.list_groups()[..] else {
         panic!("expected one group")
     };
@@ -62,7 +62,7 @@ fn group_names_its_cause_and_previews_its_correction() {
 #[test]
 fn consequence_may_be_corrected_before_its_cause() {
     for is_spelled_out in [[false, false], [false, true], [true, false], [true, true]] {
-        let (mut hub, [transfer, issue]) = create_cascade();
+        let (mut hub, [transfer, issue]) = create_cascade(2);
         for (((id, movement), site, shortfall), is_spelled_out) in
             [(issue, "south", 60), (transfer, "north", 1)]
                 .into_iter()
@@ -82,7 +82,7 @@ fn consequence_may_be_corrected_before_its_cause() {
 #[test]
 fn correction_on_two_devices_counts_once_and_adds_no_conflict() {
     for (clock, is_spelled_out) in [(-1, false), (-1, true), (1, false), (1, true)] {
-        let (mut hub, [(move_id, transfer), (issue_id, _)]) = create_cascade();
+        let (mut hub, [(move_id, transfer), (issue_id, _)]) = create_cascade(2);
         let mut tablet = hub.create_peer("tablet", clock);
         hub.write(build_resolution(move_id, &transfer, "north", 1));
         if is_spelled_out {
@@ -204,16 +204,78 @@ fn count_goes_below_a_reservation_that_a_conflict_may_have_taken() {
 }
 
 #[test]
-fn receipt_whose_condition_failed_is_not_recorded_again() {
+fn concurrent_resolutions_of_a_cause_and_its_consequence_add_no_stock() {
+    for (rules_version, clock) in [(1, -1), (1, 1), (2, -1), (2, 1)] {
+        let (mut hub, [(move_id, transfer), (issue_id, issue)]) = create_cascade(rules_version);
+        hub.confirm_order();
+        let mut tablet = hub.create_peer("tablet", clock);
+        hub.write(build_resolution(move_id, &transfer, "north", 1));
+        tablet.write(build_resolution(issue_id, &issue, "south", 60));
+        hub.rules_version = 2;
+        hub.pull_entries(&tablet);
+        assert_eq!(hub.list_stock()[0].quantity, 40);
+        assert_eq!(hub.compute_card_balance("south", "rice"), 40);
+    }
+}
+
+#[test]
+fn duplicate_resolution_of_version_1_is_corrected_without_a_change() {
+    let (mut hub, [(move_id, transfer), (issue_id, _)]) = create_cascade(1);
+    let mut tablet = hub.create_peer("tablet", 1);
+    let resolution = build_resolution(move_id, &transfer, "north", 1);
+    hub.write(&resolution);
+    let duplicate_id = tablet.write(&resolution);
+    hub.pull_entries(&tablet);
+    hub.confirm_order();
+    hub.rules_version = 2;
+    assert_eq!(hub.list_conflicts().len(), 2);
+    hub.correct_conflict(duplicate_id);
+    hub.correct_conflict(issue_id);
+    assert_eq!(hub.format_stock(), ["south rice 40"]);
+}
+
+fn build_guard(key: &str, value: u64) -> Value {
+    json!({"type": "kv.transact", "conditions": [{"key": key, "absent": true}], "mutations": [{"key": key, "put": value}]})
+}
+
+#[test]
+fn correction_of_a_failed_condition_records_every_movement() {
     run_in_both_orders(|hub, tablet| {
-        let guard = json!({"type": "kv.transact", "conditions": [{"key": "k", "absent": true}], "mutations": [{"key": "k", "put": 1}]});
-        let batch = build_batch([guard, build_receipt(10), build_issue(1)]);
+        let batch = build_batch([build_guard("k", 1), build_receipt(10), build_issue(1)]);
         hub.write(&batch);
         tablet.write(&batch);
         hub.exchange_entries(tablet);
         hub.correct_group(&hub.list_groups()[0].id);
-        assert_eq!(hub.format_stock(), ["north rice 108"]);
+        assert_eq!(hub.format_stock(), ["north rice 118"]);
     });
+}
+
+#[test]
+fn correction_of_an_import_records_only_its_new_lots() {
+    let build_import = |lots: &[(&str, u64)]| {
+        build_batch(lots.iter().flat_map(|&(item, quantity)| {
+            let receipt = build_stock("receive", json!({"item": item, "quantity": quantity}));
+            [build_guard(&format!("import/{item}"), quantity), receipt]
+        }))
+    };
+    let mut hub = Device::new("hub", 2);
+    let mut tablets = ["first", "second"].map(|name| hub.create_peer(name, 1));
+    hub.write(build_import(&[("oil", 4), ("soap", 10)]));
+    for tablet in &mut tablets {
+        tablet.write(build_import(&[("oil", 4), ("salt", 9), ("soap", 12)]));
+        hub.pull_entries(tablet);
+    }
+    for conflict in hub.list_conflicts() {
+        hub.correct_conflict(conflict.id);
+    }
+    assert_eq!(
+        hub.format_stock(),
+        ["north oil 4", "north salt 9", "north soap 10?"]
+    );
+    assert_eq!(
+        ["oil", "salt"].map(|item| hub.compute_card_balance("north", item)),
+        [4, 9]
+    );
 }
 
 #[test]

@@ -6,8 +6,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use anyhow::{Result, bail, ensure};
-use kumo_ledger::MAX_QUANTITY;
 use kumo_ledger::names::clean_name;
+use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_QUANTITY};
 use kumo_log::Hash;
 use reqwest::{Method, header};
 use serde_json::{Value, json};
@@ -17,7 +17,6 @@ use crate::client::{Client, ResponseError};
 use crate::http::NDJSON_MEDIA_TYPE;
 use crate::http::limits::MAX_LINE_COUNT;
 
-const MARKER_PREFIX: &str = "import/";
 const MARKER_HEX_DIGITS: usize = 20;
 
 /// The rows of a file with one site, item and lot.
@@ -74,7 +73,10 @@ fn compute_marker(stock: &Value) -> String {
     let names =
         ["site", "item", "lot"].map(|field| clean_name(stock[field].as_str().unwrap_or_default()));
     let hash = Hash::compute("kumo stock import 2", &[names.join("\0").as_bytes()]);
-    format!("{MARKER_PREFIX}{}", &hash.to_string()[..MARKER_HEX_DIGITS])
+    format!(
+        "{IMPORT_MARKER_PREFIX}{}",
+        &hash.to_string()[..MARKER_HEX_DIGITS]
+    )
 }
 
 fn group_rows(items: &Items) -> Result<Vec<Lot>> {
@@ -113,12 +115,16 @@ fn group_rows(items: &Items) -> Result<Vec<Lot>> {
 async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>> {
     let mut imported = HashMap::new();
     client
-        .visit_items("/v1/kv", &[("prefix", MARKER_PREFIX)], |mut row: Value| {
-            imported.insert(
-                row["key"].as_str().unwrap_or_default().to_owned(),
-                row["value"].take(),
-            );
-        })
+        .visit_items(
+            "/v1/kv",
+            &[("prefix", IMPORT_MARKER_PREFIX)],
+            |mut row: Value| {
+                imported.insert(
+                    row["key"].as_str().unwrap_or_default().to_owned(),
+                    row["value"].take(),
+                );
+            },
+        )
         .await?;
     lots.retain(|lot| {
         imported
