@@ -141,6 +141,9 @@ impl Replica {
             }
             (Message::History(items), Access::Member, _) => self.handle_history(link, items),
             (Message::Recovery(bytes), Access::Member, _) => self.handle_recovery(link, bytes),
+            (Message::UpstreamCheckpointCount(count), Access::Member, _) => {
+                self.peers.handle_upstream_count(link, count)
+            }
             (Message::Probe(probe), Access::Member, _) => self.handle_probe(Some(link), probe),
             (Message::ProbeReply(reply), Access::Member, _) => self.handle_probe_reply(reply),
             _ => {}

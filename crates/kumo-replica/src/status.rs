@@ -25,7 +25,7 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The number of durable checkpoints.
     pub checkpoint_count: u64,
-    /// The greatest number of checkpoints here or on a linked peer.
+    /// The greatest number of checkpoints here, on a linked peer, or on that peer's route.
     pub known_checkpoint_count: u64,
     /// The confirmed length of the certified snapshot that the node stores, or 0.
     pub snapshot_length: u64,
@@ -125,9 +125,8 @@ impl Replica {
             problems,
             blocked_writers,
             checkpoint_count: self.storage.history().durable_checkpoint_count(),
-            known_checkpoint_count: peers
-                .iter()
-                .map(|peer| peer.checkpoint_count)
+            known_checkpoint_count: (self.peers.iter())
+                .map(|(_, peer)| peer.get_known_checkpoint_count())
                 .fold(checkpoint_count, u64::max),
             snapshot_length: self.snapshots.get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),

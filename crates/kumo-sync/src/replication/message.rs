@@ -89,6 +89,8 @@ pub enum Message {
         /// The checkpoint, with the codec's output in place of its pack. `None` ends the stream.
         item: Option<Box<CheckpointItem>>,
     },
+    /// The checkpoint count that a lagging sender has yet to fetch. It precedes a `Status`. Needs version 2.
+    UpstreamCheckpointCount(u64),
 }
 
 impl Message {

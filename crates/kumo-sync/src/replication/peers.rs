@@ -65,6 +65,8 @@ pub struct Peer {
     pub(super) reported_count: u64,
     /// Whether the peer learns of new checkpoints by receiving them.
     pub(super) is_subscribed: bool,
+    /// The last checkpoint count that it reported for a node nearer to the confirmers.
+    upstream_count: u64,
     sent_status: Option<Status>,
     next_status_at: Duration,
     /// The end of the current interval of route announcements, and their number in it.
@@ -76,6 +78,11 @@ impl Peer {
     /// The number of checkpoints that the peer is known to have.
     pub fn checkpoint_count(&self) -> u64 {
         self.status.map_or(0, |status| status.checkpoint_count)
+    }
+
+    /// The number of checkpoints that the peer has, or is fetching.
+    pub fn get_known_checkpoint_count(&self) -> u64 {
+        self.checkpoint_count().max(self.upstream_count)
     }
 
     /// Whether more bulk data may be queued for the peer.
@@ -178,6 +185,7 @@ impl Peers {
             opened_at: now,
             reported_count: 0,
             is_subscribed: false,
+            upstream_count: 0,
             sent_status: None,
             next_status_at: now,
             announcements: (now, 0),
@@ -278,6 +286,13 @@ impl Peers {
                 checkpoint_count,
                 ..status
             });
+        }
+    }
+
+    /// Records a [`Message::UpstreamCheckpointCount`].
+    pub fn handle_upstream_count(&mut self, link: LinkId, checkpoint_count: u64) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.upstream_count = checkpoint_count;
         }
     }
 
@@ -392,9 +407,23 @@ impl Peers {
             }
         }
         for (link, status) in reports {
+            self.report_upstream_count(link);
             self.send(link, &Message::Status(status));
         }
         deadline
+    }
+
+    /// Keeps the member on `link` from taking the count of a lagging relay for that of the confirmers.
+    fn report_upstream_count(&mut self, link: LinkId) {
+        let route = self.route.filter(|route| *route != link);
+        let source = route.and_then(|route| self.get(route));
+        let checkpoint_count = source.map_or(0, Peer::get_known_checkpoint_count);
+        if checkpoint_count > self.local.checkpoint_count
+            && (self.get(link))
+                .is_some_and(|peer| peer.access == Access::Member && peer.protocol_version >= 2)
+        {
+            self.send(link, &Message::UpstreamCheckpointCount(checkpoint_count));
+        }
     }
 
     fn select_route(&mut self, local: Status) {
@@ -426,6 +455,42 @@ impl Peers {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn lagging_relay_reports_the_count_of_its_route_to_members_of_version_2() {
+        let mut peers = Peers::default();
+        let links = [
+            (LinkKind::Upstream, Access::Member, 2),
+            (LinkKind::Downstream, Access::Member, 2),
+            (LinkKind::Downstream, Access::Member, 1),
+            (LinkKind::Downstream, Access::Removed, 2),
+        ];
+        for (index, (kind, access, version)) in (0..).zip(links) {
+            peers.insert(
+                Duration::ZERO,
+                LinkId(index),
+                PublicKey([0; 32]),
+                kind,
+                access,
+                version,
+            );
+        }
+        let status = Status {
+            checkpoint_count: 5,
+            quorum_distance: Some(1),
+            ..Status::default()
+        };
+        peers.handle_upstream_count(LinkId(0), 9);
+        peers.handle_status(LinkId(0), status);
+        peers.advance(Duration::ZERO, Status::default());
+        let expected = Message::UpstreamCheckpointCount(9).encode();
+        let reports = std::iter::from_fn(|| peers.poll_transmit())
+            .filter(|transmit| transmit.bytes == expected);
+        assert_eq!(
+            Vec::from_iter(reports.map(|transmit| transmit.link)),
+            [LinkId(1)]
+        );
+    }
 
     #[test]
     fn route_announcements_are_limited_per_interval_and_withdrawals_are_not() {
