@@ -26,3 +26,7 @@ the transport now reports such keys.
 
 Refusing a removed key inside the checkpoint's effects would also cover concurrent requests, but 0.1.0 hubs would derive other effects
 and stop confirming. The admin's node checks instead, after catching up, and leaves out rows that change nothing.
+
+That left a role change that is concurrent with a removal. Writing it as a removal plus an addition would fail on 0.1.0 hubs too, but
+a removal goes by name: after a replacement it would evict the new tablet and readmit the old key. So the effects do refuse it, from
+rules version 2 on, when no 0.1.0 hub is left.

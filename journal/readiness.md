@@ -35,6 +35,10 @@ have to be repeated on every hub; it remains as an override for existing databas
 records one file's inode number and change time. Binding every marker to the directory's inode was rejected: it would make a hub
 `recovering` after its directory is moved to another disk intact. A link in `/dev/shm` names the newest marker instead.
 
+**A database that outgrows the default plan** forked on real processes: three hubs of seven, restored from when they were all, confirmed a write.
+Refusing a fifth hub would break the 0.1.0 deployment steps, and a default of 15 is rejected above. A restore by copying files does change inodes, so
+a copy with no marker is now `Lost`; one that is moved intact within a boot stays `current`. Disk images remain, and the status asks for a higher plan.
+
 **Reverted machines.** A marker's change time shows a copy, and a certificate can show a forgotten vote. A jump of the wall clock was
 rejected as evidence: a guest's clock is corrected only after it may have voted, and an ordinary correction would stop a single hub. The
 kernel's VM generation id is not read, so a revert with memory stays outside the fault model.

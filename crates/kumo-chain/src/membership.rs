@@ -147,6 +147,15 @@ impl Membership {
         get_value_at(history, checkpoint_count)
     }
 
+    /// Whether `key` is removed, by a change that a view with `checkpoint_count` checkpoints lacks.
+    pub fn is_removed_after(&self, key: &PublicKey, checkpoint_count: u64) -> bool {
+        let last = self
+            .records
+            .get(key)
+            .and_then(|record| record.history.last());
+        last.is_some_and(|(first_count, roles)| roles.is_empty() && *first_count > checkpoint_count)
+    }
+
     /// Whether `key` has `role`, or had it at any checkpoint count.
     pub fn has_ever_had_role(&self, key: &PublicKey, role: Role) -> bool {
         let mut history = self

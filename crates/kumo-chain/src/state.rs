@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use kumo_log::{DatabaseId, EntryId, ForkProof, Hash, LogHeader, LogId, Payload, PublicKey, codec};
+use kumo_log::{
+    DatabaseId, Entry, EntryId, ForkProof, Hash, LogHeader, LogId, Payload, PublicKey, codec,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -47,14 +49,19 @@ impl Genesis {
         self.nonce[..prefix.len()].copy_from_slice(&prefix);
     }
 
+    /// The number of confirmers in the first epoch.
+    pub fn count_confirmers(&self) -> usize {
+        let is_confirmer = |member: &&Member| member.roles.contains(Role::Confirmer);
+        self.members.iter().filter(is_confirmer).count()
+    }
+
     /// The stated count. If a database with several first confirmers states none, a majority of them
     /// resumes by itself after a reboot, even if the others have been removed.
     pub fn get_planned_confirmer_count(&self) -> u8 {
         if let Some(rest) = self.nonce.strip_prefix(PLANNED_COUNT_PREFIX) {
             return rest[0];
         }
-        let is_confirmer = |member: &&Member| member.roles.contains(Role::Confirmer);
-        match self.members.iter().filter(is_confirmer).count() {
+        match self.count_confirmers() {
             1 => DEFAULT_PLANNED_CONFIRMER_COUNT,
             count => {
                 let get_majority = |count: usize| count / 2 + 1;
@@ -258,16 +265,28 @@ impl ChainState {
     /// proof closes its log, and removes the writer unless that is the last admin or confirmer.
     pub fn derive_effects<'a>(
         &self,
-        entries: impl IntoIterator<Item = (EntryId, PublicKey, Payload<'a>)>,
+        entries: impl IntoIterator<Item = (EntryId, PublicKey, Entry<'a>)>,
     ) -> Vec<Effect> {
         let mut membership = self.membership.clone();
         let mut effects: Vec<Effect> = Vec::new();
-        for (entry, writer, payload) in entries {
+        for (
+            entry,
+            writer,
+            Entry {
+                payload,
+                checkpoint_count,
+                ..
+            },
+        ) in entries
+        {
             let (mut changes, closed_log) = match payload {
                 Payload::Membership(body) if membership.get_roles(&writer).permits(&payload) => {
                     let Ok(changes) = decode_changes(body) else {
                         continue;
                     };
+                    if self.reverts_unseen_removal(&membership, &changes, checkpoint_count) {
+                        continue;
+                    }
                     (changes, None)
                 }
                 Payload::ForkProof(body) if membership.get_roles(&writer).permits(&payload) => {
@@ -293,6 +312,21 @@ impl ChainState {
             });
         }
         effects
+    }
+
+    /// Whether `changes`, written at `checkpoint_count`, give roles to a key that has been removed since.
+    /// Release 0.1.0 applies such changes, so they are rejected only once its nodes have been upgraded,
+    /// which raising the rules' version declares.
+    fn reverts_unseen_removal(
+        &self,
+        membership: &Membership,
+        changes: &[Change],
+        checkpoint_count: u64,
+    ) -> bool {
+        self.rules_version() >= 2
+            && changes.iter().any(|change| {
+                matches!(change, Change::Put(member) if membership.is_removed_after(&member.key, checkpoint_count))
+            })
     }
 
     fn get_newly_forked_log(&self, proof: &[u8], effects: &[Effect]) -> Option<LogHeader> {

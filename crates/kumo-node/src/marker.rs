@@ -15,8 +15,10 @@ use crate::{Identity, SetupError};
 
 /// An empty file in `data/` that exists from the creation of a key to its first use.
 const UNUSED_KEY_FILE: &str = "unused-key";
-/// The inode number and change time of that file, which no copy of it has.
-const UNUSED_KEY_INODE_FILE: &str = "unused-key.inode";
+/// An empty file in `data/` that shows whether a process has run on these files, or on their originals.
+const ORIGIN_FILE: &str = "origin";
+/// The extension of the file with the inode number and change time of either, which no copy of it has.
+const INODE_EXTENSION: &str = "inode";
 
 /// `XDG_RUNTIME_DIR`, or else a directory of this user in shared memory or the temporary directory.
 pub(crate) fn get_default_runtime_directory() -> PathBuf {
@@ -80,17 +82,14 @@ pub(crate) fn create_marker(
 /// change of the runtime directory. It does not survive a wipe, or a restore from a copy.
 pub(crate) fn record_unused_key(data_path: &Path) -> Result<(), SetupError> {
     create_private_directory(data_path)?;
-    let path = data_path.join(UNUSED_KEY_FILE);
-    write_private_file(&path, "")?;
-    let inode = describe_inode(&path).map_err(SetupError::for_file(&path))?;
-    write_private_file(&data_path.join(UNUSED_KEY_INODE_FILE), &inode)?;
+    create_inode_record(&data_path.join(UNUSED_KEY_FILE))?;
     sync_directory(&data_path.join(".."))
 }
 
 /// Durably deletes that record. Call it before the process sends anything.
 pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
-    for name in [UNUSED_KEY_FILE, UNUSED_KEY_INODE_FILE] {
-        let path = data_path.join(name);
+    for extension in ["", INODE_EXTENSION] {
+        let path = data_path.join(UNUSED_KEY_FILE).with_extension(extension);
         if path.exists() {
             fs::remove_file(&path).map_err(SetupError::for_file(&path))?;
             sync_directory(data_path)?;
@@ -99,9 +98,31 @@ pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
     Ok(())
 }
 
-fn is_key_unused(data_path: &Path) -> bool {
-    let actual = describe_inode(&data_path.join(UNUSED_KEY_FILE));
-    let expected = fs::read_to_string(data_path.join(UNUSED_KEY_INODE_FILE));
+/// Whether `data_path` is a copy of the files on which the last process ran. An image of the whole file
+/// system is not recognized.
+pub(crate) fn is_data_copied(data_path: &Path) -> bool {
+    let path = data_path.join(ORIGIN_FILE);
+    path.with_extension(INODE_EXTENSION).exists() && !matches_inode_record(&path)
+}
+
+/// Makes the files in `data_path` the originals. Call it once the replica has recorded any data loss.
+pub(crate) fn record_data_origin(data_path: &Path) -> Result<(), SetupError> {
+    let path = data_path.join(ORIGIN_FILE);
+    match matches_inode_record(&path) {
+        true => Ok(()),
+        false => create_inode_record(&path),
+    }
+}
+
+fn create_inode_record(path: &Path) -> Result<(), SetupError> {
+    write_private_file(path, "")?;
+    let inode = describe_inode(path).map_err(SetupError::for_file(path))?;
+    write_private_file(&path.with_extension(INODE_EXTENSION), &inode)
+}
+
+fn matches_inode_record(path: &Path) -> bool {
+    let actual = describe_inode(path);
+    let expected = fs::read_to_string(path.with_extension(INODE_EXTENSION));
     matches!((actual, expected), (Ok(actual), Ok(expected)) if actual == expected)
 }
 
@@ -146,7 +167,7 @@ pub(crate) fn open_marker(
     let path = fs::canonicalize(path).map_err(SetupError::for_file(path))?;
     let link = get_marker_path(&get_user_directory(), identity).with_added_extension("latest");
     let is_superseded = fs::read_link(&link).is_ok_and(|latest| latest != path);
-    if !is_used && !is_superseded && is_key_unused(data_path) {
+    if !is_used && !is_superseded && matches_inode_record(&data_path.join(UNUSED_KEY_FILE)) {
         marker
             .write_marker(&[])
             .map_err(SetupError::for_file(&path))?;

@@ -151,11 +151,7 @@ pub(crate) fn derive_effects(
     base.derive_effects(order.iter().filter_map(|location| {
         let (slice, offset) = (&slices[location.slice as usize], location.offset as usize);
         let writer = headers[location.slice as usize]?.writer;
-        Some((
-            slice.get_id(offset),
-            writer,
-            slice.entries.get(offset).payload,
-        ))
+        Some((slice.get_id(offset), writer, slice.entries.get(offset)))
     }))
 }
 

@@ -22,6 +22,8 @@ pub struct ReplicaConfig {
     pub genesis: Option<Genesis>,
     /// Replaces [`Genesis::get_planned_confirmer_count`].
     pub planned_confirmer_count: Option<u8>,
+    /// Whether the stored files are known to be copies, as after a restore from a backup.
+    pub is_data_copied: bool,
     /// Randomness that is new for each process. Log and ballot nonces derive from it.
     pub seed: [u8; 32],
 }

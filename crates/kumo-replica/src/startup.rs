@@ -38,7 +38,15 @@ pub(crate) fn inspect_disk(
     }
     let is_behind = (is_empty && !marker.is_unused_key())
         || stored_length.unwrap_or(0) < marker.confirmed_length();
-    if is_damaged || is_behind {
+    // Only a marker shows that a copy is up to date. A database that has grown from one founder may
+    // have outgrown its planned count, which then does not keep restored hubs from resuming an early epoch.
+    let is_restored = config.is_data_copied
+        && marker.votes().is_none()
+        && storage
+            .chain()
+            .is_some_and(|chain| chain.genesis().count_confirmers() == 1);
+    let has_lost_data = is_damaged || is_behind || is_restored;
+    if has_lost_data {
         sync_record(storage, RecordKind::DataLoss);
     }
     marker.write_votes(marker.votes().filter(|_| !is_damaged))?;
@@ -52,7 +60,7 @@ pub(crate) fn inspect_disk(
     Ok(DiskReport {
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
-        has_lost_data: is_damaged || is_behind || RecordKind::DataLoss.is_present(storage),
+        has_lost_data: has_lost_data || RecordKind::DataLoss.is_present(storage),
     })
 }
 

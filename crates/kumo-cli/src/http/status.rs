@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use kumo_chain::Role;
+use kumo_chain::{ChainState, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, PublicKey};
 use kumo_node::Node;
@@ -94,7 +94,7 @@ pub struct Status {
     pub checkpoint_count: u64,
     /// The checkpoints that reads show. Null while the node has no view.
     pub applied_checkpoint_count: Option<u64>,
-    /// The highest checkpoint count among the peers.
+    /// The highest checkpoint count that the peers have or are fetching.
     pub known_checkpoint_count: u64,
     /// The confirmed length of the certified snapshot that the node stores, or 0.
     pub snapshot_length: u64,
@@ -142,14 +142,14 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
     };
     let chain = reader.as_ref().map(|reader| reader.chain());
     let rules_version = chain.map(|chain| chain.rules_version());
+    let rules_notice = rules_version
+        .filter(|_| state == NodeState::Ready)
+        .and_then(describe_old_rules);
+    let plan_notice = chain.and_then(|chain| describe_exceeded_plan(node, chain));
     let status = Status {
         rules_version,
         newest_rules_version: Ledger.rules_version(),
-        notices: Vec::from_iter(
-            rules_version
-                .filter(|_| state == NodeState::Ready)
-                .and_then(describe_old_rules),
-        ),
+        notices: rules_notice.into_iter().chain(plan_notice).collect(),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
         name: replica.name,
         roles: replica.roles.iter().collect(),
@@ -200,6 +200,21 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         status,
         reader.as_ref().map(Lengths::from).unwrap_or_default(),
     ))
+}
+
+/// On a hub, asks for a higher planned count once the database has grown past it.
+fn describe_exceeded_plan(node: &Node, chain: &ChainState) -> Option<String> {
+    chain.confirmers().find_index(&node.public_key())?;
+    let (genesis, hub_count) = (chain.genesis(), chain.confirmers().keys.len());
+    let planned_count = (node.settings().planned_hubs)
+        .map_or_else(|| genesis.get_planned_confirmer_count(), u8::from);
+    (hub_count > genesis.count_confirmers().max(planned_count.into())).then(|| {
+        format!(
+            "the database has {hub_count} hubs but planned {planned_count}, so disk images from when it had fewer \
+             could confirm another history; set `planned_hubs = {hub_count}` or more in this hub's kumo.toml, \
+             restart it, and replace its older backups"
+        )
+    })
 }
 
 /// Returns the node's status, also while it is catching up.

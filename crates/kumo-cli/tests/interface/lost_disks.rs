@@ -18,7 +18,11 @@ fn receive_rice(node: &TestNode) {
 }
 
 fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
-    let hubs = ["hub-1", "hub-2"].map(|name| {
+    add_hubs(founder, ["hub-1", "hub-2"])
+}
+
+fn add_hubs<const COUNT: usize>(founder: &TestNode, names: [&str; COUNT]) -> [TestNode; COUNT] {
+    let hubs = names.map(|name| {
         let hub = founder.start_member(name, &["writer"]);
         let member = json!({"name": name, "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
         founder.post("/v1/members", &member).expect_ok();
@@ -114,6 +118,56 @@ fn a_wiped_founder_does_not_resume_the_epoch_of_a_stale_tablet() {
 #[test]
 fn a_founder_restored_from_before_the_other_hubs_does_not_resume_its_epoch() {
     check_founder_with_stale_tablet(|founder| restore_backup(founder, "node"));
+}
+
+#[test]
+fn three_restored_hubs_of_seven_do_not_resume_their_epoch_under_the_default_plan() {
+    let founder = TestNode::start_founder();
+    let [second, third] = add_two_hubs(&founder);
+    let mut first_hubs = [founder, second, third];
+    let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
+    let start_hub = |hub: &mut TestNode, index: usize| {
+        let peers = addresses
+            .iter()
+            .take(index)
+            .flat_map(|address| ["--peer", address]);
+        let site = format!("hub-{index}");
+        hub.start(&Vec::from_iter(peers.chain(["--site", &site])));
+    };
+    first_hubs.iter_mut().for_each(power_off);
+    for (index, hub) in first_hubs.iter_mut().enumerate() {
+        back_up(hub, "node");
+        start_hub(hub, index);
+    }
+    // A reboot alone needs no operator.
+    first_hubs[0].wait_until_ready();
+    receive_rice(&first_hubs[0]);
+    assert_eq!(get_status(&first_hubs[0])["notices"], json!([]));
+    let mut later_hubs = add_hubs(&first_hubs[0], ["hub-3", "hub-4", "hub-5", "hub-6"]);
+    assert!(
+        first_hubs[0]
+            .run_text(&["status"], b"")
+            .contains("planned_hubs = 7")
+    );
+
+    later_hubs.iter_mut().for_each(TestNode::kill);
+    first_hubs.iter_mut().for_each(power_off);
+    for (index, hub) in first_hubs.iter_mut().enumerate() {
+        restore_backup(hub, "node");
+        // The loss must still be known after another reboot.
+        start_hub(hub, index);
+        power_off(hub);
+        start_hub(hub, index);
+    }
+    assert_nothing_is_confirmed(&first_hubs[0]);
+    for (hub, index) in later_hubs.iter_mut().zip(3..) {
+        start_hub(hub, index);
+    }
+    receive_rice(&first_hubs[0]);
+    assert_eq!(
+        first_hubs[0].get_items("/v1/stock?item=rice")[0]["quantity"],
+        4
+    );
 }
 
 fn check_leftover_marker(is_marker_used: bool, lose_disk: fn(&TestNode)) {

@@ -59,6 +59,18 @@ impl Fleet {
         self.hubs[index].start(&["--site", site, "--peer", &first, "--peer", &second]);
     }
 
+    /// Starts every hub, and vouches for their disks once the status asks for that.
+    fn resume_restored_hubs(&mut self) {
+        (0..3).for_each(|index| self.start_hub(index));
+        wait_until("the status names the restored hubs", || {
+            let wait_reason = get_status(&self.hubs[2])["confirmation_wait"].to_string();
+            wait_reason.contains("lost data: hub, hub-1, hub-2")
+        });
+        for hub in &self.hubs {
+            hub.run_json(&["confirmer", "trust-disk"]);
+        }
+    }
+
     fn back_up_hubs(&mut self) {
         for index in 0..3 {
             let hub = &mut self.hubs[index];
@@ -127,7 +139,7 @@ fn hubs_that_are_all_restored_from_backups_lose_nothing_that_a_bundle_has() {
     }
 
     // The hubs confirm without the device, which must then find no contradiction.
-    (0..3).for_each(|index| fleet.start_hub(index));
+    fleet.resume_restored_hubs();
     fleet.hubs[2].wait_until_ready();
     receive_rice(&fleet.hubs[2], 1000);
     fleet.start_device();
@@ -165,7 +177,7 @@ fn hubs_that_are_all_restored_from_backups_regain_the_view_from_a_pruned_device(
         assert!(hub.terminate());
     }
 
-    (0..3).for_each(|index| fleet.start_hub(index));
+    fleet.resume_restored_hubs();
     receive_rice(&fleet.device, 10);
     for hub in &fleet.hubs {
         hub.wait_for_same_view(&fleet.device);

@@ -21,7 +21,7 @@ use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
 use crate::directory::sync_directory;
-use crate::marker::{open_marker, record_key_use};
+use crate::marker::{is_data_copied, open_marker, record_data_origin, record_key_use};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
 };
@@ -73,6 +73,7 @@ pub(crate) fn start_runtime(
         database: identity.database,
         genesis: identity.genesis.clone(),
         planned_confirmer_count: settings.planned_hubs.map(u8::from),
+        is_data_copied: is_data_copied(&data_path),
         seed: generate_random_bytes(),
     };
     let replica = Replica::open(
@@ -83,6 +84,10 @@ pub(crate) fn start_runtime(
         runtime.shared.clock.read_time(),
     )?;
     record_key_use(&data_path)?;
+    // A node starts even on a full disk.
+    if let Err(error) = record_data_origin(&data_path) {
+        tracing::warn!("cannot record the origin of the data directory: {error}");
+    }
     start_threads(&runtime, replica, view_worker, duplicate_key)?;
     Ok(runtime)
 }

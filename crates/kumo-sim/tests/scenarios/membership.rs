@@ -274,3 +274,16 @@ fn a_pending_promotion_completes_unless_the_member_is_removed_first() -> TestRes
     }
     Ok(())
 }
+
+#[test]
+fn a_role_change_does_not_revert_a_concurrent_removal() -> TestResult {
+    for (remover, other_admin) in [(0, 1), (1, 0), (1, 2), (2, 1)] {
+        let (mut cluster, device) = (start_with_candidates(3, 3)?, 3);
+        for (admin, roles) in [(remover, &[][..]), (other_admin, &[Role::Reader])] {
+            cluster.change_membership(admin, build_changes(&cluster, &[(device, roles)]))?;
+        }
+        finish_scenario(&mut cluster)?;
+        assert!(!cluster.is_member(device));
+    }
+    Ok(())
+}
