@@ -17,6 +17,8 @@ pub(super) enum Target<'a> {
         destination: StockKey<'a>,
         quantity: u64,
         stamp: u64,
+        /// The source site, which an acceptance does not record.
+        from: Option<&'a [u8]>,
     },
     /// The handoff that a waybill describes.
     Content(Route<'a>),
@@ -31,6 +33,7 @@ impl<'a> Target<'a> {
                 destination: handoff.destination,
                 quantity: handoff.quantity,
                 stamp: observed.get_or_zero(Fact::Instance),
+                from: handoff.from,
             },
             None => route.map_or(Self::Any, Self::Content),
         }
@@ -41,6 +44,7 @@ impl<'a> Target<'a> {
             destination: handoff.route.destination(),
             quantity: handoff.quantity,
             stamp: handoff.stamp,
+            from: Some(handoff.route.source.site),
         }
     }
 
@@ -50,9 +54,11 @@ impl<'a> Target<'a> {
                 destination,
                 quantity,
                 stamp,
+                from,
             } => {
                 (handoff.stamp, handoff.quantity) == (stamp, quantity)
                     && handoff.route.destination() == destination
+                    && from.is_none_or(|site| site == handoff.route.source.site)
             }
             Self::Content(route) => handoff.route == route,
             Self::Any => true,

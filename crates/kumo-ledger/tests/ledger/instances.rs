@@ -193,3 +193,30 @@ fn second_acceptance_by_content_is_a_conflict_or_needs_a_recount() {
         });
     }
 }
+
+#[test]
+fn cancellation_does_not_close_a_handoff_from_another_site() {
+    for name in NAMES {
+        run_in_both_orders(|hub, tablet| {
+            let build_offer_from = |site| {
+                build_transfer(
+                    "handoff.offer",
+                    json!({"handoff": name, "from": site, "quantity": 10}),
+                )
+            };
+            hub.write(build_stock(
+                "receive",
+                json!({"site": "east", "quantity": 10}),
+            ));
+            hub.write(build_offer_from("east"));
+            tablet.write(build_offer_from("north"));
+            tablet.write(json!({"type": "handoff.cancel", "handoff": name}));
+            hub.exchange_entries(tablet);
+            for group in hub.list_groups() {
+                hub.correct_group(group.id);
+            }
+            assert_eq!(hub.format_stock(), ["north rice 100"]);
+            assert_eq!(hub.list_handoffs()[0].from, "east");
+        });
+    }
+}
