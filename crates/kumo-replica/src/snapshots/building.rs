@@ -55,6 +55,15 @@ impl Replica {
         }
     }
 
+    /// Whether a device should build its copy target before it starts to download, as the base of a row stream.
+    pub(super) fn needs_base(&self) -> bool {
+        let (snapshots, checkpoint_count) = (&self.snapshots, self.get_checkpoint_count());
+        (snapshots.get_buildable()).is_some_and(|base| get_count(base) <= checkpoint_count)
+            && !snapshots.needs_repair
+            && !snapshots.downloads.is_unfinished()
+            && (snapshots.downloads).is_row_stream_offered(&self.peers, checkpoint_count)
+    }
+
     /// Whether to build the certified `manifest` now. A device delays that, because a later candidate
     /// often replaces it, but cannot wait forever: a capture keeps memory and files alive.
     fn is_copy_due(&mut self, manifest: &Manifest) -> bool {
@@ -71,10 +80,16 @@ impl Replica {
                 .config
                 .device_delay
                 .mul_f64(candidate.delay_factor);
+        let needs_snapshot = self.view.get_status().needs_snapshot;
+        if (snapshots.get_jump_target(self.get_checkpoint_count())).is_some() {
+            // The download replaces this copy.
+            return needs_snapshot || self.is_confirmer_key(&self.key);
+        }
         self.is_confirmer_key(&self.key)
+            || self.needs_base()
             || unpruned_length >= max_unpruned_length
             || snapshots.is_committed_damaged
-            || self.view.get_status().needs_snapshot
+            || needs_snapshot
             || snapshots
                 .uploads
                 .has_unstored_request(&snapshots.stored_chunks)

@@ -353,7 +353,8 @@ impl Replica {
             .has_unstored_request(&snapshots.stored_chunks)
             || snapshots
                 .get_jump_target(self.get_checkpoint_count())
-                .is_some();
+                .is_some()
+            || self.needs_base();
         self.outputs.push_back(match is_awaited {
             true => Output::Compute(job),
             false => Output::Job(job),

@@ -187,6 +187,7 @@ impl Replica {
         }
         if snapshots.downloads.target().is_none()
             && !snapshots.is_job_running
+            && !self.needs_base()
             && !self.peers.is_download_paused()
         {
             self.start_download(min_count);

@@ -42,6 +42,12 @@ fn leave_device_behind() -> Result<Cluster, Violation> {
         save_operations(&mut cluster, 0, &puts)?;
         write_history(&mut cluster, 3)?;
     }
+    Ok(cluster)
+}
+
+/// The same, until the device has built its own snapshot.
+fn leave_device_with_base() -> Result<Cluster, Violation> {
+    let mut cluster = leave_device_behind()?;
     run_seconds(&mut cluster, 610)?;
     Ok(cluster)
 }
@@ -58,7 +64,7 @@ fn measure_catch_up(cluster: &mut Cluster) -> Result<u64, Violation> {
 #[test]
 fn a_device_that_followed_the_hubs_gets_only_changed_rows_after_every_node_restarts() -> TestResult
 {
-    let mut cluster = leave_device_behind()?;
+    let mut cluster = leave_device_with_base()?;
     for node in 0..=DEVICE {
         cluster.stop_node(node, false);
         cluster.start_node(node)?;
@@ -72,7 +78,7 @@ fn a_device_that_followed_the_hubs_gets_only_changed_rows_after_every_node_resta
 
 #[test]
 fn every_hub_releases_a_base_once_its_device_has_caught_up() -> TestResult {
-    let mut cluster = leave_device_behind()?;
+    let mut cluster = leave_device_with_base()?;
     let previous_bytes = [0, 1, 2].map(|hub| measure_snapshot_bytes(&cluster, hub));
     measure_catch_up(&mut cluster)?;
     for (hub, previous_bytes) in previous_bytes.into_iter().enumerate() {
@@ -83,12 +89,21 @@ fn every_hub_releases_a_base_once_its_device_has_caught_up() -> TestResult {
 
 #[test]
 fn a_device_whose_base_is_damaged_gets_whole_rows() -> TestResult {
-    let mut cluster = leave_device_behind()?;
+    let mut cluster = leave_device_with_base()?;
     let file_system = cluster.get_storage(DEVICE).unwrap().file_system();
     let files = file_system.list_directory("snapshot").unwrap();
     let largest = files.iter().max_by_key(|file| file.length).unwrap();
     let file = file_system.open_file(&format!("snapshot/{}", largest.name));
     file.unwrap().write_at(1000, &[0; 64]).unwrap();
     assert!(measure_catch_up(&mut cluster)? > UNCHANGED_BYTES);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_that_returns_before_it_has_built_its_base_builds_it_first() -> TestResult {
+    let mut cluster = leave_device_behind()?;
+    assert_eq!(measure_snapshot_bytes(&cluster, DEVICE), 0);
+    let byte_count = measure_catch_up(&mut cluster)?;
+    assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
     finish_scenario(&mut cluster)
 }

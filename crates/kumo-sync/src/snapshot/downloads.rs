@@ -178,6 +178,18 @@ impl Downloads {
         has_reported
     }
 
+    /// Whether a peer behind a slow link recommends a snapshot past `checkpoint_count`, and could send it as a
+    /// row stream.
+    pub fn is_row_stream_offered(&self, peers: &Peers, checkpoint_count: u64) -> bool {
+        self.offers.iter().any(|(link, offer)| {
+            offer.supply == Supply::Recommended
+                && get_count(&offer.snapshot) > checkpoint_count
+                && peers.get(*link).is_some_and(|peer| {
+                    peer.protocol_version >= ROWS_PROTOCOL_VERSION && peer.estimate.is_slow()
+                })
+        })
+    }
+
     /// The newest offered snapshot with at least `min_count` checkpoints.
     pub fn find_offered(&self, now: Duration, min_count: u64) -> Option<&SharedSnapshot> {
         let offers = self.offers.values().filter(|offer| offer.retry_at <= now);
