@@ -88,6 +88,8 @@ reorders shallower than 1,024 entries; there, changed inputs keeps the count low
 
 ## One credit and one quiet interval
 
+This rule was replaced in turn by [one scheduler](view-scheduler.md).
+
 That rule had an isolation interval, a follow-up interval, a quiet interval, a doubling limit and a size threshold, and devices over
 5 s apart each cost a reorder. Now:
 

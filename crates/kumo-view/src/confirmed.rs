@@ -28,7 +28,7 @@ const FORMAT_VERSION: u8 = 1;
 /// Larger changes from the overlay update the cache, but add no key to it.
 const MAX_CACHED_ADOPTION_ROWS: usize = 1024;
 /// Replaying a checkpoint costs about as much as this many small entries, and this many bytes as much as one.
-const CHECKPOINT_REPLAY_COST: u64 = 8;
+const CHECKPOINT_REPLAY_COST: u64 = 24;
 const BYTES_PER_REPLAY_COST: usize = 1024;
 
 /// The prefix of the chain that a confirmed view results from.

@@ -21,7 +21,7 @@ use crate::{
 /// Returns a world with 3 flushed checkpoints of 200 entries each. It flushes one more once it is idle.
 fn create_flushed_world() -> World {
     let mut world = World::new(ViewConfig {
-        replay_entry_count: 8,
+        replay_entry_count: 24,
         ..ViewConfig::default()
     });
     for amount in 1..=3 {

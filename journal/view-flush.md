@@ -1,0 +1,46 @@
+# Flushing on a budget
+
+## Problem
+
+The view was flushed 4 s after each merge, and every 5 minutes. A few thousand scattered keys touch most pages, so each flush rewrote the
+view: once for each live snapshot capture, once for the rest, and once more in compaction. Each import of outcomes did the same. All of it synced on the view thread.
+
+## Design
+
+- An idle view is flushed above 8 MiB of changes, counted after merging its layers, or 300,000 entries to replay. A busy one allows twice as much.
+- The store is lent to a job on another thread. The worker waits for it only at 32 MiB, before a snapshot is installed, and at shutdown.
+- One commit ends at the newest capture. Older captures keep their layers until they are released.
+- If a commit would trigger a full compaction, it copies the unchanged pages too, as a new generation. Compaction then only deletes tables.
+- Imported outcomes are committed by themselves.
+
+## Measurements
+
+On a loaded machine; the changes were not measured apart. A LAN merge of 240,000 standard operations with 6 devices, two runs. The first "after"
+run lacks the merging of layers and has an idle budget of 16 MiB.
+
+| A device that stayed | Before | After |
+| --- | --- | --- |
+| Disk writes, MB | 29.4, 30.8 | 14.7 (it reached the budget), 3.0 |
+| View and flush CPU, s | 0.46, 0.44 | 0.40, 0.31 |
+| Peak RSS, MiB | 47, 42 | 52, 55 |
+| Idle RSS before the merge, MiB | 21, 21 | 25, 27 |
+
+Consecutive merges flush every second time, which gives 9 MB per merge for this view, and more for a larger one. **The goal of 8 MB is met only by a merge
+that does not reach the budget.** Idle memory grows by the unflushed rows; on rich data, with the 16 MiB budget, it went from 28 to 56 MiB, which led to the lower one.
+A restart after a crash replays up to a merge, which is 0.3 to 0.6 s of CPU on this machine. A clean stop still flushes.
+
+4.9 million operations under sustained load, in MB that the view and flush threads wrote, one simultaneous run each:
+
+| | Hub | Two devices |
+| --- | --- | --- |
+| 0.1.0 | 270 | 298, 300 |
+| With the full compaction at a quarter of dead items | 300 | 256, 259 |
+| Now | 176 | 130, 117 |
+
+The full compaction therefore has no visible cost at a million rows.
+
+## Not built
+
+- **Runs of changed rows beside the pages**, folded in later. They would free the idle memory and the replay. By estimate they write as much, 3 MB per merge plus
+  a rewrite every fourth, and every batch would read each run.
+- **Spilling the overlay in the background.** It still syncs on the view thread, with tails above 40 MiB only.
