@@ -64,6 +64,8 @@ pub struct Confirmer {
     pub(crate) quorum_seen_at: Option<Duration>,
     /// Whether the host may hold entries that no checkpoint of this leader has.
     pub(crate) has_new_entries: bool,
+    /// Until when this node does not resign again because of a slow disk.
+    pub(crate) resignation_cooldown_ends_at: Duration,
     planned_confirmer_count: u8,
     /// Why this process has stopped voting, if it has.
     pub(crate) halt_reason: Option<WaitReason>,
@@ -142,6 +144,7 @@ impl Confirmer {
             now,
             quorum_seen_at: None,
             has_new_entries: true,
+            resignation_cooldown_ends_at: Duration::ZERO,
             halt_reason: None,
             is_catching_up: false,
             outputs: VecDeque::new(),

@@ -8,6 +8,7 @@ use kumo_log::{Hash, Signature};
 use crate::{
     Adoption, Body, Confirmer, HashedCheckpoint, Host, Proposal,
     confirmer::{Role, Sender},
+    disk_lag::{ChainLengths, DiskLag},
 };
 
 /// The most uncertified checkpoints of a leader.
@@ -16,6 +17,8 @@ const MAX_PIPELINE_DEPTH: usize = 8;
 const MAX_FULL_PIPELINE_DEPTH: usize = 4;
 /// A leader that certifies nothing for this many reply timeouts lets another one try.
 const STALL_TIMEOUT_COUNT: u32 = 16;
+/// The least time between two resignations of one process because of a slow disk.
+const RESIGNATION_COOLDOWN: Duration = Duration::from_secs(60);
 
 /// The state of an elected leader.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -34,6 +37,7 @@ pub(crate) struct Leader {
     /// When the certified chain last grew, or the pipeline last ceased to be empty.
     progressed_at: Duration,
     heartbeat_at: Duration,
+    disk_lag: DiskLag,
 }
 
 /// What a leader knows about one confirmer.
@@ -70,6 +74,8 @@ impl Confirmer {
             followers[usize::from(*index)].heard_at = Some(self.now);
         }
         self.has_new_entries = true;
+        // The first proposals also wait for the write of the adopted chain.
+        let sampling_starts_at = self.now + self.timing.config.heartbeat_interval;
         self.role = Role::Leading(Leader {
             ballot,
             adoption,
@@ -81,6 +87,7 @@ impl Confirmer {
             proposed_at: None,
             progressed_at: self.now,
             heartbeat_at: self.now,
+            disk_lag: DiskLag::new(sampling_starts_at.max(self.resignation_cooldown_ends_at)),
         });
     }
 
@@ -167,6 +174,7 @@ impl Confirmer {
     pub(crate) fn advance_leader(&mut self, host: &mut impl Host) {
         while self.certify_next(host) {}
         self.check_leadership();
+        self.check_disk_lag(host);
         self.propose_next(host);
         self.send_proposals();
     }
@@ -235,6 +243,35 @@ impl Confirmer {
         }
     }
 
+    /// Ends a leadership whose disk is much slower than those of a majority. The limit grows with the
+    /// election timeout, so each short leadership makes the next resignation less likely.
+    fn check_disk_lag(&mut self, host: &impl Host) {
+        let Role::Leading(leader) = &mut self.role else {
+            return;
+        };
+        let accepted = self.acceptor.published().map(|values| values.accepted);
+        let durable_length = accepted
+            .filter(|accepted| accepted.ballot == leader.ballot)
+            .map_or(0, |accepted| accepted.length);
+        let max_total_lag = self.timing.get_election_timeout() * 4 / 3;
+        let shareable = leader
+            .uncertified
+            .iter()
+            .take_while(|checkpoint| host.is_body_shareable(checkpoint));
+        let lengths = ChainLengths {
+            shareable: self.checkpoint_count + shareable.count() as u64,
+            certified: self.checkpoint_count,
+            durable: durable_length,
+        };
+        let deadline = leader
+            .disk_lag
+            .update_deadline(self.now, lengths, max_total_lag);
+        if deadline.is_some_and(|deadline| self.has_timed_out(deadline)) {
+            self.resignation_cooldown_ends_at = self.now + RESIGNATION_COOLDOWN;
+            self.defer_candidacy();
+        }
+    }
+
     fn propose_next(&mut self, host: &mut impl Host) {
         let Role::Leading(leader) = &mut self.role else {
             return;
@@ -269,6 +306,9 @@ impl Confirmer {
                 if leader.uncertified.is_empty() {
                     leader.progressed_at = self.now;
                 }
+                leader
+                    .disk_lag
+                    .record_proposal(self.now, checkpoint.index + 1);
                 leader.uncertified.push(checkpoint);
                 leader.is_last_proposal_full = is_full;
                 leader.proposed_at = Some(self.now);

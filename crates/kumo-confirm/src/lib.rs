@@ -16,6 +16,7 @@
 
 mod acceptor;
 mod confirmer;
+mod disk_lag;
 mod election;
 mod follower;
 mod host;

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use kumo_chain::{Certificate, ChainState, Checkpoint, LogUpdate};
+use kumo_chain::{Certificate, ChainState, Checkpoint};
 use kumo_confirm::{
     Body, Config, Confirmer, DiskState, HashedCheckpoint, Output, Startup, VoteRecord,
 };
@@ -41,6 +41,8 @@ pub(crate) struct Confirmation {
     pub has_refused_entries: bool,
     /// When the chain last grew, or no entry last waited for confirmation.
     pub progress_at: Duration,
+    /// For each confirmer, the peer that relayed its latest relayed message, and so has a link to it.
+    relays: BTreeMap<PublicKey, PublicKey>,
     was_idle: bool,
     unsaved_vote: Option<VoteRecord>,
     /// Whether storage refused the last attempt to save the vote.
@@ -168,22 +170,28 @@ impl Replica {
         let Ok(message) = codec::decode("confirmer message", &body) else {
             return;
         };
+        if sender != peer && self.is_confirmer_key(&sender) && self.is_confirmer_key(&peer) {
+            self.confirmation.relays.insert(sender, peer);
+        }
         let now = self.now();
         self.with_confirmer(|confirmer, host| {
             confirmer.handle_message(now, &sender, message, host)
         });
     }
 
-    pub(crate) fn handle_pack_request(&mut self, link: LinkId, pack_hash: Hash) {
-        // An own entry that a power loss could take, with its idempotency key, must not leave this node.
-        let is_durable = |update: &LogUpdate| {
+    /// An own entry that a power loss could take, with its idempotency key, must not leave this node.
+    pub(crate) fn is_body_shareable(&self, checkpoint: &Checkpoint) -> bool {
+        checkpoint.logs.iter().all(|update| {
             let length = self.own_logs.durable_lengths.get(&update.log);
             length.is_none_or(|length| update.length <= *length)
-        };
+        })
+    }
+
+    pub(crate) fn handle_pack_request(&mut self, link: LinkId, pack_hash: Hash) {
         let mut bodies = self.confirmation.bodies.values();
         if let Some((checkpoint, pack)) =
             bodies.find(|(checkpoint, _)| checkpoint.pack_hash == pack_hash)
-            && checkpoint.logs.iter().all(is_durable)
+            && self.is_body_shareable(checkpoint)
             && self
                 .peers
                 .get(link)
@@ -351,7 +359,7 @@ impl Replica {
                 self.peers.send_encoded(link, lane, bytes.clone());
                 continue;
             }
-            let relays = self.choose_mesh_links(2);
+            let relays = self.choose_relays(recipient);
             if !relays.is_empty() {
                 let (keypair, database) = (&self.config.keypair, &self.config.database);
                 let relayed =
@@ -371,18 +379,29 @@ impl Replica {
         }
         if packs.entry(key).or_default().is_none() {
             let direct = self.peers.find_link(source);
-            for link in direct.map_or_else(|| self.choose_mesh_links(1), |link| vec![link]) {
+            for link in direct.map_or_else(|| self.choose_relays(source), |link| vec![link]) {
                 self.peers
                     .send(link, &Message::PackRequest(checkpoint.pack_hash));
             }
         }
     }
 
-    fn choose_mesh_links(&mut self, count: usize) -> Vec<LinkId> {
+    /// Two mesh links towards `recipient`: the one on which its latest relayed message arrived, if any, and
+    /// random ones, which find another path when that one fails.
+    fn choose_relays(&mut self, recipient: &PublicKey) -> Vec<LinkId> {
+        let relay = self.confirmation.relays.get(recipient);
+        let known = relay.and_then(|relay| self.peers.find_link(relay));
         let mesh = self
             .peers
             .iter()
-            .filter(|(_, peer)| peer.kind == LinkKind::Mesh);
-        rand::seq::IteratorRandom::sample(mesh.map(|(link, _)| link), &mut self.random, count)
+            .filter(|(link, peer)| peer.kind == LinkKind::Mesh && Some(*link) != known);
+        let random_count = 2 - usize::from(known.is_some());
+        let mut links = rand::seq::IteratorRandom::sample(
+            mesh.map(|(link, _)| link),
+            &mut self.random,
+            random_count,
+        );
+        links.extend(known);
+        links
     }
 }

@@ -118,6 +118,10 @@ impl Host for ConfirmerHost<'_> {
         own_logs.any(|log| self.chain().get_log_length(log) > 0)
     }
 
+    fn is_body_shareable(&self, checkpoint: &HashedCheckpoint) -> bool {
+        self.0.is_body_shareable(checkpoint)
+    }
+
     fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
         self.0.covers_known_checkpoints(size)
     }

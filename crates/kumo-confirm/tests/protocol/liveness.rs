@@ -14,7 +14,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const MILLISECOND: Duration = Duration::from_millis(1);
 
 /// Returns a cluster that has been stable for a while, and its leader.
-fn start_cluster(confirmer_count: usize, round_trip_ms: u64) -> (Simulation, usize) {
+pub fn start_cluster(confirmer_count: usize, round_trip_ms: u64) -> (Simulation, usize) {
     let conditions = Conditions::with_round_trip(round_trip_ms);
     let mut simulation = Simulation::new(confirmer_count, confirmer_count, conditions, 0);
     simulation.run_for(30 * SECOND);

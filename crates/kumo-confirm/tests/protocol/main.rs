@@ -7,3 +7,4 @@ mod node;
 mod random_faults;
 mod script;
 mod simulation;
+mod slow_disk;

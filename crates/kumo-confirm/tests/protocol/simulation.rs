@@ -52,6 +52,8 @@ pub struct Simulation {
     pub cut_links: BTreeSet<(usize, usize)>,
     /// The time until which each node is not scheduled.
     pub paused_until: Vec<Duration>,
+    /// How much longer than `Conditions::sync_duration` each node's sync takes.
+    pub sync_delays: Vec<Duration>,
     pub certified: CertifiedChain,
     pub sent_signature_count: usize,
     pub persist_count: usize,
@@ -78,6 +80,7 @@ impl Simulation {
             conditions,
             cut_links: BTreeSet::new(),
             paused_until: vec![Duration::ZERO; node_count],
+            sync_delays: vec![Duration::ZERO; node_count],
             certified: CertifiedChain::default(),
             sent_signature_count: 0,
             persist_count: 0,
@@ -245,7 +248,7 @@ impl Simulation {
             Output::Persist(_) => {
                 self.persist_count += 1;
                 self.schedule(
-                    self.now + self.conditions.sync_duration,
+                    self.now + self.conditions.sync_duration + self.sync_delays[index],
                     index,
                     Event::Synced { fresh_entry },
                 );

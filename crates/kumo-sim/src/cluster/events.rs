@@ -281,6 +281,8 @@ impl Cluster {
             }
             Output::Sync(job) => {
                 let delay = self.draw_delay(self.config.max_sync_delay);
+                let extra = self.sync_delay.filter(|(slow_node, _)| *slow_node == node);
+                let delay = delay + extra.unwrap_or_default().1;
                 self.schedule_for(node, delay, ProcessEvent::RunSync(job));
             }
             Output::Job(job) => {

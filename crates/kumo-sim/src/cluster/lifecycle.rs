@@ -87,6 +87,11 @@ impl Cluster {
             .try_for_each(|event| self.handle_event(node, event))
     }
 
+    /// Slows each sync of `node`, and of no other node, by `delay`.
+    pub fn set_sync_delay(&mut self, node: NodeId, delay: Duration) {
+        self.sync_delay = Some((node, delay));
+    }
+
     /// Slows each step of the view of the running `node` by `delay`.
     pub fn set_view_delay(&mut self, node: NodeId, delay: Duration) {
         self.get_process(node).view_delay = delay;

@@ -80,6 +80,8 @@ pub struct Cluster {
     database: DatabaseId,
     network: Network,
     topology_seed: u64,
+    /// A node with a slow disk, and the additional duration of each of its syncs.
+    sync_delay: Option<(NodeId, Duration)>,
     random: ChaCha8Rng,
     now: Duration,
     queue: BTreeMap<(Duration, u64), Event>,
@@ -120,6 +122,7 @@ impl Cluster {
             statistics: Statistics::default(),
             network: Network::default(),
             topology_seed: random.random(),
+            sync_delay: None,
             random,
             now: Duration::ZERO,
             queue: BTreeMap::new(),

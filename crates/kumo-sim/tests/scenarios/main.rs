@@ -17,6 +17,7 @@ mod regressions;
 mod removed_members;
 mod replication;
 mod restart;
+mod slow_leader;
 mod snapshot_rows;
 mod snapshots;
 mod support;
