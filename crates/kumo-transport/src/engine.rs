@@ -447,6 +447,7 @@ impl Engine {
         let connection = Connection::new(link, session, state.settings, resources, round_trip);
         tokio::spawn(connection.run(receiver));
         self.links.insert(link, state);
+        self.report_round_trip(link);
     }
 
     fn remove_link(&mut self, link: LinkId) {
@@ -568,8 +569,13 @@ impl Engine {
     }
 
     fn report_round_trip(&mut self, link: LinkId) {
-        if let Some(state) = self.links.get(&link).filter(|_| self.is_up(link)) {
-            let round_trip = Duration::from_micros(state.round_trip_micros.load(Ordering::Relaxed));
+        let Some(state) = self.links.get(&link) else {
+            return;
+        };
+        let round_trip = Duration::from_micros(state.round_trip_micros.load(Ordering::Relaxed));
+        let now = self.get_time();
+        self.topology.set_round_trip(now, link, round_trip);
+        if self.is_up(link) {
             (self.on_event)(Event::LinkMeasured { link, round_trip });
         }
     }

@@ -11,7 +11,7 @@ use super::{
     Action, Address, LinkId, SiteId,
     probe_budget::ProbeTimes,
     route::Route,
-    targets::{DialResult, MAX_REDUNDANT_DELAY, Target, Targets},
+    targets::{DialResult, MAX_REDUNDANT_DELAY, Proximity, Target, Targets},
 };
 
 /// How long a dial runs, at least and at most, before it gives way to another address.
@@ -28,6 +28,8 @@ pub(super) enum Purpose {
     Shortcut,
     /// A relay links to every node of its site.
     Site,
+    /// A relay measures the links to nodes of other sites that may be on its LAN.
+    Neighbor,
     /// A device searches for a hub.
     Hub,
     /// A node with no majority searches for other groups.
@@ -46,6 +48,7 @@ impl Purpose {
             Self::Mesh => (64, 0, 1_000),
             Self::Shortcut => (2, 0, 8_000),
             Self::Site => (32, 40, 4_000),
+            Self::Neighbor => (8, 100, 1_000),
             Self::Hub => (16, 300, 1_000),
             Self::Probe if is_relay => (24, 100, 2_000),
             Self::Probe => (1, 100, 2_000),
@@ -63,6 +66,8 @@ pub(super) struct DialPlan<'a> {
     /// Each active purpose, with the delay between its activation and its first dial.
     pub purposes: BTreeMap<Purpose, Duration>,
     pub shortcut: Option<Address>,
+    /// The least proximity of the neighbors to dial.
+    pub min_proximity: Proximity,
     /// Every hub, most preferred first.
     pub hubs: &'a [Address],
     pub own_key: PublicKey,
@@ -86,6 +91,11 @@ impl DialPlan<'_> {
             Purpose::Hub => target.is_hub && !target.key.is_some_and(is_redundant_hub),
             Purpose::Shortcut => self.shortcut.as_ref() == Some(address),
             Purpose::Site => is_local,
+            Purpose::Neighbor => {
+                target.is_unmeasured
+                    && target.proximity >= self.min_proximity
+                    && target.is_neighbor(self.own_site)
+            }
             Purpose::Probe => !target.is_hub && (self.is_confirmer || !is_local),
         };
         let is_linked = |key| key == self.own_key || self.linked_peers.contains_key(&key);
@@ -250,7 +260,7 @@ impl Dialer {
                     .take(URGENT_HUB_COUNT)
                     .any(|hub| *hub == address),
                 Purpose::Mesh | Purpose::Site => true,
-                Purpose::Shortcut | Purpose::Probe => false,
+                Purpose::Shortcut | Purpose::Neighbor | Purpose::Probe => false,
             };
             let started_at = now;
             self.dials.insert(

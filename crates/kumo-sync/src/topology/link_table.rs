@@ -42,6 +42,11 @@ pub(super) struct Link {
     pub kind: Option<LinkKind>,
     /// Whether the peer has been silent for so long that the link is likely to fail.
     pub is_overdue: bool,
+    pub min_round_trip: Option<Duration>,
+    /// Whether this was the upstream link while a link to a hub was much slower.
+    pub replaces_uplink: bool,
+    /// Whether the peer's site gave its uplink up for this node's at the same time.
+    pub has_looped: bool,
     sent: Option<Status>,
     pub connected_at: Duration,
     unknown_since: Option<Duration>,
@@ -113,6 +118,9 @@ impl LinkTable {
             received: None,
             kind: None,
             is_overdue: false,
+            min_round_trip: None,
+            replaces_uplink: false,
+            has_looped: false,
             sent: None,
             connected_at: now,
             unknown_since: None,
@@ -287,8 +295,8 @@ impl Topology {
         status: Status,
         kind: Option<LinkKind>,
     ) -> Option<Duration> {
-        let has_local_upstream =
-            !self.is_relay() && self.get_peer_site(link) != Some(self.node.site);
+        let has_local_upstream = (!self.is_relay() || self.is_sharing_uplink())
+            && self.get_peer_site(link) != Some(self.node.site);
         let state = self.links.get_mut(link)?;
         let was_upstream = state.kind == Some(LinkKind::Upstream);
         let (is_unknown, is_decided) = (status.route.is_none(), status.need != Need::Undecided);

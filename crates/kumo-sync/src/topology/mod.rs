@@ -12,6 +12,7 @@ mod clones;
 mod dialer;
 mod link;
 mod link_table;
+mod neighbors;
 mod probe_budget;
 mod route;
 mod search;
@@ -19,6 +20,7 @@ mod targets;
 
 use std::{
     borrow::Cow,
+    cmp::Reverse,
     collections::{BTreeSet, VecDeque},
     time::Duration,
 };
@@ -78,6 +80,8 @@ pub struct Topology {
     members: MemberSet,
     route: Route,
     upstream: Option<LinkId>,
+    /// The upstream link at the last update if it led to a hub, and whether it was mutual.
+    last_uplink: Option<(LinkId, bool)>,
     links: LinkTable,
     non_members: BTreeSet<PublicKey>,
     targets: Targets,
@@ -105,6 +109,7 @@ impl Topology {
             configured_site: site,
             members,
             upstream: None,
+            last_uplink: None,
             links: LinkTable::default(),
             non_members: BTreeSet::new(),
             targets: Targets::new(key),
@@ -142,7 +147,7 @@ impl Topology {
             self.node.is_bootstrapping = members.is_bootstrapping;
             // A site whose relay leaves it chooses another one, and needs no newer protocol for that.
             self.node.site = match members.is_disk_full {
-                true => SiteId::from_name(&self.node.key.to_string()),
+                true => SiteId::from_full_disk(&self.node.key),
                 false => self.configured_site,
             };
             self.members = members;
@@ -379,7 +384,9 @@ impl Topology {
         if upstream != self.upstream {
             self.search.postpone_rebalance(now);
         }
+        let previous = self.upstream;
         (self.upstream, self.route) = (upstream, route);
+        self.update_neighbors(now, previous);
     }
 
     fn build_confirmer_route(&self) -> Route {
@@ -410,8 +417,12 @@ impl Topology {
 
     fn select_device_route(&self, now: Duration) -> (Option<LinkId>, Route) {
         let is_relay = self.is_relay();
+        let excluded_links = self.list_excluded_links();
         let candidates = self.links.iter().filter_map(|(link, state)| {
-            if self.get_hold_time(state).is_some_and(|time| now < time) {
+            if excluded_links.contains(&link)
+                || self.is_unneeded_inbound_route(link, state)
+                || self.get_hold_time(state).is_some_and(|time| now < time)
+            {
                 return None;
             }
             let route = match state.get_route(&self.members) {
@@ -421,9 +432,10 @@ impl Topology {
             let rank = route.rank_for(&self.node, is_relay)?;
             // Between equal routes, only a deliberate move to the preferred hub is worth a change.
             let is_rebalance = state.purpose == Some(Purpose::Shortcut);
+            let rebalanced_at = Reverse(is_rebalance.then_some(state.connected_at));
             let is_current = self.upstream == Some(link);
             let is_late = state.is_late(now);
-            Some(((rank, is_late, !is_rebalance, !is_current), link, route))
+            Some(((rank, is_late, rebalanced_at, !is_current), link, route))
         });
         match candidates.min_by_key(|(order, ..)| *order) {
             Some((_, link, route)) => (Some(link), route.extend(self.node.clone())),

@@ -20,6 +20,11 @@ impl SiteId {
             hash.0[index]
         })))
     }
+
+    /// The site that the node with `key` announces while its disk is full. No other node is in it.
+    pub(super) fn from_full_disk(key: &PublicKey) -> Self {
+        Self::from_name(&key.to_string())
+    }
 }
 
 /// One node of a route.

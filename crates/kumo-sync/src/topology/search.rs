@@ -158,6 +158,8 @@ impl Topology {
         if shortcut.is_some() {
             purposes.insert(Purpose::Shortcut, Duration::ZERO);
         }
+        let neighbor_plan = self.plan_neighbor_dials(now);
+        purposes.extend(neighbor_plan.map(|(delay, _)| (Purpose::Neighbor, delay)));
         let is_probing = purposes.contains_key(&Purpose::Probe);
         let probe_times = is_probing.then(|| self.compute_probe_times(now));
         let plan = DialPlan {
@@ -165,6 +167,7 @@ impl Topology {
             route: &self.route,
             purposes,
             shortcut,
+            min_proximity: neighbor_plan.unwrap_or_default().1,
             hubs: self.hubs.as_deref().unwrap_or_default(),
             own_key: self.node.key,
             own_site: self.node.site,
@@ -206,7 +209,7 @@ impl Topology {
             && self.upstream.is_some_and(|link| {
                 self.is_mutual(link) && self.links.get(link).is_some_and(|state| !state.is_overdue)
             });
-        if is_searching || (self.is_relay() && !is_uplink_confirmed) {
+        if is_searching || (self.is_relay() && !is_uplink_confirmed && !self.is_sharing_uplink()) {
             let delay = match self.route.group {
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
                 _ if self.search.has_met_empty_peer => EMPTY_SITE_HUB_DELAY,
@@ -234,6 +237,9 @@ impl Topology {
 
     /// The address of a node that would be a better upstream peer than the current one.
     fn find_shortcut(&mut self, now: Duration) -> Option<Address> {
+        if self.is_sharing_uplink() {
+            return None;
+        }
         let upstream_index = self.route.path.len().checked_sub(2)?;
         if self.route.has_hub_uplink() {
             if now < self.search.rebalance_at {

@@ -53,6 +53,17 @@ pub(super) enum DialResult {
     Unrecognized,
 }
 
+/// What suggests that an address is on this node's LAN, whatever its site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Proximity {
+    #[default]
+    Unknown,
+    /// The address is configured without a site.
+    Possible,
+    /// The address was announced on the LAN, and no dial has failed since.
+    Announced,
+}
+
 /// One address that can be dialed.
 #[derive(Debug, Default)]
 pub(super) struct Target {
@@ -65,6 +76,13 @@ pub(super) struct Target {
     pub last_result_at: Duration,
     /// The order of probes: 0 for a node on the LAN, or a pseudorandom number that differs between nodes.
     pub shuffle_key: u64,
+    pub proximity: Proximity,
+    /// Whether no dial has ended since this node or the peer may have moved.
+    pub is_unmeasured: bool,
+    /// Until when a slow round trip to the address is assumed to persist.
+    pub remote_until: Option<Duration>,
+    /// The value of `proximity` without an announcement.
+    configured_proximity: Proximity,
     is_configured: bool,
     is_hub_hint: bool,
 }
@@ -81,6 +99,16 @@ impl Target {
         };
         let exponent = self.attempt_count.saturating_sub(1).min(12);
         self.last_result_at + (first_delay * (1 << exponent)).min(max_delay)
+    }
+
+    /// Whether the node is not of `own_site`, and may be on the same LAN.
+    pub fn is_neighbor(&self, own_site: SiteId) -> bool {
+        self.site != Some(own_site)
+            && match self.proximity {
+                Proximity::Unknown => false,
+                Proximity::Possible => !self.is_hub,
+                Proximity::Announced => true,
+            }
     }
 
     fn classify(&mut self, members: &MemberSet) {
@@ -121,10 +149,13 @@ impl Targets {
         let target = self.by_address.entry(address.clone()).or_default();
         if is_new {
             target.shuffle_key = compute_shuffle_key((self.own_key, address));
+            target.is_unmeasured = true;
         }
         if matches!(source, AddressSource::Discovered { .. }) {
             // A node that announces itself on the LAN is probed before any that may be anywhere.
             target.shuffle_key = 0;
+            target.is_unmeasured |= target.proximity != Proximity::Announced;
+            (target.proximity, target.remote_until) = (Proximity::Announced, None);
             if target.last_result == Some(DialResult::Failed) {
                 target.attempt_count = 0;
             }
@@ -135,6 +166,10 @@ impl Targets {
                 target.is_configured = true;
                 target.is_hub_hint = is_hub;
                 target.site = target.site.or(site);
+                if site.is_none() {
+                    target.configured_proximity = Proximity::Possible;
+                    target.proximity = target.proximity.max(Proximity::Possible);
+                }
             }
             // A member cannot hide a hub by claiming its address.
             AddressSource::Member { key, .. }
@@ -180,6 +215,7 @@ impl Targets {
         if let Some(target) = self.by_address.get_mut(address) {
             target.key = Some(key);
             target.site = site.or(target.site);
+            target.is_unmeasured = false;
             target.classify(members);
         }
     }
@@ -193,6 +229,9 @@ impl Targets {
             };
             target.last_result = Some(result);
             target.last_result_at = now;
+            if result == DialResult::Failed {
+                (target.proximity, target.is_unmeasured) = (target.configured_proximity, false);
+            }
         }
     }
 

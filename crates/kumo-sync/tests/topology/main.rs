@@ -1,6 +1,7 @@
 //! Seeded tests of link selection. Times are simulated, with a 600 ms round trip on uplinks.
 
 mod full_disk;
+mod neighbors;
 mod network;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
     time::Duration,
 };
 
@@ -54,6 +55,8 @@ pub struct Network {
     pub now: Duration,
     pub rng: ChaCha8Rng,
     pub uplink_round_trip: Duration,
+    /// The nodes that are on one LAN, whatever their sites.
+    pub shared_lan: Range<usize>,
     /// Each packet is delayed by a random time up to this, as on overloaded nodes.
     pub max_jitter: Duration,
     pub handshake_count: usize,
@@ -99,6 +102,7 @@ impl Network {
             now: Duration::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
             uplink_round_trip: Duration::from_millis(600),
+            shared_lan: 0..0,
             max_jitter: Duration::from_micros(500),
             handshake_count: 0,
             dial_count: 0,
@@ -172,6 +176,22 @@ impl Network {
         if let Some(topology) = &mut self.nodes[receiver].topology {
             topology.add_address(&get_address(sender), AddressSource::Discovered { site });
             self.poll(receiver);
+        }
+    }
+
+    /// Gives the running node `index` the address of `peer` without a site, and the key at that address.
+    pub fn configure_peer(&mut self, index: usize, peer: usize) {
+        let (key, site) = (
+            self.nodes[peer].key,
+            SiteId::from_name(&self.nodes[peer].site),
+        );
+        let topology = self.nodes[index].topology.as_mut().unwrap();
+        let configured = AddressSource::Configured {
+            site: None,
+            is_hub: true,
+        };
+        for source in [configured, AddressSource::Member { key, site }] {
+            topology.add_address(&get_address(peer), source);
         }
     }
 
@@ -319,11 +339,11 @@ impl Network {
     }
 
     fn get_round_trip(&self, id: usize) -> Duration {
-        let sites = self.connections[&id]
-            .nodes
-            .map(|index| &self.nodes[index].site);
+        let nodes = self.connections[&id].nodes;
+        let sites = nodes.map(|index| &self.nodes[index].site);
+        let is_shared_lan = nodes.iter().all(|index| self.shared_lan.contains(index));
         match sites.iter().filter(|site| site.starts_with("camp")).count() {
-            _ if sites[0] == sites[1] => Duration::from_millis(2),
+            _ if sites[0] == sites[1] || is_shared_lan => Duration::from_millis(2),
             0 => Duration::from_millis(100),
             uplink_count => self.uplink_round_trip * uplink_count as u32,
         }
@@ -400,6 +420,7 @@ impl Network {
     }
 
     fn handle_packet(&mut self, id: usize, end: usize, packet: Packet) {
+        let round_trip = self.get_round_trip(id);
         let connection = self.connections.get_mut(&id).unwrap();
         let (index, peer, link) = (
             connection.nodes[end],
@@ -414,6 +435,7 @@ impl Network {
                 connection.is_established[end] = true;
                 let dialed = (end == 0).then(|| get_address(peer));
                 topology.handle_connected(self.now, link, peer_key, dialed);
+                topology.set_round_trip(self.now, link, round_trip);
                 if end == 0 {
                     node.dials.remove(&get_address(peer));
                     self.handshake_count += 1;
