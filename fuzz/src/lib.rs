@@ -1,5 +1,6 @@
 //! The checks behind the fuzz targets. Each panics if the input exposes a bug.
 
+mod compression;
 mod disk;
 mod formats;
 mod http;
@@ -9,6 +10,7 @@ mod peers;
 pub mod seeds;
 mod transport;
 
+pub use compression::{check_entry_stream, check_row_stream};
 pub use disk::{check_storage, check_storage_frames, check_view_store};
 pub use formats::{check_batch, check_entry, check_pack, check_records, check_snapshot_chunk};
 pub use http::check_http;
@@ -26,7 +28,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 19] = [
+pub const TARGETS: [(&str, Check); 21] = [
     ("csv", check_csv),
     ("http", check_http),
     ("bundle_framing", check_bundle_framing),
@@ -38,6 +40,8 @@ pub const TARGETS: [(&str, Check); 19] = [
     ("entry", check_entry),
     ("ledger_json", check_ledger_json),
     ("ledger_operations", check_ledger_operations),
+    ("entry_stream", check_entry_stream),
+    ("row_stream", check_row_stream),
     ("pack", check_pack),
     ("records", check_records),
     ("replica", check_replica),

@@ -12,6 +12,7 @@ use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
 use kumo_sync::replication::{Envelope, Message};
 
+use crate::compression::{generate_entry_streams, generate_row_streams};
 use crate::encode_step;
 use crate::network::{NODE_COUNT, Network, create_genesis, get_keypair};
 use crate::peers::{ACTION_COUNT, action};
@@ -70,6 +71,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("page", vec![b"\x00\x02\x01abv\x01\x01\x00c".to_vec()]),
         ("segment", vec![segment]),
         ("csv", generate_tables()),
+        ("entry_stream", generate_entry_streams(&runs[1])),
+        ("row_stream", generate_row_streams(&operations)),
         ("http", generate_requests()),
         (
             "entry",

@@ -11,9 +11,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::values::{damage_message, generate_integer, generate_record};
 
-const DATABASE: DatabaseId = DatabaseId([1; 32]);
+pub const DATABASE: DatabaseId = DatabaseId([1; 32]);
 
-fn build_entry(
+pub fn build_entry(
     timestamp_ms: i64,
     checkpoint_count: u64,
     heads: &[Head],
@@ -29,7 +29,7 @@ fn build_entry(
     builder.finish()
 }
 
-fn open_writers(writer_count: u8) -> Vec<LogWriter> {
+pub fn open_writers(writer_count: u8) -> Vec<LogWriter> {
     (0..writer_count)
         .map(|index| LogWriter::new(Keypair::from_seed([index; 32]), DATABASE, [index; 16]))
         .collect()
@@ -72,7 +72,7 @@ fn generate_runs(random: &mut ChaCha8Rng, writers: &mut [LogWriter], entry_count
     (0..entry_count).map(generate_run).collect()
 }
 
-fn join_runs(mut runs: Vec<Run>) -> Vec<Run> {
+pub fn join_runs(mut runs: Vec<Run>) -> Vec<Run> {
     runs.sort_by_key(|run| run.slice.log);
     runs.chunk_by(|left, right| left.slice.log == right.slice.log)
         .map(Run::concatenate)
@@ -81,7 +81,7 @@ fn join_runs(mut runs: Vec<Run>) -> Vec<Run> {
 
 #[test]
 fn any_runs_round_trip_in_any_order() {
-    for seed in 0..60 {
+    for seed in 0..24 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut writers = open_writers([1, 3, 8, 100][seed as usize % 4]);
         let (mut encoder, mut decoder) = (EntryEncoder::new(DATABASE), EntryDecoder::new(DATABASE));

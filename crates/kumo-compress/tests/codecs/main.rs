@@ -1,5 +1,6 @@
 //! Seeded round trips, limits and damaged input for both codecs.
 
 mod entries;
+mod fixtures;
 mod rows;
 mod values;

@@ -8,9 +8,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::values::{damage_message, generate_integer, generate_record, generate_string};
 
-type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
+pub type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
 
-fn list_rows(rows: &RowMap) -> Vec<Row<'_>> {
+pub fn list_rows(rows: &RowMap) -> Vec<Row<'_>> {
     rows.iter()
         .map(|(key, value)| (&key[..], &value[..]))
         .collect()
@@ -50,7 +50,7 @@ fn generate_changes(random: &mut ChaCha8Rng, base: &RowMap, insertion_count: u32
 
 #[test]
 fn any_rows_round_trip_against_any_base() {
-    for seed in 0..60 {
+    for seed in 0..24 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut encoder, mut decoder, mut base) =
             (RowEncoder::new(), RowDecoder::new(), RowMap::new());
