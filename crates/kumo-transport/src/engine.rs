@@ -73,6 +73,10 @@ pub(crate) enum Input {
         link: LinkId,
         byte_count: usize,
     },
+    /// The round trip of a TCP link has become long.
+    PathLengthened(LinkId),
+    /// A QUIC connection to the address of such a link.
+    Upgraded(Established, Address),
     Overdue {
         link: LinkId,
         is_overdue: bool,
@@ -100,6 +104,7 @@ struct Link {
     peer: PublicKey,
     protocol_version: u8,
     is_quic: bool,
+    dialed: Option<Address>,
     is_outbound: bool,
     has_sent_status: bool,
     remote_address: SocketAddr,
@@ -254,6 +259,23 @@ impl Engine {
         self.topology.members().confirmers.contains(&own_key)
     }
 
+    fn may_use_quic(&self, address: &Address) -> bool {
+        self.config.quic && !self.is_confirmer() && self.topology.is_remote_hub(address)
+    }
+
+    fn start_upgrade(&self, link: LinkId) {
+        if let Some(state) = self.links.get(&link)
+            && let Some(address) = &state.dialed
+            && self.may_use_quic(address)
+        {
+            tokio::spawn(
+                self.connector
+                    .clone()
+                    .upgrade_link(address.clone(), state.remote_address),
+            );
+        }
+    }
+
     fn send_command(&self, link: LinkId, command: Command) {
         if let Some(link) = self.links.get(&link) {
             // A connection that has ended reports that itself.
@@ -312,6 +334,8 @@ impl Engine {
             Input::BulkDrained { link, byte_count } if self.is_up(link) => {
                 (self.on_event)(Event::BulkDrained { link, byte_count });
             }
+            Input::PathLengthened(link) => self.start_upgrade(link),
+            Input::Upgraded(session, address) => self.add_link(session, Some(address)),
             Input::Overdue { link, is_overdue } => self.topology.set_overdue(link, is_overdue),
             Input::Closed {
                 link,
@@ -429,7 +453,7 @@ impl Engine {
             self.detect_own_address(ip.to_canonical());
         }
         self.topology
-            .handle_connected(self.get_time(), link, peer, dialed);
+            .handle_connected(self.get_time(), link, peer, dialed.clone());
         let (commands, receiver) = mpsc::unbounded_channel();
         let state = Link {
             commands,
@@ -437,6 +461,7 @@ impl Engine {
             protocol_version: session.protocol_version,
             is_quic: session.carrier.as_quic().is_some(),
             is_outbound,
+            dialed,
             has_sent_status: false,
             remote_address: session.remote_address,
             round_trip_micros: Arc::default(),
@@ -583,9 +608,7 @@ impl Engine {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::Dial { address, is_urgent } => {
-                let tries_quic = self.config.quic
-                    && !self.is_confirmer()
-                    && self.topology.is_remote_hub(&address);
+                let tries_quic = self.may_use_quic(&address);
                 let options = DialOptions {
                     is_urgent,
                     tries_quic,

@@ -19,19 +19,23 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{carrier::Established, connector::Connector};
+use crate::{
+    carrier::Established,
+    connector::{Connector, HANDSHAKE_TIMEOUT},
+    engine::Input,
+};
 
 /// How long after TCP the first QUIC handshake starts.
 const QUIC_DELAY: Duration = Duration::from_millis(40);
 /// The timeout of the QUIC handshake that starts before the hub has answered over TCP.
 const EARLY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 /// A TLS handshake that takes less shows a path on which QUIC gains too little to wait for it.
-const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(200);
+pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// How long a finished TCP connection waits for a QUIC handshake that started in the same round trip.
 const QUIC_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The most outbound QUIC handshakes in progress. Their packets have 1,200 bytes, so one to every hub
 /// would overload a slow uplink.
-const MAX_QUIC_HANDSHAKES: usize = 3;
+const MAX_QUIC_HANDSHAKES: usize = 2;
 
 /// What the dials of one node share.
 pub(crate) struct RaceState {
@@ -84,6 +88,14 @@ impl Connector {
         let result = timeout(QUIC_GRACE_PERIOD, quic).await;
         (self.race.is_udp_blocked).store(result.is_err(), Ordering::Relaxed);
         Ok(result.unwrap_or(fallback))
+    }
+
+    /// Reports a QUIC connection to the hub at `address`, which then replaces its TCP link. Without
+    /// an answer, that link stays.
+    pub async fn upgrade_link(self, address: Address, remote: SocketAddr) {
+        if let Ok(Some(established)) = timeout(HANDSHAKE_TIMEOUT / 4, self.try_quic(remote)).await {
+            self.inputs.send(Input::Upgraded(established, address)).ok();
+        }
     }
 
     /// Leaves one handshake for a hub that has answered.

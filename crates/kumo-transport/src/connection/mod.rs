@@ -38,6 +38,7 @@ use crate::{
     carrier::{BULK_STREAM, CONTROL_STREAM, Carrier, Established},
     engine::Input,
     quic::QuicStreams,
+    race::MIN_LONG_ROUND_TRIP,
     resume::{PartialMessage, SharedPartialMessages},
 };
 use frame::Frame;
@@ -137,6 +138,8 @@ pub(crate) struct Connection {
     path_meter: Option<PathMeter>,
     /// Whether the engine was told that this link's hub is overdue.
     is_overdue: bool,
+    /// Whether this is a TCP connection whose round trip has always been too short for QUIC to be preferred.
+    is_short_tcp_path: bool,
 }
 
 impl Connection {
@@ -171,6 +174,7 @@ impl Connection {
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
             is_overdue: false,
+            is_short_tcp_path: !is_quic && handshake_time < MIN_LONG_ROUND_TRIP,
         };
         connection.liveness.is_quic = is_quic;
         connection.configure(settings);
@@ -350,6 +354,9 @@ impl Connection {
                     && is_first
                 {
                     session.socket().cap_retransmission_timeout(base);
+                }
+                if base >= MIN_LONG_ROUND_TRIP && std::mem::take(&mut self.is_short_tcp_path) {
+                    self.report(Input::PathLengthened(self.link));
                 }
                 let micros = base.as_micros() as u64;
                 let previous_micros = self.round_trip_micros.swap(micros, Ordering::Relaxed);

@@ -97,6 +97,8 @@ pub(crate) struct RateController {
     gain: Option<f64>,
     /// The window that a loss-based flow would have.
     competitive_window: f64,
+    /// The share of the pacing rate that is not sent, because timers fire late on a busy machine.
+    pacing_shortfall: f64,
     round: Round,
     /// Busy rounds with no queue. Each sample above the target delay subtracts one.
     underused_round_count: i32,
@@ -130,7 +132,9 @@ impl RateController {
     pub fn compute_pacing_rate(&self) -> f64 {
         let rate = self.get_delivery_rate();
         match self.gain {
-            Some(gain) => (gain * rate).max(self.compute_competitive_rate()),
+            Some(gain) => {
+                (gain * rate).max(self.compute_competitive_rate()) / (1.0 - self.pacing_shortfall)
+            }
             None if self.lossy_round_count > 0 => 1.5 * rate,
             None => STARTUP_GAIN * rate.max(2.0 * INITIAL_WINDOW_BYTES / self.get_round_trip()),
         }
@@ -313,15 +317,24 @@ impl RateController {
             self.competitive_window = COMPETITIVE_SHARE * rate * self.get_round_trip();
             self.delivery_rate = rate;
         }
+        let shortfall =
+            1.0 - sent_bytes / (last.allowed_bytes - first.allowed_bytes).max(sent_bytes);
+        self.pacing_shortfall += (shortfall.min(0.3) - self.pacing_shortfall) / 8.0;
+        self.smooth_delivery_rate(rate, received_bytes / sent_bytes, min_duration);
+    }
+
+    /// Moves the estimate toward `rate`, which was measured over about `duration` up to the last sample.
+    fn smooth_delivery_rate(&mut self, rate: f64, received_share: f64, duration: f64) {
         // With a short queue, a lower rate mostly echoes this sender's own correction of a round trip ago.
         let smoothing_rounds = match rate < self.delivery_rate {
             true if self.is_congested() => 0.25,
-            true if received_bytes < (1.0 - MAX_RANDOM_LOSS) * sent_bytes => 2.0,
+            true if received_share < 1.0 - MAX_RANDOM_LOSS => 2.0,
             true => 6.0,
             false => 0.4,
         };
-        let elapsed = last.received_at - self.samples[self.samples.len() - 2].received_at;
-        let weight = (elapsed / (smoothing_rounds * min_duration)).clamp(0.0, 1.0);
+        let [previous, last] = [2, 1].map(|age| self.samples[self.samples.len() - age]);
+        let elapsed = last.received_at - previous.received_at;
+        let weight = (elapsed / (smoothing_rounds * duration)).clamp(0.0, 1.0);
         self.delivery_rate += weight * (rate - self.delivery_rate);
         self.peak_rate = self.peak_rate.max(self.delivery_rate);
     }
