@@ -79,6 +79,32 @@ impl Socket {
         }
     }
 
+    /// The kernel's smoothed round trip. It ends at a proxy that terminates TCP, if there is one.
+    #[cfg(target_os = "linux")]
+    pub fn query_round_trip(&self) -> Option<Duration> {
+        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.stream);
+        // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `length` bytes of it.
+        #[allow(unsafe_code)]
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let (value, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as _);
+            let result = libc::getsockopt(
+                descriptor,
+                libc::IPPROTO_TCP,
+                libc::TCP_INFO,
+                value,
+                &mut length,
+            );
+            (result == 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
+        }
+    }
+
+    /// Only Linux reports the kernel's round trip.
+    #[cfg(not(target_os = "linux"))]
+    pub fn query_round_trip(&self) -> Option<Duration> {
+        None
+    }
+
     fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
         self.read_ahead.reserve(READ_AHEAD_BYTES);
         let result = pin!(self.stream.read_buf(&mut self.read_ahead)).poll(context);

@@ -326,6 +326,25 @@ impl Connection {
         }
     }
 
+    fn adapt_tcp_link(&mut self, round_trip: Duration, is_first_measurement: bool) {
+        let Carrier::Tcp(session) = &self.carrier else {
+            return;
+        };
+        let socket = session.socket();
+        // Behind a nearby proxy, TCP is about as fast as QUIC, and a change would pause the link for two round trips.
+        let is_long = |tcp_round_trip| tcp_round_trip >= MIN_LONG_ROUND_TRIP / 2;
+        let has_lengthened = self.is_short_tcp_path
+            && round_trip >= MIN_LONG_ROUND_TRIP
+            && socket.query_round_trip().is_none_or(is_long);
+        if is_first_measurement || has_lengthened {
+            socket.cap_retransmission_timeout(round_trip);
+        }
+        if has_lengthened {
+            self.is_short_tcp_path = false;
+            self.report(Input::PathLengthened(self.link));
+        }
+    }
+
     fn handle_signal(&mut self, frame: Frame) -> Result<(), LinkError> {
         match frame {
             Frame::Ping { interval_ms } => {
@@ -350,14 +369,7 @@ impl Connection {
                 let quic_base = self.carrier.as_quic().and_then(QuicStreams::get_round_trip);
                 let base = quic_base.map_or(base, |quic_base| quic_base.min(base));
                 self.liveness.record_round_trip(round_trip, base, is_first);
-                if let Carrier::Tcp(session) = &self.carrier
-                    && is_first
-                {
-                    session.socket().cap_retransmission_timeout(base);
-                }
-                if base >= MIN_LONG_ROUND_TRIP && std::mem::take(&mut self.is_short_tcp_path) {
-                    self.report(Input::PathLengthened(self.link));
-                }
+                self.adapt_tcp_link(base, is_first);
                 let micros = base.as_micros() as u64;
                 let previous_micros = self.round_trip_micros.swap(micros, Ordering::Relaxed);
                 if micros.abs_diff(previous_micros) > MIN_REPORTED_CHANGE_MICROS {
