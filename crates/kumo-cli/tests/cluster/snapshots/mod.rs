@@ -4,6 +4,7 @@ mod bootstrap;
 mod catch_up;
 mod pruning;
 mod repair;
+mod slow_link;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -36,11 +37,20 @@ struct TestCluster {
 impl TestCluster {
     /// Starts the hubs and enrols the devices, which stay stopped. Shaping is off.
     fn start(hub_count: usize, camp_count: usize, device_count: usize) -> Self {
-        let plan = ClusterPlan::new(hub_count, camp_count, device_count).unwrap();
         let camp_uplink = LinkShape {
             down_rate: Some(UPLINK_RATE),
             ..LinkShape::default()
         };
+        Self::start_with_uplink(hub_count, camp_count, device_count, camp_uplink)
+    }
+
+    fn start_with_uplink(
+        hub_count: usize,
+        camp_count: usize,
+        device_count: usize,
+        camp_uplink: LinkShape,
+    ) -> Self {
+        let plan = ClusterPlan::new(hub_count, camp_count, device_count).unwrap();
         let config = ClusterConfig {
             executable: env!("CARGO_BIN_EXE_kumo").into(),
             links: LinkProfile {
