@@ -133,7 +133,9 @@ impl Replica {
             Ok(Some(bytes)) if !snapshots.stored_chunks.contains(&hash) => {
                 self.store_chunk(hash, &bytes)
             }
-            Ok(_) => {}
+            // A build of this node may have stored the chunk since the download began.
+            Ok(Some(_)) => snapshots.downloads.record_chunk(self.time.monotonic, &hash),
+            Ok(None) => {}
             // The cause may be this node's base, or rows from an earlier source, so the link stays open.
             Err(error) => {
                 tracing::warn!("cannot decode snapshot rows, so they are requested again: {error}");
