@@ -16,6 +16,8 @@ const MIN_TRANSFER_BYTES: u64 = 4 << 10;
 /// The shortest and the longest time between those probes, in seconds. Their acknowledgments reveal lost
 /// packets and the end of an outage sooner than QUIC's probe timeout, which backs off.
 const PROBE_INTERVAL: (f64, f64) = (0.12, 2.0);
+/// The most unsent bytes that are made up for, in seconds at the pacing rate and in total.
+const MAX_PACING_CREDIT: (f64, f64) = (0.1, 128e3);
 
 #[derive(Debug)]
 pub(super) struct PathState {
@@ -29,6 +31,8 @@ pub(super) struct PathState {
     in_flight_bytes: u64,
     allowed_bytes: f64,
     last_sent_at: f64,
+    /// The bytes by which sending was behind the controller's rate at `last_sent_at`.
+    pacing_credit: f64,
     probes: VecDeque<Sample>,
     last_probe: Sample,
     /// Whether `last_probe` leaves in the next packet.
@@ -104,7 +108,25 @@ impl PathState {
         }
     }
 
+    fn compute_pacing_credit(&self, now: f64) -> f64 {
+        let rate = self.controller.compute_pacing_rate();
+        let limit = (rate * MAX_PACING_CREDIT.0).clamp(PACKET_BYTES, MAX_PACING_CREDIT.1);
+        match self.controller.is_in_startup() {
+            true => 0.0,
+            false => (self.pacing_credit + (now - self.last_sent_at) * rate).clamp(-limit, limit),
+        }
+    }
+
+    /// noq's pacer keeps only 10 ms of unused credit, so a process that is scheduled late would fall
+    /// behind for good. Its rate is raised until the credit is used.
+    fn compute_pacer_rate(&self) -> f64 {
+        let rate = self.controller.compute_pacing_rate();
+        let credit = self.compute_pacing_credit(self.convert_time(Instant::now()));
+        rate * (1.0 + credit / (rate * 0.005).max(PACKET_BYTES)).clamp(0.7, 16.0)
+    }
+
     fn record_packet(&mut self, now: f64, byte_count: u16) {
+        self.pacing_credit = self.compute_pacing_credit(now) - f64::from(byte_count);
         let elapsed = (now - std::mem::replace(&mut self.last_sent_at, now)).max(0.0);
         self.allowed_bytes += elapsed * self.controller.compute_pacing_rate();
         self.in_flight_bytes += u64::from(byte_count);
@@ -141,6 +163,7 @@ impl SharedPath {
             in_flight_bytes: 0,
             allowed_bytes: 0.0,
             last_sent_at: 0.0,
+            pacing_credit: 0.0,
             probes: VecDeque::new(),
             last_probe: Sample::default(),
             is_probe_queued: false,
@@ -217,7 +240,7 @@ impl Controller for SharedPath {
     fn metrics(&self) -> ControllerMetrics {
         let mut metrics = ControllerMetrics::default();
         metrics.congestion_window = self.window();
-        metrics.pacing_rate = Some(self.state.lock().controller.compute_pacing_rate() as u64);
+        metrics.pacing_rate = Some(self.state.lock().compute_pacer_rate() as u64);
         metrics
     }
 

@@ -97,8 +97,6 @@ pub(crate) struct RateController {
     gain: Option<f64>,
     /// The window that a loss-based flow would have.
     competitive_window: f64,
-    /// The share of the pacing rate that is not sent, because timers fire late on a busy machine.
-    pacing_shortfall: f64,
     round: Round,
     /// Busy rounds with no queue. Each sample above the target delay subtracts one.
     underused_round_count: i32,
@@ -124,6 +122,10 @@ impl RateController {
         }
     }
 
+    pub fn is_in_startup(&self) -> bool {
+        self.gain.is_none()
+    }
+
     fn compute_competitive_rate(&self) -> f64 {
         let round_trip = self.feedback_delay.max(self.get_round_trip());
         (self.competitive_window / round_trip).min(COMPETITIVE_SHARE * self.peak_rate)
@@ -132,9 +134,7 @@ impl RateController {
     pub fn compute_pacing_rate(&self) -> f64 {
         let rate = self.get_delivery_rate();
         match self.gain {
-            Some(gain) => {
-                (gain * rate).max(self.compute_competitive_rate()) / (1.0 - self.pacing_shortfall)
-            }
+            Some(gain) => (gain * rate).max(self.compute_competitive_rate()),
             None if self.lossy_round_count > 0 => 1.5 * rate,
             None => STARTUP_GAIN * rate.max(2.0 * INITIAL_WINDOW_BYTES / self.get_round_trip()),
         }
@@ -317,9 +317,6 @@ impl RateController {
             self.competitive_window = COMPETITIVE_SHARE * rate * self.get_round_trip();
             self.delivery_rate = rate;
         }
-        let shortfall =
-            1.0 - sent_bytes / (last.allowed_bytes - first.allowed_bytes).max(sent_bytes);
-        self.pacing_shortfall += (shortfall.min(0.3) - self.pacing_shortfall) / 8.0;
         self.smooth_delivery_rate(rate, received_bytes / sent_bytes, min_duration);
     }
 

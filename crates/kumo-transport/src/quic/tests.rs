@@ -205,6 +205,19 @@ async fn transfers_in_both_directions_fill_the_link() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn process_that_runs_a_quarter_of_the_time_fills_the_link() {
+    tokio::spawn(async {
+        loop {
+            sleep(Duration::from_millis(25)).await;
+            tokio::time::advance(Duration::from_millis(75)).await;
+        }
+    });
+    let seconds = run_transfers(Shape::FIELD, 1, 1, [1_800_000, 7_000_000]).await;
+    println!("throttled, with floors of 28 s: {seconds:.2?}");
+    assert!(seconds[0].max(seconds[1]) < 1.5 * 28.0);
+}
+
 /// Returns the download rates of a link and of a Cubic flow that starts `lead_time` earlier.
 async fn share_link_with_cubic(loss: f64, lead_time: Duration) -> [f64; 2] {
     let (network, [mut device, hub]) = connect_link(Shape {
