@@ -7,6 +7,8 @@ message must not wait behind all of it. Failures are silent, and links drop in t
 
 ## TCP, not QUIC
 
+Uplinks have since moved to QUIC with our own controller: see [quic.md](quic.md).
+
 A prototype sent 4 MiB between VMs at 2 Mbit/s, 600 ms and 1% loss (medians of three runs):
 
 | Back end | Time | Bytes sent per payload byte |

@@ -73,7 +73,7 @@ pub(crate) enum Input {
         link: LinkId,
         byte_count: usize,
     },
-    /// The round trip of a TCP link has become long.
+    /// The round trip of a TCP link is long, or has become so.
     PathLengthened(LinkId),
     /// A QUIC connection to the address of such a link.
     Upgraded(Established, Address),

@@ -44,6 +44,7 @@ pub(super) struct Liveness {
     pub is_quic: bool,
     last_keepalive_at: Duration,
     last_ping_at: Duration,
+    last_urgent_message_at: Duration,
     /// The bulk bytes on QUIC in the current period of `TRANSFER_THRESHOLD`, and the period's end.
     transfer_period: (usize, Duration),
     transferring_until: Duration,
@@ -64,6 +65,7 @@ impl Liveness {
             is_quic: false,
             last_keepalive_at: Duration::ZERO,
             last_ping_at: Duration::ZERO,
+            last_urgent_message_at: Duration::ZERO,
             transfer_period: (0, Duration::ZERO),
             transferring_until: Duration::ZERO,
         }
@@ -113,6 +115,10 @@ impl Liveness {
 
     pub fn record_message(&mut self) {
         self.is_active = true;
+    }
+
+    pub fn record_urgent_message(&mut self, now: Duration) {
+        self.last_urgent_message_at = now;
     }
 
     pub fn record_heard(&mut self, time: Duration) {
@@ -193,8 +199,10 @@ impl Liveness {
 
     /// When the peer's silence is long enough to prepare for its failure.
     pub fn get_overdue_time(&self) -> Duration {
-        // During a transfer, a lost packet does not explain silence, since others follow it.
-        let margin = if self.is_transferring() {
+        // One lost packet does not explain silence during a transfer, or after a message that is sent twice.
+        let awaits_acknowledgment =
+            self.is_quic && self.last_urgent_message_at > self.last_heard_at;
+        let margin = if self.is_transferring() || awaits_acknowledgment {
             KEEPALIVE_INTERVAL
         } else {
             MIN_TIMEOUT / 2

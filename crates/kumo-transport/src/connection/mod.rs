@@ -138,8 +138,8 @@ pub(crate) struct Connection {
     path_meter: Option<PathMeter>,
     /// Whether the engine was told that this link's hub is overdue.
     is_overdue: bool,
-    /// Whether this is a TCP connection whose round trip has always been too short for QUIC to be preferred.
-    is_short_tcp_path: bool,
+    /// Whether the peer may have QUIC, and the engine has not been told that this TCP path is long.
+    may_upgrade: bool,
 }
 
 impl Connection {
@@ -174,7 +174,7 @@ impl Connection {
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
             is_overdue: false,
-            is_short_tcp_path: !is_quic && handshake_time < MIN_LONG_ROUND_TRIP,
+            may_upgrade: session.protocol_version >= 2,
         };
         connection.liveness.is_quic = is_quic;
         connection.configure(settings);
@@ -333,14 +333,14 @@ impl Connection {
         let socket = session.socket();
         // Behind a nearby proxy, TCP is about as fast as QUIC, and a change would pause the link for two round trips.
         let is_long = |tcp_round_trip| tcp_round_trip >= MIN_LONG_ROUND_TRIP / 2;
-        let has_lengthened = self.is_short_tcp_path
+        let has_lengthened = self.may_upgrade
             && round_trip >= MIN_LONG_ROUND_TRIP
             && socket.query_round_trip().is_none_or(is_long);
         if is_first_measurement || has_lengthened {
             socket.cap_retransmission_timeout(round_trip);
         }
         if has_lengthened {
-            self.is_short_tcp_path = false;
+            self.may_upgrade = false;
             self.report(Input::PathLengthened(self.link));
         }
     }

@@ -120,6 +120,8 @@ impl Connection {
             if matches!(channel, Channel::Status | Channel::Control) {
                 let writer = &mut self.writers[CONTROL_STREAM];
                 writer.is_urgent = true;
+                self.liveness
+                    .record_urgent_message(self.started_at.elapsed());
                 self.unsent_barrier = Some(writer.batch_offset + batch.len() as u64);
             }
         }

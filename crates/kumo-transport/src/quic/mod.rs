@@ -60,8 +60,7 @@ impl Quic {
         const SUITE_ERROR: &str = "the TLS settings include AES-128-GCM";
         // With a stable key, a restarted hub resets the connections of its previous process at once.
         let reset_key = Hash::compute("kumo quic reset 1", &[&keypair.seed()]);
-        let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &reset_key.0);
-        let mut endpoint = EndpointConfig::new(Arc::new(reset_key));
+        let mut endpoint = EndpointConfig::new(create_reset_key(reset_key.0));
         endpoint.cid_generator(Arc::new(|| {
             Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
         }));
@@ -79,8 +78,13 @@ impl Quic {
 
     fn create_endpoint(&self, socket: Box<dyn AsyncUdpSocket>, side: Side) -> io::Result<Endpoint> {
         let server = side.is_server().then(|| self.server.clone());
+        let mut config = self.endpoint.clone();
+        if side.is_client() {
+            // With a shared key, a packet that is sent to another of this node's endpoints would reset its connection.
+            config.reset_key(create_reset_key(rand::random()));
+        }
         let runtime = Arc::new(TokioRuntime);
-        Endpoint::new_with_abstract_socket(self.endpoint.clone(), server, socket, runtime)
+        Endpoint::new_with_abstract_socket(config, server, socket, runtime)
     }
 
     pub fn bind_endpoint(&self, address: SocketAddr, side: Side) -> io::Result<Endpoint> {
@@ -120,6 +124,10 @@ impl Quic {
         let local_ip = incoming.local_ip();
         finish_handshake(incoming.accept_with(Arc::new(config))?, local_ip, path).await
     }
+}
+
+fn create_reset_key(secret: [u8; 32]) -> Arc<hmac::Key> {
+    Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret))
 }
 
 fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {

@@ -15,6 +15,8 @@ pub(super) const MAX_WINDOW_BYTES: u32 = 12 << 20;
 const MAX_STARTUP_WINDOW_BYTES: f64 = 1_900.0 * PACKET_BYTES;
 /// The most bytes that a round may lose, or send beyond the measured rate, for the same reason.
 const MAX_EXCESS_BYTES: f64 = 400.0 * PACKET_BYTES;
+/// Only a path that needs it for this rate gets a larger window than startup does.
+const MAX_LONG_PATH_RATE: f64 = 20e6;
 const MIN_RATE: f64 = 500.0;
 /// A shorter round trip is below the resolution of timers and scheduling.
 const MIN_ROUND_TRIP: f64 = 0.02;
@@ -152,7 +154,9 @@ impl RateController {
             None => (self.delivery_rate * (1.25 * round_trip + MIN_ROUND_TRIP))
                 .clamp(INITIAL_WINDOW_BYTES, MAX_STARTUP_WINDOW_BYTES),
         };
-        window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES.into()) as u64
+        let max_window = (MAX_LONG_PATH_RATE * self.get_round_trip())
+            .clamp(MAX_STARTUP_WINDOW_BYTES, MAX_WINDOW_BYTES.into());
+        window.clamp(MIN_WINDOW_BYTES, max_window) as u64
     }
 
     /// The bytes between two probes.

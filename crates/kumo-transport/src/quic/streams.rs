@@ -24,6 +24,9 @@ use crate::{
 
 /// The most copies that wait to be sent, or to be read. Further ones are dropped.
 const MAX_QUEUED_COPIES: usize = 32;
+/// A longer control write, such as a part of a large message, may exceed the bulk window only by `CONTROL_WINDOW_BYTES`.
+const MAX_UNWINDOWED_BYTES: usize = 8 << 10;
+const CONTROL_WINDOW_BYTES: u64 = 64 << 10;
 /// Enough for two pings and two pongs.
 const MAX_UNCOPIED_BYTES: usize = 24;
 
@@ -202,7 +205,10 @@ impl QuicStreams {
             self.connection.set_send_window(bulk_window);
             return sender.poll_write(context, bytes).map_err(io::Error::from);
         }
-        (self.connection).set_send_window(u64::from(MAX_WINDOW_BYTES) / 4 * 5);
+        self.connection.set_send_window(match bytes.len() {
+            ..=MAX_UNWINDOWED_BYTES => u64::from(MAX_WINDOW_BYTES) / 4 * 5,
+            _ => bulk_window + CONTROL_WINDOW_BYTES,
+        });
         let byte_count = ready!(sender.poll_write(context, bytes))?;
         self.connection.set_send_window(bulk_window);
         self.queue_copy(&bytes[..byte_count], is_urgent);

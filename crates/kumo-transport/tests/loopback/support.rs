@@ -187,6 +187,8 @@ impl Pair {
 /// Forwards datagrams to `target`, and its answers to every client so far.
 async fn forward_datagrams(socket: UdpSocket, target: SocketAddr) {
     let (mut buffer, mut clients) = ([0; 1_500], BTreeSet::new());
+    // The pause lets both QUIC handshakes of a dial start, so the abandoned one gets the other's packets.
+    sleep(Duration::from_millis(200)).await;
     while let Ok((length, source)) = socket.recv_from(&mut buffer).await {
         if source != target {
             clients.insert(source);
