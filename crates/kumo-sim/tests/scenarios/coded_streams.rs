@@ -6,8 +6,8 @@ use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 
 use crate::support::*;
 
-/// Has each of `device_count` offline devices save `write_count` writes of 500 receipts.
-fn create_backlogs(device_count: usize, write_count: usize) -> Result<Cluster, Violation> {
+/// Has each of `device_count` offline devices save `receipt_count` receipts.
+fn create_backlogs(device_count: usize, receipt_count: usize) -> Result<Cluster, Violation> {
     let mut config = ClusterConfig::new(1, device_count);
     (config.network.min_delay, config.network.max_delay) =
         (Duration::from_millis(300), Duration::from_millis(301));
@@ -15,9 +15,12 @@ fn create_backlogs(device_count: usize, write_count: usize) -> Result<Cluster, V
     let mut cluster = start_cluster_with(config)?;
     (1..=device_count).for_each(|node| cluster.isolate_nodes(&[node]));
     run_seconds(&mut cluster, 60)?;
-    for node in (1..=device_count).cycle().take(device_count * write_count) {
+    for node in (1..=device_count).cycle().take(device_count * 10) {
         let format_receipt = |index| {
-            let item = format!("rice in sacks of 25 kg from the harvest of district {index}");
+            let item = format!(
+                "rice in sacks of 25 kg from the harvest of district {}",
+                index % 20
+            );
             format!(
                 r#"{{"type":"stock.receive","site":"north","item":"{item}","lot":"{item}","quantity":1}}"#
             )
@@ -25,7 +28,7 @@ fn create_backlogs(device_count: usize, write_count: usize) -> Result<Cluster, V
         save_operations(
             &mut cluster,
             node,
-            &Vec::from_iter((0..500).map(format_receipt)),
+            &Vec::from_iter((0..receipt_count / 10).map(format_receipt)),
         )?;
     }
     Ok(cluster)
@@ -44,7 +47,7 @@ fn check_merge(cluster: &mut Cluster, node: NodeId, expected_stock: u64) -> Test
 
 #[test]
 fn a_coded_upload_continues_after_each_lost_link() -> TestResult {
-    let mut cluster = create_backlogs(1, 32)?;
+    let mut cluster = create_backlogs(1, 16_000)?;
     cluster.heal_network();
     // The fourth batch of a link follows the hub's request, by when the three early ones have arrived.
     for _ in 0..2 {
@@ -60,7 +63,7 @@ fn a_coded_upload_continues_after_each_lost_link() -> TestResult {
 
 #[test]
 fn senders_beyond_the_limit_of_streams_fall_back_to_plain_batches() -> TestResult {
-    let mut cluster = create_backlogs(10, 2)?;
+    let mut cluster = create_backlogs(10, 1_000)?;
     cluster.heal_network();
     for (sender, receiver) in (1..=10).flat_map(|node| (1..=10).map(move |other| (node, other))) {
         cluster.block_direction(sender, receiver);
@@ -68,4 +71,30 @@ fn senders_beyond_the_limit_of_streams_fall_back_to_plain_batches() -> TestResul
     cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, 10, "north") == 10_000)?;
     assert!(count_events(&cluster, "stream refused") > 0);
     check_merge(&mut cluster, 1, 10_000)
+}
+
+#[test]
+fn a_deferred_backlog_is_confirmed_after_its_sender_has_left() -> TestResult {
+    let mut cluster = create_backlogs(1, 50_000)?;
+    let start_length = cluster.chain().confirmed_length();
+    let count_confirmed = |cluster: &Cluster| cluster.chain().confirmed_length() - start_length;
+    cluster.heal_network();
+    // The device is also the hub's only subscriber, and its downlink delivers no checkpoint.
+    cluster.stall_bulk_lane(0);
+    for index in 0..8_u64 {
+        let words = (0..4000)
+            .map(|word| kumo_log::Hash::compute("noise", &[&(index * 4000 + word).to_le_bytes()]));
+        let value: String = words.map(|hash| hash.to_string()[..8].to_owned()).collect();
+        save_operations(
+            &mut cluster,
+            0,
+            &[format!(
+                r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#
+            )],
+        )?;
+    }
+    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) > 30_000)?;
+    cluster.stop_node(1, false);
+    assert!(get_status(&cluster, 0).unconfirmed_entry_count + count_confirmed(&cluster) < 50_000);
+    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) == 50_008)
 }
