@@ -49,7 +49,7 @@ impl LocalLogs for Lengths {
         _: &[LogId],
         _: impl Fn(&LogId) -> bool,
     ) -> Vec<kumo_log::Run> {
-        panic!("a local link carries a coded stream")
+        panic!("logs without content are in a coded stream")
     }
 }
 
@@ -112,6 +112,10 @@ impl Network {
     /// Links each `(child, parent)` pair.
     fn new(node_count: usize, links: &[(usize, usize)]) -> Self {
         let mut nodes: Vec<_> = (0..node_count).map(|_| Node::default()).collect();
+        // These logs have no entries to code.
+        nodes
+            .iter_mut()
+            .for_each(|node| node.exchange.set_min_stream_entries(u64::MAX));
         for &(child, parent) in links {
             for (node, peer, kind) in [
                 (child, parent, LinkKind::Upstream),
@@ -126,7 +130,6 @@ impl Network {
                     Access::Member,
                     super::LINK_PROTOCOL_VERSION,
                 );
-                nodes[node].peers.handle_round_trip(link, Duration::ZERO);
             }
         }
         Self {
@@ -224,6 +227,7 @@ fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_car
             Access::Member,
             super::LINK_PROTOCOL_VERSION,
         );
+        truck.peers.handle_round_trip(link, Duration::ZERO);
         truck.exchange.add_uplink(link);
         (truck.exchange).advance(Duration::ZERO, &mut truck.peers, &mut truck.logs);
         (truck.exchange).handle_want(link, 1, Vec::from_iter(request), &truck.logs);
