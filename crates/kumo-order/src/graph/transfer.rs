@@ -16,10 +16,11 @@ use kumo_log::{
 use super::Graph;
 use crate::{BatchId, LoadError, LogSlot, log_tail::LogTail, stored_batch::StoredBatch};
 
-/// Small enough that a cut transfer keeps its progress.
+/// Entries of a sync group are confirmed once a whole run of each of its logs has arrived, so this sets the
+/// size of the checkpoints of an upload, and what a cut transfer loses.
 pub(super) const STORED_RUN_LIMITS: MergeLimits = MergeLimits {
     entry_count: 1024,
-    byte_count: 64 << 10,
+    byte_count: 24 << 10,
 };
 /// The fewest entries for which a batch is relayed as it arrived instead of merged with others.
 const MIN_REUSED_BATCH_ENTRIES: u64 = 1024;
