@@ -159,16 +159,19 @@ impl Pair {
     }
 
     async fn start_with(shape: Shape, forwards_udp: bool) -> Self {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (listener, socket) = loop {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            // The UDP port with the number of a free TCP port may be in use.
+            if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+                break (listener, socket);
+            }
+        };
         let address = listener.local_addr().unwrap();
         let mut config = create_config(0, "hub", &[]);
         config.advertise = Some(address.into());
         let hub = Node::start(config, create_members(1, 2));
         if forwards_udp {
-            tokio::spawn(forward_datagrams(
-                UdpSocket::bind(address).await.unwrap(),
-                hub.address(),
-            ));
+            tokio::spawn(forward_datagrams(socket, hub.address()));
         }
         let proxy = Proxy::start(listener, hub.address(), shape);
         let device = Node::start(create_config(1, "camp", &[address]), create_members(1, 2));

@@ -1,0 +1,78 @@
+# QUIC for uplinks, with a controller that the receiver informs
+
+## Problem
+
+With both directions busy on a 600 ms link that loses 1%, TCP BBR needs twice the download's floor. It needs kernel support, and stalls on a
+link that drops. An earlier prototype showed that noq wins only with a custom controller, and that its own lost to Cubic on crowded and very slow links.
+
+## Design
+
+- **The receiver measures.** A probe datagram is answered with the receiver's clock and byte count. That gives the one-way queue and the delivery
+  rate, free of the other direction's queue. The first 32 KiB leave as a train, whose spread gives the link's rate after one round trip (four at 100 Mbit/s).
+- **noq's own window never binds**, because noq holds back acknowledgments while it does. Our window applies to writes.
+- **Two streams and a barrier.** The replica relies on a bulk message never overtaking a status or control message. A stream per message would break
+  the control lane's order, so short control data is repeated in a datagram instead.
+- **The dial is a race**, which TCP wins on a LAN. Only two QUIC handshakes run at once: each packet has 1,200 bytes, and a relay dials up to 16 hubs.
+- **Only a transfer waits out an outage**, for 12 s more. While a link is up the site assumes a route, so a longer wait delays the search for other camps.
+
+## Results
+
+Simulated packets and virtual time (`measure_transfers`), four seeds, 1.8 MB up and 5 MB down unless stated. The controller was tuned on these.
+Floors include headers. The last two columns are from the prototype's report, on another emulator, and include the handshake.
+
+| Link | Floor | Seconds | IP bytes per byte | Prototype | Best TCP |
+| --- | --- | --- | --- | --- | --- |
+| Field: up | 29.4 | 30.4 to 30.8 | 1.07 | 31.5 | 35.2 |
+| Field: down | 21.0 | 22.8 to 23.1 | | 24.8 | 28.2 |
+| 4 s up, 8 s down | 85 | 97 to 98 | 1.30 | 110 | 266 |
+| 50 ms queue | 29 | 31.6 to 32.9 | 1.18 | 32 | 40 |
+| A quarter of the rate for 20 s | 44 | 47.5 to 48.2 | 1.15 | 52 | 61 |
+| 20 kbit/s, 150 kB each way | 63 | 67 to 70 | 1.28 | 89 | 77 |
+| 30 connections, 0.5 MB each | 62 | 65 to 67 | 1.22 | 80 | 68 |
+| 15% loss | 35 | 40 to 43 | 1.25 | | |
+| 100 Mbit/s, 600 ms, 60 MB down | 5.0 | 10.1 to 11.3 | 1.07 | | |
+| 100 Mbit/s, 40 ms, 11 MB down | 0.9 | 1.0 to 1.1 | 1.07 | | |
+
+Real packets (`scripts/lossy-link.py`), 4 MiB down, three runs, on a loaded machine. All figures from here on precede the pacing credit described below.
+
+| Case | QUIC | TCP BBR |
+| --- | --- | --- |
+| Alone | 18.7 to 19.3 s | 21.5 to 22.8 s |
+| During an upload of 2 MiB | 19.2 to 19.5 s | 35.3 to 36.6 s |
+| That upload | 35.3 to 35.9 s | 43.2 to 45.7 s |
+| Beside a Cubic download (74 kB/s alone), and its rate | 24 to 32 s; 64 to 94 kB/s | 26 to 27 s; 41 to 60 kB/s |
+| The same with no loss (236 kB/s alone) | **70 to 73 s**; 171 to 189 kB/s | 35 to 38 s; 160 to 176 kB/s |
+
+The whole merge, 160,000 operations and 19 nodes, with 1% loss unless stated. One run each, at a load average of 100 to 240:
+
+| Link | QUIC | TCP |
+| --- | --- | --- |
+| Field, `--packets` | 24.8 s | 40.6 s |
+| Not tuned to: 1.1 s, 300 and 900 kbit/s, 3% loss, 300 ms queue, `--packets` | 38.1 s | 54.4 s |
+| 4 s up, 8 s down, `--packets` (floor 48.5 s) | 72.6 s | not run |
+| Field, through the TCP proxy, which has no congestion control | **19.2 s** | 18.2 s |
+
+An idle link costs 74 B/s in the simulation. In a local cluster with 1% loss, 150 writes were confirmed in 0.87 s at the median and 1.52 s at worst.
+A write just after its hub was paused or killed took 4.4 to 7.4 s: QUIC gets no reset from a killed process. The margin for an unacknowledged message
+was then cut by 0.75 s, and that was not measured again.
+
+## What failed, and what each fix gained
+
+| Fault | Fix | Gain |
+| --- | --- | --- |
+| Pacing at the last measured rate oscillated: each correction came back as a lower rate. | The estimate falls slowly unless there is a queue, and the queue is filtered. | Download 24–27 to 22–24 s; with jitter 37–60 to 23–25 s |
+| A delay-based flow got 7% beside Cubic. | A loss-based floor that grows 15% per round, up to 45% of the peak rate | 18 to about 60 kB/s. Still half of BBR's share. |
+| noq's pacer keeps 10 ms of credit, so a late process falls behind. Scaling the rate by the shortfall was not enough. | 100 ms of credit on top of it | A process that runs a quarter of the time: 67 and 113 s to 31 and 37 s |
+| After an outage, nothing was sent until the first acknowledgment. | The peer's first datagram opens the window. | 108 to 98 s |
+| A lifetime minimum of the round trip | It expires. | 30 connections: 1.45 to 1.22 IP bytes per byte |
+| noq closes a stream with 1,024 gaps, which overshoot caused at 100 Mbit/s. | Limits on the startup window and on the excess per round | Not seen since. Heavy loss at that rate can still cause a reconnect. |
+| A lost pong held up the copies behind it. | Copies start with the preceding pongs. | p99 at 3% loss: up to 0.73 s, then 0.37 s |
+| Copies could take 3% of a busy uplink. | 0.4% during a transfer | A cost: p99 in a transfer at 3% loss rose from 0.75 to 1.19 s |
+| Both ends sent heartbeats, out of phase. | An acknowledgment postpones the heartbeat. | 111 to 74 B/s |
+| A link dialed before it was shaped stayed on TCP. | One more QUIC dial, which replaces the link | It pauses the link for about two round trips. Behind the proxy that raised p99 from 1.5 to 2.1 s for nothing, so it is skipped there. |
+
+`messages_of_every_size_cross_a_quic_link` failed once, with its message not kept, and about 100 further runs of that code passed. A suspected cause was the
+reset key that all client endpoints shared. Each now has its own, as RFC 9000 section 21.11 asks, but 40 runs with the shared key did not confirm the suspicion.
+Another candidate was the test's own UDP port being in use, which the test now avoids.
+
+Not built: MTU discovery (0.8% of the bytes, by calculation), and moving a live link from TCP to QUIC with no pause.
