@@ -55,6 +55,21 @@ with thousands of logs. A revert of a disk together with its marker is not gener
 | An issue that recorded a shortage was `guaranteed`, and then rejected. | No |
 | A lagging admin answered `catching_up`, although it had a view. | No |
 
+## Rare failures in 96,000 seeds
+
+The seeds are of commit 737361a.
+
+| Seeds | Cause | Change |
+| --- | --- | --- |
+| 101722504, 101733216 | A membership change was answered before the view had it, so the node's next write could precede it. The HTTP API already waited for the view; the library did not. The checker required this order only after damage. | The reply waits for the view, and the checker always requires it. |
+| 101692563 | A change that was requested before the first view was visible did not follow the node's staged writes. | It takes their ends as heads. |
+| 101821595 | A staged write had seen entries only through an anchor that the disk lost, and a slow clock sorted it before them in its own node's view. | Staged writes sort after every held entry. That also removed the exemption for lost checkpoints. |
+| 101781846 | A restored device dropped a hub's report that came before the checkpoints that verify it, and a report is sent once. | The device keeps it until it can verify it. |
+| 101683891, 101692893, 101773248 | The checker's own: it required a view without staged writes before it had issued the waiver. | It does so after the waiver. |
+| 101732689 | The generator's own: a hub that was wiped while its promotion was unconfirmed counted as recovered, so two of three confirmers lost data. They stopped, and named the remedy. | Such a hub counts as having lost state. |
+
+Still open: a membership change that follows staged writes is staged and in no view, so a later write of that node need not follow it.
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in
@@ -66,6 +81,7 @@ cause of a postponed outcome.
 | An own outcome may be postponed until 60 s after a fault of its node. | A snapshot skips outcomes. The 503 is no wrong answer, and the end of the run requires the receipt. |
 | A wiped, restored or damaged node may show less than before; a hub only after a reboot. | It has no record of what it showed. |
 | A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. 5 runs in 3,000. |
-| In a damaged node's own tentative view, its stored writes need not follow what they saw through a lost checkpoint. | The dependency was that checkpoint. The confirmed order is checked in full. |
+| In a damaged node's own tentative view, its stored writes need not follow entries that the view lacks. | They follow every held entry. The confirmed order is checked in full. |
+| Until the waiver, such writes may stay in that view, unconfirmed. | Their dependency is lost everywhere. Views and receipts are checked again after each waiver. |
 | A removed node with a damaged history may fail to upload its last writes. | It cannot refetch the checkpoints that they follow. They would be rejected as `writer_revoked`. |
 | A write need not follow entries that a fork has withdrawn. | It takes a stolen key or a cloned process image. |

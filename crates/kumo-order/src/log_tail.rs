@@ -58,6 +58,8 @@ pub(crate) struct LogTail {
     pub lengths: LogLengths,
     /// The length that checkpoints and the heads of anchors cover. It excludes a last anchor itself.
     pub covered_length: u64,
+    /// The index from which [`StagedWrites`](crate::StagedWrites) counts staged entries as held, or `u64::MAX`.
+    pub staged_start: u64,
     pub confirmed_hash: Hash,
     pub stored_hash: Hash,
     pub is_closed: bool,
@@ -96,6 +98,7 @@ impl LogTail {
             referrers: SmallVec::new(),
             other_writer_count: 0,
             staged_bytes: 0,
+            staged_start: u64::MAX,
             runs: RunIndex::default(),
         }
     }

@@ -5,6 +5,8 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use hashbrown::HashMap;
 use kumo_log::{Entry, Head, LogId};
 
+use crate::compute_sort_timestamp;
+
 /// Supplies the entries of a segment.
 pub(crate) trait EntrySource {
     type Error;
@@ -30,6 +32,8 @@ pub(crate) struct LogRange {
     /// each to [`Merger::mark_emitted`].
     pub start: u64,
     pub end: u64,
+    /// The index from which entries are staged writes, which sort after all others.
+    pub staged_start: u64,
 }
 
 impl LogRange {
@@ -40,6 +44,7 @@ impl LogRange {
             emitted: start,
             start,
             end,
+            staged_start: u64::MAX,
         }
     }
 }
@@ -239,6 +244,8 @@ impl Merger {
         let bytes = source.load_bytes(range.key, range.emitted)?;
         let fields = Entry::parse_ordering_fields(bytes);
         let (timestamp_ms, heads) = fields.expect("`Entries` holds valid entries only");
+        let timestamp_ms =
+            compute_sort_timestamp(timestamp_ms, range.emitted >= range.staged_start);
         (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, bytes.len() as u32);
         self.outside_heads.clear();
         for head in heads {

@@ -5,17 +5,35 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_log::{Head, LogId, Payload, PublicKey};
+use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
 
 use crate::{LoadError, TailSnapshot, log_tail::LogTail};
 
 /// Exceeds the generation of any graph.
 const GENERATION_STEP: u64 = 1 << 32;
+/// Exceeds the difference between any two clocks.
+const STAGED_TIMESTAMP_OFFSET_MS: i64 = i64::MAX / 2;
+
+/// The timestamp by which an entry is sorted. The lost data may have been a staged write's only path to
+/// an entry that it saw, so it follows every held entry.
+#[inline]
+pub fn compute_sort_timestamp(timestamp_ms: i64, is_staged: bool) -> i64 {
+    match is_staged {
+        true => timestamp_ms.saturating_add(STAGED_TIMESTAMP_OFFSET_MS),
+        false => timestamp_ms,
+    }
+}
 
 impl TailSnapshot {
     /// Whether this is a result of [`StagedWrites::extend_snapshot`].
     pub fn has_staged_writes(&self) -> bool {
         self.generation >= GENERATION_STEP
+    }
+
+    /// Whether `id` is a staged write that this snapshot counts as held.
+    pub fn is_staged_write(&self, id: EntryId) -> bool {
+        self.find_tail(&id.log)
+            .is_some_and(|tail| (tail.staged_start..tail.lengths.held).contains(&id.index))
     }
 }
 
@@ -26,7 +44,7 @@ pub struct StagedWrites {
     previous_end: Head,
     logs: BTreeSet<LogId>,
     required_lengths: BTreeMap<LogId, u64>,
-    /// How much of `required_lengths` the last snapshot held.
+    /// How much of `required_lengths` the last snapshot held, and then the index of each log's first staged write.
     held_lengths: Vec<u64>,
     generation_offset: u64,
 }
@@ -63,6 +81,16 @@ impl StagedWrites {
         self.previous_end
     }
 
+    /// The end in `snapshot` of each log with a staged write.
+    pub fn list_ends(&self, snapshot: &TailSnapshot) -> Vec<Head> {
+        let tails = self.logs.iter().filter_map(|log| snapshot.find_tail(log));
+        let get_end = |tail: &LogTail| Head {
+            log: tail.id,
+            length: tail.lengths.stored,
+        };
+        tails.map(get_end).collect()
+    }
+
     /// The logs that have a staged write, or an entry that one waits for.
     pub fn iter_required_logs(&self) -> impl Iterator<Item = &LogId> {
         self.required_lengths.keys()
@@ -83,14 +111,16 @@ impl StagedWrites {
             return None;
         }
         let mut next = snapshot.clone();
-        for tail in staged {
-            next.get_tail_mut(tail.slot)
-                .raise_held_length(tail.lengths.stored);
+        for tail in &staged {
+            let next_tail = next.get_tail_mut(tail.slot);
+            next_tail.staged_start = tail.lengths.held;
+            next_tail.raise_held_length(tail.lengths.stored);
         }
         // An order is updated on the assumption that no entry depends on one that arrives later.
         let required = self.required_lengths.iter();
         let held_lengths: Vec<_> = required
             .map(|(log, length)| next.get_held_length(log).min(*length))
+            .chain(staged.iter().map(|tail| tail.lengths.held))
             .collect();
         if held_lengths != self.held_lengths {
             self.held_lengths = held_lengths;

@@ -140,7 +140,7 @@ impl Replica {
                 self.handle_history_request(link, indexes)
             }
             (Message::History(items), Access::Member, _) => self.handle_history(link, items),
-            (Message::Recovery(bytes), Access::Member, _) => self.handle_recovery(link, bytes),
+            (Message::Recovery(bytes), ..) => self.handle_recovery(link, bytes),
             (Message::UpstreamCheckpointCount(count), Access::Member, _) => {
                 self.peers.handle_upstream_count(link, count)
             }

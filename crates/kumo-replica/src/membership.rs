@@ -38,13 +38,16 @@ pub(crate) struct MembershipRequests {
     requests: BTreeMap<RequestId, PendingChange>,
     /// The probes that this confirmer runs, with what they answer and when they expire.
     majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
+    /// The appended changes whose replies wait for the view.
+    appended_entries: Vec<(RequestId, EntryId)>,
 }
 
 #[derive(Debug)]
 struct PendingChange {
     changes: Vec<Change>,
     options: ChangeOptions,
-    /// The heads of the view at the request. A fork can stage those entries again before the append.
+    /// The heads of the view at the request, and the ends of this node's staged writes. A fork can stage
+    /// the view's entries again before the append.
     shown_heads: Vec<Head>,
     expires_at: Duration,
     probe_at: Duration,
@@ -109,6 +112,11 @@ impl PendingChange {
 }
 
 impl Replica {
+    /// Whether the membership change `id` is appended, and its reply waits for the view.
+    pub fn is_change_awaiting_view(&self, id: RequestId) -> bool {
+        (self.membership_requests.appended_entries.iter()).any(|(other, _)| *other == id)
+    }
+
     pub(crate) fn start_membership_request(
         &mut self,
         id: RequestId,
@@ -128,10 +136,12 @@ impl Replica {
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
         let view = self.view.read(ViewKind::Latest);
+        let mut shown_heads = view.map_or(Vec::new(), |view| view.compute_heads());
+        shown_heads.extend(self.list_staged_write_ends());
         let request = PendingChange {
             changes,
             options,
-            shown_heads: view.map_or(Vec::new(), |view| view.compute_heads()),
+            shown_heads,
             expires_at: self.now() + REQUEST_TIMEOUT,
             probe_at: self.now(),
             probes: Vec::new(),
@@ -175,18 +185,33 @@ impl Replica {
                         .for_each(|probe| self.handle_probe(None, probe));
                 }
                 Ok(Some(_)) if request.is_answered => {}
-                Ok(Some(first)) => {
-                    self.reply_when_durable(
-                        id,
-                        Reply::Written {
-                            first,
-                            entry_count: 1,
-                            is_retry: false,
-                        },
-                    );
-                }
+                Ok(Some(entry)) => self.membership_requests.appended_entries.push((id, entry)),
                 Err(error) => self.handle_failed_attempt(id, request, error),
             }
+        }
+        self.answer_appended_changes();
+    }
+
+    /// Answers each appended change once the view has it, since a later write follows only that view.
+    /// A staged entry is in no view, so it is answered at once.
+    fn answer_appended_changes(&mut self) {
+        for (id, first) in std::mem::take(&mut self.membership_requests.appended_entries) {
+            let graph = self.storage.graph();
+            let is_held =
+                graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index);
+            let is_in_view = self.view.get_published_log_length(&first.log) > Some(first.index);
+            let accepts_writes = self.storage.stop_cause().is_none()
+                && self.view.get_status().unsupported_rules_version.is_none();
+            if is_held && !is_in_view && accepts_writes {
+                self.membership_requests.appended_entries.push((id, first));
+                continue;
+            }
+            let reply = Reply::Written {
+                first,
+                entry_count: 1,
+                is_retry: false,
+            };
+            self.reply_when_durable(id, reply);
         }
     }
 

@@ -24,6 +24,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_HOP_COUNT: u8 = 6;
 /// The number of an admin's messages that are remembered, so that each is forwarded once.
 const MAX_REMEMBERED_MESSAGES: usize = 256;
+/// The largest unverified report that is kept for a link.
+const MAX_DEFERRED_REPORT_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct SignedMessage {
@@ -48,6 +50,9 @@ enum Body {
 #[derive(Debug, Default)]
 pub(crate) struct RecoveryRelay {
     received_reports: BTreeMap<LinkId, SignedMessage>,
+    /// Each report, with its signer, that came before the signer was known as a confirmer or the link's
+    /// peer as a member. It is not sent again.
+    deferred_reports: BTreeMap<LinkId, (PublicKey, Bytes)>,
     sent_reports: BTreeMap<LinkId, Bytes>,
     updated_at: Duration,
     trust_ids: VecDeque<u64>,
@@ -56,6 +61,7 @@ pub(crate) struct RecoveryRelay {
 impl RecoveryRelay {
     pub fn remove_link(&mut self, link: LinkId) {
         self.received_reports.remove(&link);
+        self.deferred_reports.remove(&link);
         self.sent_reports.remove(&link);
     }
 
@@ -134,6 +140,9 @@ impl Replica {
     }
 
     pub(crate) fn advance_recovery(&mut self) {
+        for (link, (signer, bytes)) in std::mem::take(&mut self.recovery.deferred_reports) {
+            self.handle_report(link, signer, bytes);
+        }
         let has_source =
             self.is_confirmer_key(&self.key) || !self.recovery.received_reports.is_empty();
         let has_report = has_source && self.peers.local_status().quorum_distance.is_none();
@@ -162,14 +171,33 @@ impl Replica {
     }
 
     pub(crate) fn handle_recovery(&mut self, link: LinkId, bytes: Bytes) {
-        let Some(message) = self.verify_message(&bytes) else {
-            self.recovery.received_reports.remove(&link);
-            return;
-        };
-        match message.body {
-            Body::Report(_) => drop(self.recovery.received_reports.insert(link, message)),
-            Body::Trust { .. } => self.handle_trust(Some(link), &message),
+        match codec::decode::<SignedMessage>("recovery message", &bytes) {
+            Ok(message) if matches!(message.body, Body::Trust { .. }) => {
+                if self.is_member_link(link) && self.verify_message(&bytes).is_some() {
+                    self.handle_trust(Some(link), &message);
+                }
+            }
+            report => {
+                self.recovery.received_reports.remove(&link);
+                self.recovery.deferred_reports.remove(&link);
+                if let Ok(report) = report {
+                    self.handle_report(link, report.signer, bytes);
+                }
+            }
         }
+    }
+
+    fn handle_report(&mut self, link: LinkId, signer: PublicKey, bytes: Bytes) {
+        if self.is_member_link(link) && self.is_confirmer_key(&signer) {
+            let report = self.verify_message(&bytes).map(|report| (link, report));
+            self.recovery.received_reports.extend(report);
+        } else if bytes.len() <= MAX_DEFERRED_REPORT_BYTES {
+            self.recovery.deferred_reports.insert(link, (signer, bytes));
+        }
+    }
+
+    fn is_member_link(&self, link: LinkId) -> bool {
+        (self.peers.get(link)).is_some_and(|peer| peer.access == Access::Member)
     }
 
     /// Sends this admin's word to the rebooted ones among the hubs with `names`.

@@ -96,6 +96,14 @@ impl Replica {
         self.own_logs.staged_writes.is_some()
     }
 
+    /// The heads by which an entry follows this node's writes that wait for lost data.
+    pub(crate) fn list_staged_write_ends(&self) -> Vec<Head> {
+        let writes = self.own_logs.staged_writes.as_ref();
+        (writes.zip(self.storage.graph())).map_or(Vec::new(), |(writes, graph)| {
+            writes.list_ends(&graph.snapshot())
+        })
+    }
+
     /// Finds the writes of earlier processes that wait for lost data. Call it once, at the start.
     pub(crate) fn find_staged_writes(&mut self) -> Result<(), StoreError> {
         let log = RecordKind::LastLog.read::<LogId>(&self.storage, &[]);

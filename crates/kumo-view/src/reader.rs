@@ -136,6 +136,11 @@ impl ViewReader {
         self.published.tail.has_staged_writes()
     }
 
+    /// Whether `id` is a write of this node that waits for lost data.
+    pub fn is_staged_write(&self, id: EntryId) -> bool {
+        self.published.tail.is_staged_write(id)
+    }
+
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()

@@ -13,7 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::ApiState;
 use super::error::{ApiError, ApiResult};
-use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
+use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
 use super::names::resolve_member_name;
 use super::operations::{Receipt, ReceiptStatus, Wait, read_own_receipt, wait_for_saved_entry};
 use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
@@ -194,7 +194,11 @@ async fn apply_changes_with(
     options: ChangeOptions,
     query: &ReadQuery,
 ) -> ApiResult {
-    match state.node.change_membership_with(changes, options).await {
+    // The node answers a saved change once its view has it.
+    let request = state.node.change_membership_with(changes, options);
+    let result = tokio::time::timeout(MEMBERSHIP_TIMEOUT + DEFAULT_TIMEOUT, request).await;
+    let message = "the change may be saved, but the view does not have it yet";
+    match result.map_err(|_| ApiError::catching_up(message.to_owned()))? {
         Err(NodeError::Request(error @ RequestError::PromotionPending { enrolment, .. })) => {
             let reader = wait_for_saved_entry(&state.node, enrolment, None).await?;
             let receipt = read_own_receipt(&reader, enrolment)?;

@@ -85,7 +85,10 @@ impl TailOrder {
         let item = crate::merge::Item {
             key: tail.slot.0,
             index: id.index,
-            timestamp_ms: slice.entries.get(0).timestamp_ms,
+            timestamp_ms: crate::compute_sort_timestamp(
+                slice.entries.get(0).timestamp_ms,
+                id.index >= tail.staged_start,
+            ),
         };
         Ok(items.find_offset(item).map(|offset| start + offset))
     }

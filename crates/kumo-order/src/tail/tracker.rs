@@ -260,5 +260,8 @@ impl OrderTracker {
 /// The loose entries of a log from `min_start` on, if there are any.
 fn build_loose_range(tail: &LogTail, min_start: u64) -> Option<LogRange> {
     let (start, end) = (tail.lengths.anchored.max(min_start), tail.lengths.held);
-    (start < end).then(|| LogRange::new(tail.id, tail.slot.0, start, end))
+    (start < end).then(|| LogRange {
+        staged_start: tail.staged_start,
+        ..LogRange::new(tail.id, tail.slot.0, start, end)
+    })
 }

@@ -131,14 +131,16 @@ impl Checker {
             bytes: item.bytes().to_vec(),
         });
         let entries: Vec<_> = entries.collect();
+        model.staged_ids = (entries.iter())
+            .filter(|entry| Some(entry.writer) == staged_writer && latest.is_staged_write(entry.id))
+            .map(|entry| entry.id)
+            .collect();
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
         self.ledger.record_forked_logs(&entries);
-        self.ledger.check_order(
-            lengths.clone(),
-            &entries,
-            (staged_writer, model.chain.checkpoint_count()),
-        )?;
+        self.ledger
+            .check_order(lengths.clone(), &entries, staged_writer)
+            .inspect_err(|_| items.iter().for_each(log_item))?;
         let ordered = model.order_entries(entries, &[])?;
         if !items
             .iter()
@@ -255,7 +257,7 @@ impl Checker {
         }
         let ordered = model.order_entries(entries, &checkpoint.compute_cuts())?;
         self.ledger
-            .check_order(model.get_lengths(), &ordered, (None, index))?;
+            .check_order(model.get_lengths(), &ordered, None)?;
         self.ledger.record_confirmed(&ordered);
         for entry in &ordered {
             let is_change = matches!(

@@ -1,6 +1,6 @@
 //! The expected order and view of a set of entries, from the reference rule and a plain replay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{ChainState, Cut};
 use kumo_ledger::Ledger;
@@ -32,6 +32,8 @@ pub(crate) struct Model {
     pub replay: Replay<'static>,
     /// The writer whose own view this is, if its disk lost dependencies of its entries.
     pub staged_writer: Option<PublicKey>,
+    /// That writer's entries which wait for the lost data, and so follow all others.
+    pub staged_ids: BTreeSet<EntryId>,
 }
 
 impl Model {
@@ -41,6 +43,7 @@ impl Model {
             chain,
             replay,
             staged_writer: None,
+            staged_ids: BTreeSet::new(),
         }
     }
 
@@ -113,7 +116,10 @@ impl Model {
         };
         Ok(reference::Entry {
             id: EntryId { log, index },
-            timestamp_ms: parsed.timestamp_ms,
+            timestamp_ms: kumo_order::compute_sort_timestamp(
+                parsed.timestamp_ms,
+                self.staged_ids.contains(&entry.id),
+            ),
             heads: parsed.heads.map(|head| self.rebase_head(head)).collect(),
             anchor_weight: anchor.map(|anchor| anchor.weight),
         })

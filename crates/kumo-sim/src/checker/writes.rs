@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kumo_chain::{ChainState, Change, decode_changes};
+use kumo_chain::{ChainState, Change, Role, decode_changes};
 use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
 use kumo_order::reference::Lengths;
 use kumo_replica::{Request, RequestError};
@@ -43,6 +43,8 @@ pub(crate) struct Write {
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
     pub is_first_attempt: bool,
+    /// Whether it is a durable change whose reply waits for the view.
+    pub is_synced: bool,
     /// Whether its node must store it or report its loss: no wipe or restore has removed it.
     pub is_expected_on_disk: bool,
 }
@@ -107,6 +109,16 @@ impl WriteLedger {
         (0..self.get(write).entry_count).all(|offset| self.confirmed.contains_key(&(write, offset)))
     }
 
+    /// Whether a change that is neither refused nor confirmed makes `key` a confirmer.
+    pub fn has_unconfirmed_promotion(&self, key: &PublicKey) -> bool {
+        let is_promotion = |change: &Change| matches!(change, Change::Put(member) if member.key == *key && member.roles.contains(Role::Confirmer));
+        self.writes.iter().enumerate().any(|(index, write)| {
+            matches!(&write.request, Request::ChangeMembership(changes, _) if changes.iter().any(is_promotion))
+                && !matches!(write.state, WriteState::Refused(_))
+                && !self.is_confirmed(WriteId(index))
+        })
+    }
+
     /// The saved writes of `node`, each with the end of its entries.
     pub fn iter_saved(&self, node: NodeId) -> impl Iterator<Item = (WriteId, Head)> {
         let writes = self.writes.iter().enumerate();
@@ -154,21 +166,19 @@ impl WriteLedger {
 
     /// Checks an order that follows `lengths` and every entry confirmed within them.
     ///
-    /// In the own view of `staged_writer`, its entries need not follow what its disk lost: entries
-    /// that the view lacks, and the order of the checkpoints from `checkpoint_count` on.
+    /// In the own view of `staged_writer`, its entries need not follow those that the view lacks.
     pub fn check_order(
         &self,
         mut lengths: Lengths,
         ordered: &[ModelEntry],
-        (staged_writer, checkpoint_count): (Option<PublicKey>, u64),
+        staged_writer: Option<PublicKey>,
     ) -> Result<(), Violation> {
         let mut ids = BTreeMap::new();
         for (position, entry) in ordered.iter().enumerate() {
             let id = entry.id;
             let is_lost = |log: &LogId| {
                 staged_writer == Some(entry.writer)
-                    && (entry.parse().checkpoint_count > checkpoint_count
-                        || ordered[position..].iter().all(|later| later.id.log != *log))
+                    && ordered[position..].iter().all(|later| later.id.log != *log)
             };
             if let Some(tag @ (write_id, offset)) = find_tag(entry) {
                 let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
@@ -201,8 +211,10 @@ impl WriteLedger {
     pub fn check_durability(&self, node: NodeId, entries: &[ModelEntry]) -> Result<(), Violation> {
         for (id, _) in entries.iter().filter_map(find_tag) {
             let write = self.get(id);
-            let is_unsynced =
-                write.state == WriteState::Pending && write.is_first_attempt && write.can_retry;
+            let is_unsynced = write.state == WriteState::Pending
+                && write.is_first_attempt
+                && write.can_retry
+                && !write.is_synced;
             ensure!(
                 write.node == node || !is_unsynced,
                 ExactlyOnce,

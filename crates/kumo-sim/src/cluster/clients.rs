@@ -27,6 +27,8 @@ pub(crate) struct PendingRequest {
     checkpoint_count: u64,
     /// The nodes that a chain of messages has reached from this one since then.
     contacted_nodes: BTreeSet<NodeId>,
+    /// The storage sequence number that covers a change whose reply waits for the view.
+    append_sequence: Option<u64>,
 }
 
 impl Cluster {
@@ -142,6 +144,21 @@ impl Cluster {
         }
     }
 
+    /// Records which unanswered changes of `node` are durable. Call it after each step of `node`.
+    pub(super) fn record_synced_changes(&mut self, node: NodeId) {
+        let Some(process) = &mut self.nodes[node].process else {
+            return;
+        };
+        let storage = process.replica.storage();
+        for (id, request) in &mut process.requests {
+            if process.replica.is_change_awaiting_view(*id) {
+                request.append_sequence.get_or_insert(storage.sequence());
+            }
+            self.checker.ledger.writes[request.write.0].is_synced = (request.append_sequence)
+                .is_some_and(|sequence| sequence <= storage.durable_sequence());
+        }
+    }
+
     pub(super) fn handle_reply(
         &mut self,
         node: NodeId,
@@ -180,6 +197,11 @@ impl Cluster {
                 }
                 if is_change {
                     self.check_majority_contact(&request)?;
+                    // A change that follows staged writes is staged itself, and so in no view.
+                    let graph = self.get_process(node).replica.storage().graph();
+                    if graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index) {
+                        (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);
+                    }
                 }
                 self.statistics.count_event(if is_change {
                     "saved change"
@@ -267,6 +289,7 @@ impl Cluster {
             seen_lengths: Default::default(),
             may_be_lost: follows_staged_writes || self.nodes[node].is_forked,
             is_first_attempt: true,
+            is_synced: false,
             is_expected_on_disk: !self.nodes[node].is_forked,
             can_retry: !self.nodes[node].is_forked,
         });
@@ -322,6 +345,7 @@ impl Cluster {
             must_accept: process.is_readable && is_writer,
             checkpoint_count: chains[1].map_or(0, |chain| chain.checkpoint_count()),
             contacted_nodes: BTreeSet::from([node]),
+            append_sequence: None,
         };
         process.requests.insert(id, pending);
         self.handle_event(node, ProcessEvent::Input(Input::Request { id, request }))

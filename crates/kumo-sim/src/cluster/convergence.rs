@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use kumo_log::EntryId;
 use kumo_replica::ConfirmerState;
-use kumo_view::{ViewError, ViewKind};
+use kumo_view::{ViewError, ViewKind, ViewReader};
 
 use super::{Cluster, NodeId};
 use crate::checker::CheckError;
@@ -170,10 +171,21 @@ impl Cluster {
             Liveness,
             "node {node} holds {held_count} unconfirmed entries"
         );
-        let length = process
-            .view
-            .read(ViewKind::Latest)
-            .map(|view| (view.confirmed_length(), view.length()));
+        // Own writes whose dependency is lost stay in the view until `confirm_blocked_writes` waives it.
+        let count_staged_writes = |view: &ViewReader| -> u64 {
+            let graph = process.replica.storage().graph();
+            let logs = graph.into_iter().flat_map(|graph| graph.iter_logs());
+            logs.filter(|(_, header, _)| Some(header.writer) == process.staged_writer)
+                .filter(|(log, _, lengths)| view.get_log_length(log) == lengths.stored)
+                .map(|(.., lengths)| lengths.stored - lengths.held)
+                .sum()
+        };
+        let length = process.view.read(ViewKind::Latest).map(|view| {
+            (
+                view.confirmed_length(),
+                view.length() - count_staged_writes(&view),
+            )
+        });
         let expected = self.checker.chain().confirmed_length();
         ensure!(
             length == Some((expected, expected)),
@@ -225,6 +237,16 @@ impl Cluster {
         let Some(view) = self.get_process(node).view.read(ViewKind::Confirmed) else {
             return Ok(false);
         };
+        // `confirm_blocked_writes` repeats this check after it has waived what such a write waits for.
+        let is_blocked = |id: EntryId| {
+            let process = self.nodes[node].process.as_ref();
+            let process = process.filter(|process| process.staged_writer.is_some());
+            let graph = process.and_then(|process| process.replica.storage().graph());
+            graph.is_some_and(|graph| {
+                (graph.get_held_length(&id.log)..graph.get_stored_length(&id.log))
+                    .contains(&id.index)
+            })
+        };
         let result = self.checker.check_confirmed_history(&view).and_then(|()| {
             let own_writes = self
                 .checker
@@ -235,7 +257,9 @@ impl Cluster {
             own_writes
                 .filter(|write| write.can_retry)
                 .try_for_each(|write| match write.state {
-                    WriteState::Saved(id) => self.checker.check_receipt(&view, id),
+                    WriteState::Saved(id) if !is_blocked(id) => {
+                        self.checker.check_receipt(&view, id)
+                    }
                     _ => Ok(()),
                 })
         });

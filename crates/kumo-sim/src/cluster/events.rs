@@ -167,6 +167,7 @@ impl Cluster {
         }
         let add_context = |violation: Violation| violation.at_node(node);
         self.check_storage(node).map_err(add_context)?;
+        self.record_synced_changes(node);
         while let Some(output) = self.get_process(node).replica.poll_output() {
             self.handle_output(node, output).map_err(add_context)?;
         }

@@ -120,6 +120,7 @@ impl Cluster {
                 reply.map_err(|error| violation!(Liveness, "cannot waive logs: {error}"))?;
             }
             self.converge()?;
+            self.check_histories()?;
         }
         Ok(())
     }

@@ -371,7 +371,7 @@ impl FaultInjector {
         }
         let hubs = 0..cluster.config.hub_count;
         for hub in hubs.clone() {
-            if has_recovered(cluster, hub) {
+            if has_recovered(cluster, hub) && !is_promotion_pending(cluster, hub) {
                 cluster.nodes[hub].lost_state_at = None;
             }
         }
@@ -408,6 +408,17 @@ fn has_recovered(cluster: &Cluster, hub: NodeId) -> bool {
         && status.confirmer_state != Some(ConfirmerState::Recovering)
         && storage.chain().is_some()
         && (status.confirmer_state.is_none() || storage.history().find_missing_range(0).is_none())
+}
+
+/// Whether `hub` may become a confirmer by a change that was requested before now. If it lost its disk
+/// after that request, it joins the epoch as a hub with lost data.
+fn is_promotion_pending(cluster: &Cluster, hub: NodeId) -> bool {
+    let key = cluster.nodes[hub].key;
+    let knows_role =
+        (cluster.get_status(hub)).is_some_and(|status| status.confirmer_state.is_some());
+    !knows_role
+        && (cluster.chain().confirmers().keys.contains(&key)
+            || cluster.checker.ledger.has_unconfirmed_promotion(&key))
 }
 
 /// A cluster that tolerates the loss of a disk keeps doing so.

@@ -166,3 +166,24 @@ fn a_device_behind_another_names_the_missing_hubs_while_it_has_a_route_to_a_hub(
     }
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_device_shows_a_report_that_arrived_before_its_checkpoints() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..ClusterConfig::new(2, 1)
+    })?;
+    cluster.isolate_nodes(&[2]);
+    cluster.reset_links(2);
+    confirm_roles(&mut cluster, 0, &[(1, CONFIRMER_ROLES)])?;
+    cluster.stop_node(0, false);
+    cluster.set_free_bytes(2, Some(0));
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    assert_eq!(get_status(&cluster, 2).checkpoint_count, 0);
+    cluster.set_free_bytes(2, None);
+    cluster.run_until(TIMEOUT, |cluster| {
+        let wait = get_status(cluster, 2).confirmation_wait;
+        wait.is_some_and(|text| text.contains("unreachable: node-0"))
+    })
+}

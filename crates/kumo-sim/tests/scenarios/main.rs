@@ -13,6 +13,7 @@ mod lost_majority;
 mod many_logs;
 mod membership;
 mod ordering;
+mod own_writes;
 mod regressions;
 mod removed_members;
 mod replication;
