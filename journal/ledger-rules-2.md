@@ -24,8 +24,11 @@ A count that is ordered after a movement usually finds another balance than it s
 | One counter per site | 0.6 KB | One unseen receipt flags a whole stocktake |
 | **A revision in each site's first 256 rows and in counted rows; a site counter for the rest** | 39 KB | Chosen |
 
-For an untracked row, a count that agrees with the books is not flagged. It changes nothing, and is wrong only if an unrecorded
-loss equals a movement that another one cancels. Flagging it would mean counting 6,000 rows again after one unseen receipt.
+At first, a count of an untracked row that agreed with the books was not flagged, because one unseen receipt would flag a whole
+stocktake. That count is wrong if an unrecorded loss equals a movement that another one cancels. It is now flagged, and the site counter
+is split into 32 hash buckets (at most 66 bytes per site), so one unseen receipt flags about 1 first count in 32. The buckets include
+rejected inflows and those into tracked rows: both properties depend on the merge order, so a counter without them can miss an unseen
+inflow or report one that does not exist. Each inflow into a tracked row therefore writes one more row. The figures under "Cost" precede this change.
 
 ## Instances
 
@@ -37,12 +40,19 @@ which its conflict needs anyway. Two different tasks with the same UUID are ther
 A tombstone for each delivered handoff would grow with history, by about 280,000 rows in four days. A site keeps 64 fingerprints
 instead (29 KB), and an acceptance by content that may be older than those requests a recount.
 
+A console dialog can outlive its row. A check in the browser would race with the write and fail an idempotent retry, so the node compares
+the client's `instance` while it prepares the entry, and then removes it. It adds no bytes to the upload.
+
 ## Corrections
 
 A plan that the writer's node computes from its tentative view is wrong once the order changes. So `conflict.correct` carries only an id,
 and the rules compute its effect. It commutes because a row remembers what a correction lacked, and a corrected inflow that had not seen
 that shortfall repays it first. This needed one addition to the engine, `Application::record_rejection`: a rejected movement must
 raise the row's revision, and a rejected offer must leave a record for its acceptance.
+
+A `conflict.resolve` that was ordered first made a concurrent correction a no-op. It now leaves a tombstone with the conflict's stock keys,
+which that correction flags. Running the correction instead would count the goods twice if the resolver had recorded them with another
+quantity or in a separate entry. An undisputed tombstone is never deleted; corrections leave none.
 
 Reducing a reservation in a correction would reject its holder's guaranteed issues. `reserved` may exceed the quantity instead.
 

@@ -8,7 +8,7 @@ use crate::operation::{
     visit_operations,
 };
 use crate::reason;
-use crate::rows::Table;
+use crate::rows::{Table, encode_integer};
 use crate::rules::{Executor, check_reserved_withdrawal, declare_keys};
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
@@ -104,18 +104,24 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) -> Option<Vec<u8>> {
         let mut executor = Executor::new(context, transaction);
-        let is_version_2 = context.rules_version() >= 2;
         let has_resolution = !list_resolved_ids(bytes).is_empty();
         let (mut prepared, mut copied_length) = (Vec::with_capacity(2 * bytes.len()), 0);
         let mut keys = KeyList::default();
-        let result = visit_encoded_operations::<true, Reason>(
-            bytes,
-            is_version_2,
-            |operation, observed, range| {
+        // A client may pass `instance` under any rules version, and only version 2's grammar has it.
+        let result =
+            visit_encoded_operations::<true, Reason>(bytes, true, |operation, observed, range| {
                 prepared.extend_from_slice(&bytes[copied_length..range.end]);
                 copied_length = range.end;
                 let start = prepared.len() - range.len();
-                if observed.is_empty() {
+                let instance = observed.get(Fact::UnmatchedInstance).filter(|&instance| {
+                    !observed.has_recorded_field()
+                        && executor.read_instance_checksum(operation) == Some(instance)
+                });
+                if let Some(instance) = instance {
+                    let field_length = 1 + encode_integer(instance, &mut [0; _]).len();
+                    prepared.truncate(prepared.len() - field_length);
+                }
+                if observed.is_empty() || instance.is_some() {
                     executor.write_observations(operation, has_resolution, &mut prepared)?;
                 }
                 let is_in_batch = range.start > 0;
@@ -129,10 +135,9 @@ impl Application for Ledger {
                     executor.next_slot = keys.len();
                 }
                 Ok(())
-            },
-        );
+            });
         prepared.extend_from_slice(&bytes[copied_length..]);
-        (result.is_ok() && prepared.len() > bytes.len()).then_some(prepared)
+        (result.is_ok() && prepared != bytes).then_some(prepared)
     }
 
     fn is_guaranteed(
@@ -171,12 +176,14 @@ impl Application for Ledger {
 
 /// Returns the oldest version of the rules under which a client's `operation` is well formed.
 pub fn get_required_rules_version(operation: &[u8]) -> u32 {
-    let is_version_1 =
-        visit_encoded_operations::<false, Malformed>(operation, false, |_, _, _| Ok(())).is_ok();
-    match is_version_1 || count_operations(operation).is_none() {
-        true => 1,
-        false => 2,
-    }
+    let mut needs_version_2 = false;
+    let result = visit_operations::<false, Malformed>(operation, |operation, observed| {
+        needs_version_2 |= observed.has_recorded_field()
+            || matches!(operation, Operation::CorrectConflict(_))
+            || matches!(operation, Operation::AcceptHandoff(_, acceptance) if acceptance.route.is_some());
+        Ok(())
+    });
+    1 + u32::from(needs_version_2 && result.is_ok() && count_operations(operation).is_some())
 }
 
 /// Rules version 1 executes an operation before it rejects the fields that follow, which version 2 reads

@@ -18,16 +18,19 @@ pub(crate) enum Fact {
     Shortfall,
     /// Present if the row had less on hand than the operation draws from its reservation.
     Shortage,
-    /// The revision of the stock row.
+    /// The revision of the stock row. In a correction, 1 if the conflict had a tombstone.
     Revision,
-    /// For a count, the site's inflow count. For an acceptance, the site's delivery count.
+    /// For a count, the inflow count of the row's bucket. For an acceptance, the site's delivery count.
     SiteRevision,
     /// Identifies the task, handoff or reservation that had the operation's name.
     Instance,
+    /// A client's `instance`. The writer's node removes it if its view has that instance. An operation
+    /// that still has it is `not_found`.
+    UnmatchedInstance,
 }
 
 /// The JSON name of each [`Fact`].
-pub(crate) const FACT_NAMES: [&str; 7] = [
+pub(crate) const FACT_NAMES: [&str; 8] = [
     "observed_source_count",
     "observed_destination_count",
     "observed_shortfall",
@@ -35,6 +38,7 @@ pub(crate) const FACT_NAMES: [&str; 7] = [
     "observed_revision",
     "observed_site_revision",
     "observed_instance",
+    "observed_unmatched_instance",
 ];
 
 /// The content of the handoff that an acceptance or a cancellation saw.
@@ -62,6 +66,11 @@ impl<'a> Observed<'a> {
         facts: [0; _],
         handoff: None,
     };
+
+    /// Whether a node has recorded a field.
+    pub fn has_recorded_field(&self) -> bool {
+        self.presence_mask & !(1 << Fact::UnmatchedInstance as u8) != 0
+    }
 
     pub fn is_empty(&self) -> bool {
         self.presence_mask == 0

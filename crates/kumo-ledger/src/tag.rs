@@ -34,8 +34,9 @@ pub const LIST_LENGTH: u8 = 0x33;
 pub const ENTRY_INDEX: u8 = 0x34;
 /// `"absent": true` or `"delete": true`; the value is 0.
 pub const NO_VALUE: u8 = 0x35;
-/// The tags up to 0x3c are those of each [`Fact`](crate::observed::Fact).
+/// The tags up to 0x3d are those of each [`Fact`](crate::observed::Fact).
 pub const FIRST_OBSERVATION: u8 = 0x36;
+pub const INSTANCE: u8 = FIRST_OBSERVATION + crate::observed::Fact::UnmatchedInstance as u8;
 
 // Byte strings.
 pub const SITE: u8 = 0x40;

@@ -4,9 +4,9 @@
  * @typedef {{type: string, [field: string]: any}} Operation
  * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
  * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number, needs_recount?: boolean}} Stock
- * @typedef {{task: string, site: string, title: string, owner: string | null}} Task
- * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number}} Handoff
- * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number}} Reservation
+ * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
+ * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number}} Handoff
+ * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation
  * @typedef {object} Conflict
  * @property {string} id
  * @property {string} writer

@@ -120,27 +120,26 @@ export async function renderRecounts(query) {
 
 /** @param {Reservation} row @param {Status} status */
 function createReservationActions(row, status) {
-  const { reservation, site, item, lot } = row;
+  const { reservation, instance, site, item, lot } = row;
   const isOwn = row.holder === status.name;
   if (!isOwn && !status.roles.includes("admin")) return "";
   const issueButton = createOperationButton(
     "Issue",
-    { type: "stock.issue", reservation, site, item, lot },
+    { type: "stock.issue", reservation, instance, site, item, lot },
     {
       title: `Issue reserved ${describeItem(row)} at ${isolateName(site)}`,
       fields: [QUANTITY_FIELD, NOTE_FIELD],
     },
   );
-  const releaseButton = createOperationButton("Release", { type: "stock.release", reservation }, { row });
+  const releaseButton = createOperationButton("Release", { type: "stock.release", reservation, instance }, { row });
   return createActions(isOwn ? issueButton : "", releaseButton);
 }
 
 /** @type {PageRenderer} */
 export async function renderReservations(query, status) {
   const getKey = (/** @type {Reservation} */ row) => [row.reservation];
-  const { rows, next } = await readBothViews("/v1/reservations", query, getKey, (row) => [
-    row.holder,
-    ...getStockKey(row),
+  const { rows, next } = await readBothViews("/v1/reservations", { ...query, instances: "true" }, getKey, (row) => [
+    row.instance,
   ]);
   const tableRows = rows.map(({ key, value, latest, confirmed }) => {
     const isGuaranteed = latest?.holder === status.name && confirmed && !latest?.shortfall && !confirmed.shortfall;
@@ -172,24 +171,34 @@ export async function renderReservations(query, status) {
 
 /** @param {Handoff} row */
 function createHandoffActions(row) {
-  const { handoff, quantity } = row;
+  const { handoff, instance, quantity } = row;
   return createActions(
     createOperationButton(
       "Accept",
-      { type: "handoff.accept", handoff },
+      { type: "handoff.accept", handoff, instance },
       {
         row,
         fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
       },
     ),
-    createOperationButton("Cancel handoff", { type: "handoff.cancel", handoff }, { row, fields: [NOTE_FIELD] }),
+    createOperationButton(
+      "Cancel handoff",
+      { type: "handoff.cancel", handoff, instance },
+      { row, fields: [NOTE_FIELD] },
+    ),
   );
 }
 
 /** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions */
 async function readHandoffRows(path, query, createRowActions) {
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
-  const { rows, next } = await readBothViews(path, query, getKey, (row) => [row.from, row.to, row.item, row.lot]);
+  const { rows, next } = await readBothViews(path, query, getKey, (row) => [
+    row.from,
+    row.to,
+    row.item,
+    row.lot,
+    row.instance ?? 0,
+  ]);
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
@@ -205,7 +214,11 @@ async function readHandoffRows(path, query, createRowActions) {
 
 /** @type {PageRenderer} */
 export async function renderHandoffs(query) {
-  const { tableRows, next } = await readHandoffRows("/v1/handoffs", query, createHandoffActions);
+  const { tableRows, next } = await readHandoffRows(
+    "/v1/handoffs",
+    { ...query, instances: "true" },
+    createHandoffActions,
+  );
   const earlyReceipts = await readHandoffRows("/v1/early-receipts", {}, () => "");
   const acceptButton = createOperationButton(
     "Accept an unlisted waybill",
@@ -258,28 +271,31 @@ export async function renderLosses(query) {
 
 /** @param {Task} row @param {Status} status */
 function createTaskActions(row, status) {
-  const { task, owner, title } = row;
-  if (owner === null) return createActions(createOperationButton("Claim", { type: "task.claim", task }, { row }));
+  const { task, instance, owner, title } = row;
+  if (owner === null)
+    return createActions(createOperationButton("Claim", { type: "task.claim", task, instance }, { row }));
   if (owner !== status.name && !status.roles.includes("admin")) return "";
   return createActions(
-    createOperationButton("Complete", { type: "task.complete", task }, { row, fields: [NOTE_FIELD] }),
+    createOperationButton("Complete", { type: "task.complete", task, instance }, { row, fields: [NOTE_FIELD] }),
     createOperationButton(
       "Pass on",
-      { type: "task.handoff", task },
+      { type: "task.handoff", task, instance },
       {
         row,
         title: `Pass on “${isolateName(title)}”`,
         fields: [{ name: "to", label: "To device", nameKind: "member" }],
       },
     ),
-    createOperationButton("Release", { type: "task.release", task }, { row }),
+    createOperationButton("Release", { type: "task.release", task, instance }, { row }),
   );
 }
 
 /** @type {PageRenderer} */
 export async function renderTasks(query, status) {
   const getKey = (/** @type {Task} */ row) => [row.task];
-  const { rows, next } = await readBothViews("/v1/tasks", query, getKey, (row) => [row.site, row.title]);
+  const { rows, next } = await readBothViews("/v1/tasks", { ...query, instances: "true" }, getKey, (row) => [
+    row.instance,
+  ]);
   const tableRows = rows.map((row) => ({
     key: row.key,
     cells: [

@@ -8,6 +8,8 @@ const BIDIRECTIONAL_PATTERN = /[\u0590-\u08ff\ufb1d-\ufefc\u{1e800}-\u{1efff}\p{
 const REASONS = {
   insufficient_stock: "there is not enough unreserved stock",
   not_found: "it no longer exists",
+  // Rules version 1 gives this reason for an `instance` that the view no longer has.
+  malformed: "it no longer exists",
   not_owner: "it belongs to another member",
   already_exists: "that name is already in use",
   already_claimed: "the task is already claimed",

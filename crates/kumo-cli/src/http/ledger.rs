@@ -40,8 +40,23 @@ pub struct StockFilter {
     site: Option<String>,
     /// Only this item.
     item: Option<String>,
+    /// Only rows whose item and lot contain all these words, in any case.
+    search: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct NamedStockFilter {
+    /// Only handoffs from or to this site, or reservations at it.
+    site: Option<String>,
+    /// Only this item.
+    item: Option<String>,
     /// Only rows whose item, lot, handoff name or holder contain all these words, in any case.
     search: Option<String>,
+    /// With `true`, each item has its `instance`.
+    #[serde(default)]
+    instances: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -54,6 +69,9 @@ pub struct TaskFilter {
     owner: Option<String>,
     /// Only tasks whose title or owner contain all these words, in any case.
     search: Option<String>,
+    /// With `true`, each item has its `instance`.
+    #[serde(default)]
+    instances: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -153,28 +171,30 @@ pub async fn list_tasks(
     let filter = &parameters.route;
     let is_scan = filter.site.is_some() || filter.owner.is_some() || filter.search.is_some();
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        search_list(filter.search.as_deref(), request, |request| {
+        let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.owner], |[site, owner]| {
                 query::list_tasks(rows, site, owner, request)
             })
-        })
+        })?;
+        query::add_instances(rows, page, filter.instances)
     })
     .await
 }
 
 /// Lists open handoffs by name.
-#[utoipa::path(get, path = "/v1/handoffs", params(StockFilter, ReadQuery, PageQuery),
+#[utoipa::path(get, path = "/v1/handoffs", params(NamedStockFilter, ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<HandoffItem>))))]
 pub async fn list_handoffs(
     State(state): State<ApiState>,
-    parameters: Parameters<StockFilter>,
+    parameters: Parameters<NamedStockFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        search_list(filter.search.as_deref(), request, |request| {
+        let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 query::filter_handoffs(rows, site, item, request)
             })
-        })
+        })?;
+        query::add_instances(rows, page, filter.instances)
     })
     .await
 }
@@ -193,18 +213,19 @@ pub async fn list_early_receipts(
 }
 
 /// Lists open reservations by name.
-#[utoipa::path(get, path = "/v1/reservations", params(StockFilter, ReadQuery, PageQuery),
+#[utoipa::path(get, path = "/v1/reservations", params(NamedStockFilter, ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<ReservationItem>))))]
 pub async fn list_reservations(
     State(state): State<ApiState>,
-    parameters: Parameters<StockFilter>,
+    parameters: Parameters<NamedStockFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        search_list(filter.search.as_deref(), request, |request| {
+        let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 query::filter_reservations(rows, site, item, request)
             })
-        })
+        })?;
+        query::add_instances(rows, page, filter.instances)
     })
     .await
 }

@@ -101,6 +101,8 @@ const OBSERVED_COUNT_ID: Field = Field::new("observed_count_id", tag::ENTRY_LOG,
     .with_presence(Presence::Recorded);
 const OBSERVATIONS: Field = Field::new("observed_*", tag::FIRST_OBSERVATION, Kind::Observations)
     .with_presence(Presence::Recorded);
+const INSTANCE: Field =
+    Field::new("instance", tag::INSTANCE, Kind::Amount { min: 0 }).into_optional();
 const OPTIONAL_FROM: Field = FROM.into_optional();
 const OPTIONAL_TO: Field = TO.into_optional();
 const OPTIONAL_ITEM: Field = ITEM.into_optional();
@@ -190,20 +192,20 @@ macro_rules! define_type {
 
 pub(super) const OPERATION_TYPES: &[OperationType] = &[
     define_type!("stock.receive", STOCK_RECEIVE: SITE ITEM LOT QUANTITY),
-    define_type!("stock.issue", STOCK_ISSUE: SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION),
-    define_type!("stock.move", STOCK_MOVE: FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION),
+    define_type!("stock.issue", STOCK_ISSUE: SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
+    define_type!("stock.move", STOCK_MOVE: FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
     define_type!("stock.adjust", STOCK_ADJUST: SITE ITEM LOT DELTA),
     define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID),
     define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
-    define_type!("stock.release", STOCK_RELEASE: RESERVATION),
+    define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
     define_type!("task.create", TASK_CREATE: TASK SITE TITLE),
-    define_type!("task.claim", TASK_CLAIM: TASK),
-    define_type!("task.release", TASK_RELEASE: TASK),
-    define_type!("task.complete", TASK_COMPLETE: TASK),
-    define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT),
-    define_type!("handoff.offer", HANDOFF_OFFER: HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION),
-    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED),
-    define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF),
+    define_type!("task.claim", TASK_CLAIM: TASK INSTANCE),
+    define_type!("task.release", TASK_RELEASE: TASK INSTANCE),
+    define_type!("task.complete", TASK_COMPLETE: TASK INSTANCE),
+    define_type!("task.handoff", TASK_HANDOFF: TASK RECIPIENT INSTANCE),
+    define_type!("handoff.offer", HANDOFF_OFFER: HANDOFF FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
+    define_type!("handoff.accept", HANDOFF_ACCEPT: HANDOFF OPTIONAL_FROM OPTIONAL_TO OPTIONAL_ITEM LOT ACCEPTED INSTANCE),
+    define_type!("handoff.cancel", HANDOFF_CANCEL: HANDOFF INSTANCE),
     define_type!("kv.put", KV_PUT: KEY VALUE),
     define_type!("kv.delete", KV_DELETE: KEY),
     define_type!("kv.transact", KV_TRANSACT: CONDITIONS MUTATIONS),

@@ -57,6 +57,9 @@ pub struct TaskItem {
     pub title: String,
     /// The owner's member name, if the task is claimed.
     pub owner: Option<String>,
+    /// With `instances=true`, the value that restricts an operation to this use of the name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instance: Option<u64>,
 }
 
 /// Stock in transit.
@@ -74,6 +77,9 @@ pub struct HandoffItem {
     pub lot: String,
     /// The offered quantity.
     pub quantity: u64,
+    /// With `instances=true`, the value that restricts an operation to this use of the name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instance: Option<u64>,
 }
 
 /// Stock that is set aside for one member.
@@ -94,6 +100,9 @@ pub struct ReservationItem {
     /// How much of `quantity` may be missing, because reserved goods have left the shelf. Omitted if 0.
     #[serde(default, skip_serializing_if = "is_default")]
     pub shortfall: u64,
+    /// With `instances=true`, the value that restricts an operation to this use of the name.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instance: Option<u64>,
 }
 
 /// An operation that its writer saw applied and that the view rejects.

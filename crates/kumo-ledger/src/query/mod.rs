@@ -3,6 +3,7 @@
 mod conflicts;
 mod grouping;
 mod groups;
+mod instances;
 mod items;
 mod page;
 
@@ -17,6 +18,7 @@ pub use self::groups::{
     GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT, build_group_operations,
     list_conflict_groups,
 };
+pub use self::instances::{InstanceItem, add_instances};
 pub use self::items::{
     ConflictGroupItem, ConflictItem, ConflictTaskItem, GoodsItem, HandoffItem, LossItem,
     ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
@@ -114,6 +116,7 @@ pub fn list_tasks(
             site: decode_text(row.site)?,
             title: decode_text(row.title)?,
             owner: row.owner.map(decode_text).transpose()?,
+            instance: None,
         }))
     })
 }
@@ -208,6 +211,7 @@ fn build_handoff_item(key: &[u8], row: &Handoff<'_>) -> Result<HandoffItem, Deco
         item: decode_text(row.route.source.item)?,
         lot: decode_text(row.route.source.lot)?,
         quantity: row.quantity,
+        instance: None,
     })
 }
 
@@ -243,6 +247,7 @@ pub fn filter_reservations(
             lot: decode_text(row.stock.lot)?,
             quantity: row.quantity,
             shortfall: 0,
+            instance: None,
         }))
     })?;
     for row in &mut page.items {

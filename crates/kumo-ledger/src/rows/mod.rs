@@ -4,6 +4,7 @@
 //! which UTF-8 leaves room for, so names may contain U+0000 and keys sort as their names do.
 
 mod balance;
+mod inflows;
 mod shipment;
 
 use kumo_log::DecodeError;
@@ -11,6 +12,7 @@ use kumo_log::codec::{read_bytes, read_varint};
 use smallvec::SmallVec;
 
 pub(crate) use self::balance::Balance;
+pub(crate) use self::inflows::Inflows;
 pub(crate) use self::shipment::{
     Deliveries, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
     get_base_name,
@@ -29,8 +31,8 @@ pub(crate) enum Table {
     Deliveries = b'd',
     /// By name: a [`Handoff`].
     Handoff = b'h',
-    /// By site: the number of inflows into its untracked stock rows.
-    InflowCount = b'i',
+    /// By site: its [`Inflows`].
+    Inflows = b'i',
     /// By key: JSON text.
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].
@@ -45,6 +47,8 @@ pub(crate) enum Table {
     UsedReservationName = b'u',
     /// By base name of a handoff: a list of [`Shipment`] records.
     Shipments = b'w',
+    /// By the id of a conflict that was resolved without its movements: the keys of their stock rows.
+    ConflictTombstone = b'x',
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;

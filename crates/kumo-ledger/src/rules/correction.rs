@@ -8,13 +8,13 @@ use super::{Executor, Mode, Verdict, declare_keys, decode_row, ensure};
 use crate::goods::GoodsMovement;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, count_operations, list_resolved_ids, visit_operations};
-use crate::reason::{NOT_FOUND, OVERFLOW};
+use crate::reason::OVERFLOW;
 use crate::rows::StockKey;
 use crate::{Ledger, MAX_LIST_LENGTH, MAX_QUANTITY};
 
 /// A movement of a conflict that the running batch resolves.
 pub(super) struct ResolvedMovement<'a> {
-    id: EntryId,
+    pub id: EntryId,
     operation_type: &'static str,
     movement: GoodsMovement<'a>,
     observed: Observed<'a>,
@@ -49,6 +49,20 @@ pub(super) fn list_resolved_movements(
 pub(crate) fn apply_correction(
     conflict: &Conflict<'_>,
     transaction: &mut dyn Transaction,
+) -> Verdict {
+    visit_correction(conflict, transaction, |executor, operation, observed| {
+        if executor.rejection == Some(Reason::WRITER_REVOKED) {
+            executor.record_rejection(operation, observed)?;
+        }
+        executor.execute_outlined(operation, observed)
+    })
+}
+
+/// Calls `visit` with each operation that a correction of `conflict` runs, and with its executor.
+pub(super) fn visit_correction(
+    conflict: &Conflict<'_>,
+    transaction: &mut dyn Transaction,
+    mut visit: impl FnMut(&mut Executor<'_>, &Operation<'_>, &Observed<'_>) -> Verdict,
 ) -> Verdict {
     let reason = conflict.outcome.decode(&Ledger).reason();
     let (Some(reason), Some(_)) = (reason, count_operations(conflict.operation)) else {
@@ -86,14 +100,11 @@ pub(crate) fn apply_correction(
             next_slot: 0,
             corrected_count: 0,
         };
-        if reason == Reason::WRITER_REVOKED {
-            executor.record_rejection(operation, observed)?;
-        }
-        executor.execute_outlined(operation, observed)
+        visit(&mut executor, operation, observed)
     })
 }
 
-fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
+pub(super) fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
     decode_row(Some(row), |row| {
         Conflict::decode(&Conflict::encode_key(id), row)
     })
@@ -126,6 +137,9 @@ impl Executor<'_> {
         let Some(movement) = GoodsMovement::from_operation(operation, observed) else {
             return Ok(());
         };
+        if let Some(stock) = movement.credited {
+            self.record_inflow(&stock, true)?;
+        }
         for (stock, fact) in [
             (movement.debited, Fact::SourceCount),
             (movement.credited, Fact::DestinationCount),
@@ -137,18 +151,15 @@ impl Executor<'_> {
         Ok(())
     }
 
-    pub(super) fn resolve_conflict(&mut self) -> Verdict {
-        let slot = self.take_slot();
-        ensure(self.transaction.get(slot).is_some(), NOT_FOUND)?;
-        self.transaction.delete(slot);
-        Ok(())
-    }
-
     /// A closed conflict is no error, so that corrections of overlapping groups all apply.
-    pub(super) fn correct_conflict(&mut self, id: EntryId) -> Verdict {
+    pub(super) fn correct_conflict(&mut self, id: EntryId, observed: &Observed<'_>) -> Verdict {
         let slot = self.take_slot();
         let Some(row) = self.transaction.get(slot).map(<[u8]>::to_vec) else {
-            return Ok(());
+            let has_seen_resolution = observed.get(Fact::Revision).is_some();
+            return match has_seen_resolution {
+                true => Ok(()),
+                false => self.dispute_resolution(id),
+            };
         };
         self.transaction.delete(slot);
         let conflict = decode_conflict(id, &row)?;

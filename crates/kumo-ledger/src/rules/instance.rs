@@ -5,7 +5,8 @@
 use kumo_log::EntryId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::rows::Task;
+use crate::MAX_QUANTITY;
+use crate::rows::{Reservation, RowBuffer, Table, Task};
 
 const STAMP_BITS: u32 = 21;
 const UUID_CHECKSUM_BITS: u32 = 5;
@@ -41,6 +42,24 @@ pub(crate) fn compute_task_instance(name: &[u8], task: &Task<'_>) -> u64 {
         false => STAMP_BITS,
     };
     xxh3_64_with_seed(task.title, xxh3_64(task.site)) >> (u64::BITS - bit_count)
+}
+
+/// Returns the API's `instance` for a `row` of `table`: a checksum of its stamp and immutable fields.
+pub(crate) fn compute_instance_checksum(table: Table, row: &[u8]) -> Option<u64> {
+    let immutable_row = match table {
+        Table::Task => Task {
+            owner: None,
+            ..Task::decode(row).ok()?
+        }
+        .encode(),
+        Table::Reservation => Reservation {
+            quantity: 0,
+            ..Reservation::decode(row).ok()?
+        }
+        .encode(),
+        _ => RowBuffer::from_slice(row),
+    };
+    Some(xxh3_64(&immutable_row) & MAX_QUANTITY)
 }
 
 /// Whether `name` has 32 hexadecimal digits with only hyphens between them.

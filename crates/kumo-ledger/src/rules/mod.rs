@@ -12,6 +12,7 @@ mod import;
 mod instance;
 mod keys;
 mod observe;
+mod resolution;
 mod shipments;
 mod stock;
 mod task;
@@ -23,10 +24,11 @@ use kumo_view::{Conflict, Context, Reason, Slot, Transaction};
 pub(crate) use self::correction::apply_correction;
 pub use self::import::IMPORT_MARKER_PREFIX;
 pub(crate) use self::import::is_marker_key;
-pub(crate) use self::instance::compute_task_instance;
+pub(crate) use self::instance::{compute_instance_checksum, compute_task_instance};
 pub(crate) use self::keys::declare_keys;
 pub(crate) use self::stock::{check_reserved_withdrawal, decode_observed_reservation};
-use crate::observed::Observed;
+use crate::MAX_LIST_LENGTH;
+use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, visit_operations};
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND};
 use crate::rows::{Reservation, Table};
@@ -87,6 +89,7 @@ impl<'a> Executor<'a> {
 
     #[inline(always)]
     pub fn execute(&mut self, operation: &Operation<'_>, observed: &Observed<'_>) -> Verdict {
+        ensure(observed.get(Fact::UnmatchedInstance).is_none(), NOT_FOUND)?;
         match operation {
             Operation::Receive(stock, quantity) => {
                 let slot = self.take_slot();
@@ -133,8 +136,8 @@ impl<'a> Executor<'a> {
             Operation::Transact(conditions, mutations) => {
                 self.transact_values(conditions, mutations)
             }
-            Operation::ResolveConflict(_) => self.resolve_conflict(),
-            Operation::CorrectConflict(id) => self.correct_conflict(*id),
+            Operation::ResolveConflict(id) => self.resolve_conflict(*id),
+            Operation::CorrectConflict(id) => self.correct_conflict(*id, observed),
         }
     }
 
@@ -168,11 +171,24 @@ impl<'a> Executor<'a> {
             }
         }
         let mut originals = correction::list_resolved_movements(&rows)?;
+        // A list of the maximum length may lack movements.
+        let mut repeated_ids: Vec<_> = match originals.len() < MAX_LIST_LENGTH {
+            true => originals.iter().map(|original| original.id).collect(),
+            false => Vec::new(),
+        };
+        repeated_ids.dedup();
         visit_operations::<true, Reason>(bytes, |operation, observed| {
             visit(self, operation, observed, &mut |executor| {
                 executor.execute_with_resolution(operation, observed, &mut originals)
             })
-        })
+        })?;
+        // A batch that repeats every movement of a conflict agrees with a concurrent correction.
+        repeated_ids.retain(|id| originals.iter().all(|original| original.id != *id));
+        for id in repeated_ids {
+            let slot = self.resolve_tombstone_slot(id);
+            self.transaction.delete(slot);
+        }
+        Ok(())
     }
 
     #[inline(always)]

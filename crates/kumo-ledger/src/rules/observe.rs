@@ -3,7 +3,7 @@
 use kumo_log::field::write_integer;
 use kumo_view::Slot;
 
-use super::instance::{compute_task_instance, has_uuid};
+use super::instance::{compute_instance_checksum, compute_task_instance, has_uuid};
 use super::shipments::Target;
 use super::{Executor, Verdict, decode_row};
 use crate::goods::GoodsMovement;
@@ -45,9 +45,27 @@ impl Executor<'_> {
         if let Some(instance) = self.observe_instance(operation) {
             observed.set(Fact::Instance, instance);
         }
+        if let Operation::CorrectConflict(id) = operation {
+            let slot = self.resolve_tombstone_slot(*id);
+            observed.set_unless_zero(Fact::Revision, self.transaction.get(slot).is_some().into());
+        }
         self.observe_movement(operation, has_resolution, &mut observed)?;
         observed.write(output);
         Ok(())
+    }
+
+    /// Returns the checksum of the task, handoff or reservation that `operation` names, if there is one.
+    pub fn read_instance_checksum(&mut self, operation: &Operation<'_>) -> Option<u64> {
+        let (table, name) = match *operation {
+            Operation::ChangeTask(name, _) => (Table::Task, name),
+            Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
+                (Table::Handoff, name)
+            }
+            Operation::ReleaseReservation(name) => (Table::Reservation, name),
+            _ => (Table::Reservation, operation.withdrawal()?.reservation?),
+        };
+        let slot = self.resolve_row(table, &[name]);
+        compute_instance_checksum(table, self.transaction.get(slot)?)
     }
 
     /// Appends the fields that a count has under every rules version, and sets the others in `observed`.
@@ -71,7 +89,9 @@ impl Executor<'_> {
         if balance.revision == 0 {
             observed.set_unless_zero(
                 Fact::SiteRevision,
-                self.read_inflow_count(count.stock.site)?.1,
+                self.read_inflows(count.stock.site)?
+                    .1
+                    .get_inflow_count(&count.stock),
             );
         }
         Ok(())

@@ -1,7 +1,6 @@
 //! Movements, counts and reservations of stock.
 
 use kumo_log::EntryId;
-use kumo_log::codec::read_varint;
 use kumo_view::{Reason, Slot};
 
 use super::instance::{compute_count_stamp, compute_stamp};
@@ -10,12 +9,7 @@ use crate::MAX_QUANTITY;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Count, FieldReader, Withdrawal, write_entry_id};
 use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER, OVERFLOW};
-use crate::rows::{Balance, Reservation, StockKey, Table, encode_integer};
-
-/// The rows of each site that get a revision at their first inflow. The others get one at their first
-/// count or conflict. A revision in every row would add too much to a snapshot: see
-/// `journal/ledger-rules-2.md`.
-const TRACKED_ROWS_PER_SITE: u64 = 256;
+use crate::rows::{Balance, Inflows, Reservation, StockKey, Table};
 
 /// Returns the open reservation in `row`, if `withdrawal` by the member `writer` may draw on it.
 fn check_reservation<'a>(
@@ -133,10 +127,12 @@ impl Executor<'_> {
             }
             balance.needs_recount |= !has_seen_count;
             balance.revision += 1;
+            // A conflict's inflow was counted when it was rejected.
+            if self.mode == Mode::Normal {
+                self.record_inflow(stock, true)?;
+            }
         } else if self.is_version_2 {
-            let (site_slot, inflow_count) = self.read_inflow_count(stock.site)?;
-            (self.transaction).put(site_slot, encode_integer(inflow_count + 1, &mut [0; _]));
-            balance.revision = (inflow_count < TRACKED_ROWS_PER_SITE).into();
+            balance.revision = self.record_inflow(stock, false)?.into();
         }
         balance.quantity += quantity;
         self.write_balance(slot, balance)
@@ -206,12 +202,22 @@ impl Executor<'_> {
         Ok(id.transpose()?)
     }
 
-    /// Returns the row that counts the inflows into untracked rows of `site`, and its value.
-    pub(super) fn read_inflow_count(&mut self, site: &[u8]) -> Verdict<(Slot, u64)> {
-        let slot = self.resolve_row(Table::InflowCount, &[site]);
-        let row = self.transaction.get(slot);
-        let count = decode_row_or_default(row, |mut value| read_varint(&mut value))?;
-        Ok((slot, count))
+    pub(super) fn read_inflows(&mut self, site: &[u8]) -> Verdict<(Slot, Inflows)> {
+        let slot = self.resolve_row(Table::Inflows, &[site]);
+        let inflows = decode_row_or_default(self.transaction.get(slot), Inflows::decode)?;
+        Ok((slot, inflows))
+    }
+
+    /// Counts an applied or rejected inflow into `stock`, and returns whether that makes its row tracked.
+    pub(super) fn record_inflow(
+        &mut self,
+        stock: &StockKey<'_>,
+        is_tracked: bool,
+    ) -> Verdict<bool> {
+        let (slot, mut inflows) = self.read_inflows(stock.site)?;
+        let becomes_tracked = inflows.add_inflow(stock, is_tracked);
+        self.transaction.put(slot, inflows.encode());
+        Ok(becomes_tracked)
     }
 
     #[inline(always)]
@@ -308,11 +314,9 @@ impl Executor<'_> {
         if balance.revision | revision != 0 {
             return Ok(balance.revision != revision);
         }
-        // Movements that cancel out include an inflow. A count that agrees with the books changes nothing.
-        let (_, inflow_count) = self.read_inflow_count(count.stock.site)?;
-        Ok(count.counted != balance.quantity
-            && inflow_count > TRACKED_ROWS_PER_SITE
-            && inflow_count != observed.get_or_zero(Fact::SiteRevision))
+        // Movements that cancel out include an inflow.
+        let (_, inflows) = self.read_inflows(count.stock.site)?;
+        Ok(inflows.get_inflow_count(&count.stock) != observed.get_or_zero(Fact::SiteRevision))
     }
 
     /// A rejected count still reports a shelf, so the row needs a recount unless the books agree with it.

@@ -89,3 +89,71 @@ fn emptied_site_is_not_listed() {
     hub.write(build_issue(5));
     assert_eq!(query::list_sites(&hub.replay, ALL).unwrap().items, []);
 }
+
+fn build_movement(kind: &str, item: &str, quantity: u64) -> serde_json::Value {
+    build_stock(kind, json!({"item": item, "quantity": quantity}))
+}
+
+/// Gives both devices 100 units of each of the items `0` to `599`.
+fn create_large_site(hub: &mut Device, tablet: &mut Device) {
+    let receipts = (0..600).map(|index| build_movement("receive", &index.to_string(), 100));
+    hub.write(build_batch(receipts));
+    tablet.pull_entries(hub);
+}
+
+/// Counts 100 units of each of the untracked items `300` to `598`.
+fn write_stocktake(device: &mut Device) {
+    let build =
+        |index: u32| build_stock("count", json!({"item": index.to_string(), "counted": 100}));
+    device.write(build_batch((300..599).map(build)));
+}
+
+fn list_recount_items(device: &Device) -> Vec<String> {
+    let page = query::list_recounts(&device.replay, None, None, ALL).unwrap();
+    page.items.into_iter().map(|row| row.item).collect()
+}
+
+#[test]
+fn first_count_that_equals_the_balance_needs_a_recount_after_movements_that_cancel_out() {
+    for has_own_inflow in [false, true] {
+        run_in_both_orders(|hub, tablet| {
+            create_large_site(hub, tablet);
+            if has_own_inflow {
+                // The merge order decides whether this receipt finds a tracked row.
+                tablet.write(build_movement("receive", "599", 1));
+                hub.write(build_stock("count", json!({"item": "599", "counted": 100})));
+            }
+            // After an unrecorded loss of 30, the shelf has 100 at the count and 70 at the end.
+            hub.write(build_movement("receive", "400", 30));
+            write_stocktake(tablet);
+            hub.write(build_movement("issue", "400", 30));
+            hub.exchange_entries(tablet);
+            let items = list_recount_items(hub);
+            assert!(items.contains(&"400".to_owned()), "{items:?}");
+            assert!(items.len() < 30, "{items:?}");
+        });
+    }
+}
+
+#[test]
+fn first_count_without_a_concurrent_movement_needs_no_recount() {
+    run_in_both_orders(|hub, tablet| {
+        hub.write(build_stock(
+            "receive",
+            json!({"site": "south", "quantity": 5}),
+        ));
+        create_large_site(hub, tablet);
+        // The merge order decides whether the move is rejected, and whether the receipt finds a tracked row.
+        let fields = json!({"from": "south", "to": "north", "quantity": 5});
+        tablet.write(crate::fixture::build_transfer("stock.move", fields));
+        tablet.write(build_movement("receive", "599", 1));
+        write_stocktake(tablet);
+        hub.write(build_stock(
+            "issue",
+            json!({"site": "south", "quantity": 5}),
+        ));
+        hub.write(build_stock("count", json!({"item": "599", "counted": 100})));
+        hub.exchange_entries(tablet);
+        assert_eq!(list_recount_items(hub), ["599"]);
+    });
+}

@@ -3,7 +3,7 @@
 use kumo_ledger::query;
 use serde_json::{Value, json};
 
-use crate::device::run_in_both_orders;
+use crate::device::{Device, run_in_both_orders};
 use crate::fixture::{ALL, APPLIED, build_stock, build_transfer};
 use crate::stock::{build_offer, build_reserved_issue};
 
@@ -218,5 +218,33 @@ fn cancellation_does_not_close_a_handoff_from_another_site() {
             assert_eq!(hub.format_stock(), ["north rice 100"]);
             assert_eq!(hub.list_handoffs()[0].from, "east");
         });
+    }
+}
+
+#[test]
+fn operation_with_an_instance_applies_only_to_that_instance() {
+    let read_instance = |device: &Device| {
+        let page = query::list_handoffs(&device.replay, ALL).unwrap();
+        query::add_instances(&device.replay, page, true)
+            .unwrap()
+            .items[0]
+            .instance
+    };
+    for (rules_version, expected_reason) in [(1, "malformed"), (2, "not_found")] {
+        let mut hub = Device::new("hub", rules_version);
+        hub.write(crate::stock::build_receipt(100));
+        hub.write(crate::stock::build_offer(20));
+        let acceptance = json!({"type": "handoff.accept", "handoff": "h", "instance": read_instance(&hub), "note": "n"});
+        let bytes = kumo_ledger::parse_operation(acceptance.to_string().as_bytes()).unwrap();
+        assert_eq!(kumo_ledger::get_required_rules_version(&bytes), 1);
+        hub.write(crate::fixture::build_batch([
+            acceptance.clone(),
+            crate::stock::build_offer(30),
+        ]));
+        assert_eq!(hub.try_write(acceptance), Err(expected_reason));
+        hub.write(
+            json!({"type": "handoff.cancel", "handoff": "h", "instance": read_instance(&hub)}),
+        );
+        assert_eq!(hub.format_stock(), ["north rice 80", "south rice 20"]);
     }
 }

@@ -9,6 +9,7 @@ mod json;
 mod physical;
 mod properties;
 mod queries;
+mod resolutions;
 mod stock;
 mod tasks;
 mod values;

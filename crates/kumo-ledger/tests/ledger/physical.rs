@@ -16,7 +16,7 @@ use crate::fixture::{ALL, build_batch, merge_objects};
 const DEVICE_NAMES: [&str; 4] = ["hub", "ana", "bo", "cy"];
 const SITES: [&str; 3] = ["depot", "north", "south"];
 const ITEMS: [&str; 2] = ["rice", "nets"];
-/// `KUMO_LEDGER_SEED_COUNT` overrides it.
+/// `KUMO_LEDGER_SEED_COUNT` overrides it, and `KUMO_LEDGER_FIRST_SEED` the first seed, 0.
 const SEED_COUNT: u64 = 400;
 /// A log's count is rejected after another device has seen it applied, and the log counts again.
 /// A duplicate acceptance that has seen a shortfall is applied in place of the first, which has not.
@@ -417,8 +417,10 @@ fn run_seed(seed: u64, coverage: &mut Coverage) {
 fn books_equal_the_shelves_after_the_requested_corrections() {
     let seed_count =
         std::env::var("KUMO_LEDGER_SEED_COUNT").map_or(SEED_COUNT, |count| count.parse().unwrap());
+    let first_seed =
+        std::env::var("KUMO_LEDGER_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
     let mut coverage = Coverage::default();
-    for seed in (0..seed_count).chain(REGRESSION_SEEDS) {
+    for seed in (first_seed..first_seed + seed_count).chain(REGRESSION_SEEDS) {
         let run = std::panic::AssertUnwindSafe(|| run_seed(seed, &mut coverage));
         assert!(std::panic::catch_unwind(run).is_ok(), "seed {seed} failed");
     }

@@ -1,0 +1,78 @@
+//! A `conflict.resolve` and a `conflict.correct` of the same conflict.
+
+use kumo_log::EntryId;
+use serde_json::{Value, json};
+
+use crate::device::Device;
+use crate::fixture::{build_batch, build_transfer};
+use crate::instances::build_acceptance;
+use crate::stock::{build_count, build_issue, build_offer, build_receipt};
+
+fn build_resolve(id: EntryId) -> Value {
+    json!({"type": "conflict.resolve", "id": id.to_string()})
+}
+
+fn build_move(quantity: u64) -> Value {
+    build_transfer("stock.move", json!({"quantity": quantity}))
+}
+
+/// Returns a hub with 50 rice at `north`, and the id of a rejected move of 70.
+fn create_conflict() -> (Device, EntryId) {
+    let mut hub = Device::new("hub", 2);
+    hub.write(build_receipt(100));
+    let mut truck = hub.create_peer("truck", 1);
+    let id = truck.write(build_move(70));
+    hub.write(build_issue(50));
+    hub.pull_entries(&truck);
+    (hub, id)
+}
+
+#[test]
+fn correction_with_a_concurrent_resolve_is_recorded_or_needs_a_recount() {
+    for (clock, moved_quantity, expected) in [
+        (-1, None, &["south rice 70"][..]),
+        (-1, Some(20), &["south rice 70"]),
+        (1, None, &["north rice 50?", "south rice 0?"]),
+        (1, Some(20), &["north rice 30?", "south rice 20?"]),
+    ] {
+        let (mut hub, id) = create_conflict();
+        let mut tablet = hub.create_peer("tablet", clock);
+        hub.write(moved_quantity.map_or(build_resolve(id), |quantity| {
+            build_batch([build_resolve(id), build_move(quantity)])
+        }));
+        tablet.correct_group(id);
+        hub.exchange_entries(&mut tablet);
+        assert_eq!(hub.format_stock(), expected);
+        assert!(hub.list_conflicts().is_empty());
+        hub.write(build_count(3));
+        hub.correct_conflict(id);
+        assert_eq!(hub.format_stock()[0], "north rice 3");
+        assert_eq!(hub.compute_card_balance("north", "rice"), 3);
+    }
+}
+
+#[test]
+fn correction_that_saw_the_resolve_has_no_effect() {
+    let (mut hub, id) = create_conflict();
+    hub.write(build_resolve(id));
+    hub.correct_conflict(id);
+    assert_eq!(hub.format_stock(), ["north rice 50"]);
+}
+
+#[test]
+fn disputed_acceptance_of_a_cancelled_handoff_needs_a_recount_at_both_sites() {
+    for rules_version in [1, 2] {
+        let mut hub = Device::new("hub", rules_version);
+        hub.write(build_receipt(100));
+        hub.write(build_offer(20));
+        let mut camp = hub.create_peer("camp", 1);
+        hub.write(json!({"type": "handoff.cancel", "handoff": "h"}));
+        let id = camp.write(build_acceptance("h", 20));
+        (hub.rules_version, camp.rules_version) = (2, 2);
+        hub.exchange_entries(&mut camp);
+        hub.write(build_resolve(id));
+        camp.correct_conflict(id);
+        hub.exchange_entries(&mut camp);
+        assert_eq!(hub.format_stock(), ["north rice 100?", "south rice 0?"]);
+    }
+}
