@@ -40,12 +40,16 @@ operation, TLS and control messages included. The codec alone takes 6.00 for tha
 | Standard | 4.96 | 3.45 | 3.94 | 3.45 | 3.46 | 3.49 | 2.0 to 2.4 s |
 | Rich | 21.30 | 7.75 | 8.69 | 7.80 | 8.12 | 9.03 | 6.0 to 7.1 s |
 | Rich, with a seed not used in tuning | 21.13 | 7.85 | | | | | 7.5 s |
+| Rich, 21 days old | 69.12 | 16.84 | | | | | 11.9 s |
 | Rich with real text | 7.73 | 3.32 | | | | | 6.2 s |
 
 Encoding takes up to 20% longer than decoding. An encoder or decoder has 15 to 23 MiB of heap.
 
 Misses: the standard view without a base stays above 3.5 MB, since 2.2 MB of it are UUIDs and over 1 MB random quantities. Rows
 with real text take about 1.9 µs per coded byte, which is half a core at the link's rate, and rich rows without a base 1.2 µs.
+
+The difference for a 21-day-old database is 2.2 times that for a new one. The probable cause is the generator, which completes
+random open tasks: in an old database it deletes old rows, and most new ones remain to be sent. I did not break this down.
 
 ## What each model gains by itself
 
