@@ -34,6 +34,19 @@ measures its coding time yet.
 
 `CONGESTED_LAG_RATIO` in `checkpoint_supply.rs` and `MAX_UNSENT_ENTRIES` in `admission.rs` turn each mechanism off when they are very large.
 
+### On idle machines
+
+The same command with `--warmup-seconds 8`, on `ec4e393` (`--profile fast`). Each variant ran once on each of three idle 8-core machines, all at the
+same time. This decided the default.
+
+| Variant | Every peer merged, s | Write to confirmed, p99, s | CPU per device, s |
+| --- | --- | --- | --- |
+| 0.1.0 | 11.6, 11.7, 11.7 | 11.1, 11.1, 11.2 | 0.55 to 0.77 |
+| Packs | 11.7, 11.9, 12.2 | 10.8, 11.0, 11.2 | 0.67 to 0.83 |
+| Packs and admission | 11.8, 12.0, 12.1 | 3.0, 3.0, 3.1 | 0.70 to 0.73 |
+| Coded | 8.0, 8.8, 9.1 | 7.1, 7.5, 8.0 | 0.75 to 1.02 |
+| Coded and admission | 7.7, 7.8, 8.2 | 3.0, 3.7, 4.2 | 0.76 to 1.14 |
+
 ## What failed
 
 The first version coded almost nothing:
