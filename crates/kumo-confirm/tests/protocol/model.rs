@@ -382,19 +382,23 @@ fn get_thread_count() -> usize {
     std::thread::available_parallelism().map_or(1, |count| count.get().min(8))
 }
 
-fn check_exhaustively(budget: Budget) {
-    let protocol = Protocol {
-        budget,
-        scope: Scope::Majorities,
-        growth: None,
-    };
+fn search_all_states(protocol: Protocol) -> impl Checker<Protocol> {
     let checker = protocol
         .checker()
         .threads(get_thread_count())
         .spawn_dfs()
         .join();
     println!("{} unique states", checker.unique_state_count());
-    checker.assert_properties();
+    checker
+}
+
+fn check_exhaustively(budget: Budget) {
+    let protocol = Protocol {
+        budget,
+        scope: Scope::Majorities,
+        growth: None,
+    };
+    search_all_states(protocol).assert_properties();
 }
 
 fn check_random_walks(state_count: usize, thread_count: usize) {
@@ -428,12 +432,7 @@ fn find_growth_conflict(growth: Growth, election_count: u8) -> bool {
         scope: Scope::Majorities,
         growth: Some(growth),
     };
-    let checker = protocol
-        .checker()
-        .threads(get_thread_count())
-        .spawn_dfs()
-        .join();
-    println!("{} unique states", checker.unique_state_count());
+    let checker = search_all_states(protocol);
     let has_conflict = checker.discovery("certified chains agree").is_some();
     if !has_conflict {
         checker.assert_properties();
