@@ -9,7 +9,7 @@ use kumo_store::view_store::{
 use kumo_store::{FileSystem, MemoryFileSystem};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::network::{NODE_COUNT, Network};
+use crate::network::{DEFAULT_CONFIRMER_COUNT, DEVICE, NODE_COUNT, Network};
 use crate::seeds::run_sample_network;
 use crate::{replace_varints, split_steps, take_byte};
 
@@ -19,7 +19,14 @@ const MAX_EDIT_COUNT: usize = 8;
 type Files = Vec<(String, Vec<u8>)>;
 
 static SAMPLE_DISKS: LazyLock<[Files; NODE_COUNT]> =
-    LazyLock::new(|| run_sample_network().disks.each_ref().map(read_disk));
+    LazyLock::new(|| create_sample_disks(DEFAULT_CONFIRMER_COUNT));
+static CONFIRMER_DISKS: LazyLock<[Files; NODE_COUNT]> =
+    LazyLock::new(|| create_sample_disks(NODE_COUNT));
+
+fn create_sample_disks(confirmer_count: usize) -> [Files; NODE_COUNT] {
+    let network = run_sample_network(confirmer_count);
+    network.disks.each_ref().map(read_disk)
+}
 
 /// Each step's opcode is the kind of edit, and its payload is a file index, a 16-bit offset and bytes.
 fn edit_files(files: &Files, steps: &[u8]) -> Files {
@@ -98,9 +105,14 @@ fn create_disk(files: &Files) -> MemoryFileSystem {
 /// The first byte selects a node. Its files are damaged, and it must start and converge.
 pub fn check_storage(mut input: &[u8]) {
     let node = usize::from(take_byte(&mut input)) % NODE_COUNT;
-    let mut disks = SAMPLE_DISKS.each_ref().map(create_disk);
-    disks[node] = create_disk(&edit_files(&SAMPLE_DISKS[node], input));
-    let mut network = Network::new(disks, 100);
+    // A confirmer recovers without an operator only if the others are a majority.
+    let (confirmer_count, files) = match node {
+        DEVICE => (DEFAULT_CONFIRMER_COUNT, &*SAMPLE_DISKS),
+        _ => (NODE_COUNT, &*CONFIRMER_DISKS),
+    };
+    let mut disks = files.each_ref().map(create_disk);
+    disks[node] = create_disk(&edit_files(&files[node], input));
+    let mut network = Network::new(confirmer_count, disks, 100);
     (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
     network.assert_converges();
 }

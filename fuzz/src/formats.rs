@@ -11,7 +11,7 @@ use kumo_store::snapshot::Chunk;
 use kumo_sync::replication::Message;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::network::create_genesis;
+use crate::network::{DEFAULT_CONFIRMER_COUNT, create_genesis};
 use crate::{split_steps, take_byte};
 
 /// Larger contents are not encoded again, so that a small input is checked quickly.
@@ -95,7 +95,7 @@ pub fn check_records(mut input: &[u8]) {
         3 => drop(check_record::<ChainState>(input)),
         4 => drop(check_record::<Genesis>(input).map(ChainState::new)),
         _ => {
-            let genesis = create_genesis();
+            let genesis = create_genesis(DEFAULT_CONFIRMER_COUNT);
             let snapshot = check_record::<CertifiedSnapshot>(input);
             _ = snapshot.map(|snapshot| snapshot.verify(&genesis, &genesis.compute_id()));
         }

@@ -1,4 +1,4 @@
-//! Two confirmers and a device in one thread, on memory disks and with no delays.
+//! Two confirmers and a device, or three confirmers, in one thread, on memory disks and with no delays.
 //!
 //! Unlike the simulator, it lets a target inject any bytes, and it does not model what is written.
 
@@ -21,6 +21,8 @@ use kumo_view::{
 };
 
 pub const NODE_COUNT: usize = 3;
+/// The number of confirmers with which the last node is a device.
+pub const DEFAULT_CONFIRMER_COUNT: usize = 2;
 pub const DEVICE: usize = 2;
 /// A writer with no node, whose key a target uses.
 pub const STOLEN_WRITER: usize = 3;
@@ -43,7 +45,7 @@ pub fn get_keypair(member: usize) -> &'static Keypair {
     &KEYPAIRS[member]
 }
 
-pub fn create_genesis() -> Genesis {
+pub fn create_genesis(confirmer_count: usize) -> Genesis {
     let create_member = |member| {
         let roles = [Role::Writer, Role::Admin, Role::Confirmer];
         Member {
@@ -51,7 +53,7 @@ pub fn create_genesis() -> Genesis {
             key: get_keypair(member).public_key(),
             roles: roles
                 .into_iter()
-                .take(if member < DEVICE { 3 } else { 1 })
+                .take(if member < confirmer_count { 3 } else { 1 })
                 .collect(),
         }
     };
@@ -76,6 +78,7 @@ pub struct Network {
     pub nodes: BTreeMap<usize, Node>,
     /// Every message that a node has sent.
     pub sent_messages: Vec<Bytes>,
+    confirmer_count: usize,
     saved_writes: Vec<EntryId>,
     markers: [MemoryBootMarker; NODE_COUNT],
     is_partitioned: bool,
@@ -86,8 +89,9 @@ pub struct Network {
 
 impl Network {
     /// Starts every node on an empty disk, and confirms a few writes.
-    pub fn start() -> Self {
-        let mut network = Self::new([(); NODE_COUNT].map(|()| MemoryFileSystem::new()), 0);
+    pub fn start(confirmer_count: usize) -> Self {
+        let disks = [(); NODE_COUNT].map(|()| MemoryFileSystem::new());
+        let mut network = Self::new(confirmer_count, disks, 0);
         for node in 0..NODE_COUNT {
             network.markers[node].write_marker(&[]).unwrap();
             network.start_node(node).unwrap();
@@ -98,12 +102,17 @@ impl Network {
 
     /// Starts no node, and has no boot markers. `start_count` must exceed that of any earlier network
     /// on `disks`, so that no log nonce is used twice.
-    pub fn new(disks: [MemoryFileSystem; NODE_COUNT], start_count: u8) -> Self {
+    pub fn new(
+        confirmer_count: usize,
+        disks: [MemoryFileSystem; NODE_COUNT],
+        start_count: u8,
+    ) -> Self {
         Self {
-            database: create_genesis().compute_id(),
+            database: create_genesis(confirmer_count).compute_id(),
             disks,
             nodes: BTreeMap::new(),
             sent_messages: Vec::new(),
+            confirmer_count,
             saved_writes: Vec::new(),
             markers: [(); NODE_COUNT].map(|()| MemoryBootMarker::new()),
             is_partitioned: false,
@@ -128,7 +137,7 @@ impl Network {
         let config = ReplicaConfig {
             keypair: get_keypair(node).clone(),
             database: self.database,
-            genesis: Some(create_genesis()),
+            genesis: Some(create_genesis(self.confirmer_count)),
             is_data_copied: false,
             planned_confirmer_count: Some(1),
             seed: [self.start_count; 32],
@@ -153,7 +162,7 @@ impl Network {
         Ok(())
     }
 
-    /// Separates the second confirmer from the other nodes, so that nothing is confirmed.
+    /// Separates the confirmers from each other, so that nothing is confirmed.
     pub fn set_partitioned(&mut self, is_partitioned: bool) {
         if std::mem::replace(&mut self.is_partitioned, is_partitioned) != is_partitioned {
             self.reset_link(0, 1);
@@ -163,10 +172,11 @@ impl Network {
     /// Closes the link between two members, and opens it again if they can reach each other.
     fn reset_link(&mut self, node: usize, peer: usize) {
         let is_running = |member| member >= NODE_COUNT || self.nodes.contains_key(&member);
+        let is_mesh = node != peer && node.max(peer) < self.confirmer_count;
         let is_reachable = is_running(node)
             && is_running(peer)
             && match (node.min(peer), node.max(peer)) {
-                (0, 1) => !self.is_partitioned,
+                _ if is_mesh => !self.is_partitioned,
                 (0, DEVICE) => true,
                 (_, other) => other >= NODE_COUNT,
             };
@@ -174,7 +184,7 @@ impl Network {
             let link = LinkId(remote as u64);
             self.handle_input(local, Input::LinkDown { link });
             let kind = match (local, remote) {
-                (0, 1) | (1, 0) => LinkKind::Mesh,
+                _ if is_mesh => LinkKind::Mesh,
                 (DEVICE, 0) => LinkKind::Upstream,
                 _ => LinkKind::Downstream,
             };

@@ -12,7 +12,9 @@ use kumo_store::MemoryFileSystem;
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 
-use crate::network::{DEVICE, NODE_COUNT, Network, STOLEN_WRITER, UNKNOWN_PEER, get_keypair};
+use crate::network::{
+    DEFAULT_CONFIRMER_COUNT, DEVICE, NODE_COUNT, Network, STOLEN_WRITER, UNKNOWN_PEER, get_keypair,
+};
 use crate::seeds::OPERATIONS;
 use crate::{replace_varints, split_steps, take_byte, widen_byte};
 
@@ -32,7 +34,7 @@ pub mod action {
 pub const ACTION_COUNT: u8 = 8;
 
 pub fn check_replica(input: &[u8]) {
-    let mut network = Network::start();
+    let mut network = Network::start(DEFAULT_CONFIRMER_COUNT);
     // Writers 0 and 1 share a log, so using both forks it.
     let mut writers = [0, 0, 1, 2].map(|nonce| {
         LogWriter::new(
@@ -107,7 +109,11 @@ fn sign_entry(network: &Network, writers: &mut [LogWriter; 4], mut input: &[u8])
 
 /// Imports each step as a bundle record into a new device. A record is refused or leaves it readable.
 pub fn check_bundle(input: &[u8]) {
-    let mut network = Network::new([(); NODE_COUNT].map(|()| MemoryFileSystem::new()), 100);
+    let mut network = Network::new(
+        DEFAULT_CONFIRMER_COUNT,
+        [(); NODE_COUNT].map(|()| MemoryFileSystem::new()),
+        100,
+    );
     network.start_node(DEVICE).unwrap();
     for (_, record) in split_steps(input).take(MAX_STEP_COUNT) {
         let request = Request::ImportRecord(Bytes::copy_from_slice(record));

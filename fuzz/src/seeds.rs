@@ -14,7 +14,7 @@ use kumo_sync::replication::{Envelope, Message};
 
 use crate::compression::{generate_entry_streams, generate_row_streams};
 use crate::encode_step;
-use crate::network::{NODE_COUNT, Network, create_genesis, get_keypair};
+use crate::network::{DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, create_genesis, get_keypair};
 use crate::peers::{ACTION_COUNT, action};
 
 /// Operations of every type, which apply in this order.
@@ -42,7 +42,7 @@ pub(crate) const OPERATIONS: [&str; 19] = [
 
 /// Returns the seeds of each target.
 pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
-    let mut network = run_sample_network();
+    let mut network = run_sample_network(DEFAULT_CONFIRMER_COUNT);
     let operations = OPERATIONS.map(|json| parse_operation(json.as_bytes()).unwrap());
     let runs = [1, 20, 120].map(|entry_count| sign_runs(&operations, entry_count));
     let packs = runs
@@ -136,8 +136,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
 }
 
 /// Returns nodes with history, a snapshot, and an anchored tail that is not confirmed.
-pub(crate) fn run_sample_network() -> Network {
-    let mut network = Network::start();
+pub(crate) fn run_sample_network(confirmer_count: usize) -> Network {
+    let mut network = Network::start(confirmer_count);
     for is_partitioned in [false, true] {
         network.set_partitioned(is_partitioned);
         for (index, json) in OPERATIONS.iter().enumerate() {
@@ -183,7 +183,7 @@ fn generate_records(network: &Network, messages: &[Vec<u8>]) -> Vec<Vec<u8>> {
     let snapshot = SnapshotStore::new(storage.file_system().clone()).read_committed();
     let mut records = vec![
         codec::encode(&(3_u8, storage.chain().unwrap())),
-        codec::encode(&(4_u8, create_genesis())),
+        codec::encode(&(4_u8, create_genesis(DEFAULT_CONFIRMER_COUNT))),
         codec::encode(&(5_u8, snapshot.unwrap().unwrap())),
     ];
     records.extend(
