@@ -62,6 +62,8 @@ impl AccessChecker {
             Message::Checkpoints(items) | Message::History(items) => {
                 ("a checkpoint", items.last()?.checkpoint.index)
             }
+            Message::CodedCheckpoint { item, .. } => ("a checkpoint", item?.checkpoint.index),
+            Message::CodedBatch { bytes, .. } if !bytes.is_empty() => ("a coded batch", 0),
             Message::Batch(bytes) => {
                 let batch = Batch::decode(bytes).ok()?;
                 let entries = batch

@@ -16,7 +16,7 @@ const ACTIVE_PING_DELAY: Duration = Duration::from_millis(750);
 const MIN_UPLINK_INTERVAL: Duration = Duration::from_secs(3);
 /// A timer that fires later than this shows that the machine is overloaded or was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
-/// How long a QUIC connection may be silent in the middle of a transfer, besides its usual timeout. A new connection
+/// How long a QUIC connection may be silent in the middle of a transfer, if its usual timeout is shorter. A new connection
 /// would lose the bytes in flight and several round trips. A relay dials other hubs meanwhile.
 const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(12);
 /// A transfer is in progress if this many bulk bytes have passed within this time.
@@ -194,7 +194,7 @@ impl Liveness {
     pub fn get_failure_time(&self) -> Duration {
         let has_allowance = self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
         let allowance = OUTAGE_ALLOWANCE * u32::from(has_allowance);
-        self.get_expected_time() + MIN_TIMEOUT + 3 * self.peak_delay + allowance
+        self.get_expected_time() + (MIN_TIMEOUT + 3 * self.peak_delay).max(allowance)
     }
 
     /// When the peer's silence is long enough to prepare for its failure.
@@ -250,6 +250,15 @@ mod tests {
         assert_eq!(liveness.get_ping_time(true), SECOND / 2 + ACTIVE_PING_DELAY);
         liveness.record_ping(SECOND);
         assert_eq!(liveness.get_active_ping_time(), None);
+    }
+
+    #[test]
+    fn transfer_raises_the_timeout_to_the_allowance_and_adds_nothing_to_it() {
+        let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.record_round_trip(3 * SECOND, SECOND / 2, true);
+        liveness.record_transfer(Duration::ZERO, TRANSFER_THRESHOLD.0);
+        liveness.record_ping(SECOND);
+        assert_eq!(liveness.get_failure_time(), SECOND + OUTAGE_ALLOWANCE);
     }
 
     #[test]
