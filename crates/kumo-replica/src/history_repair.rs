@@ -24,9 +24,14 @@ const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a confirmer may block a majority with a damaged checkpoint before it gives that up.
 const BLOCKING_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pack bytes from which one scrub step reads no further checkpoint.
+const SCRUB_STEP_BYTES: usize = 256 << 10;
+const SCRUB_STEP_CHECKPOINTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct HistoryRepair {
+    /// The checkpoints from before this process's start that it has not verified. `None` before the first check.
+    unverified_indexes: Option<Range<u64>>,
     /// Since when a majority has lacked a checkpoint that is damaged here.
     blocking_since: Option<Duration>,
     /// The link that was asked last.
@@ -47,7 +52,7 @@ impl Replica {
             .find_missing_range(self.get_first_required_index())
     }
 
-    /// Whether no peer offers the end of `indexes`, or each was asked twice without success.
+    /// Whether no peer offers the end of `indexes`, or two requests per peer had no success.
     pub(crate) fn is_history_unobtainable(&self, indexes: &Range<u64>) -> bool {
         self.choose_history_source(indexes).is_none()
             || self.history_repair.attempt_count > 2 * self.peers.iter().count()
@@ -61,6 +66,7 @@ impl Replica {
         if !(repair.is_awaiting_reply && is_source_closed || self.is_due(repair.request_at)) {
             return;
         }
+        let unverified_indexes = Some(self.scrub_history());
         let request = self
             .find_missing_history()
             .filter(|_| !self.peers.is_download_paused())
@@ -71,6 +77,7 @@ impl Replica {
             CHECK_INTERVAL
         };
         self.history_repair = HistoryRepair {
+            unverified_indexes,
             blocking_since: self.abandon_blocking_checkpoint(),
             source: request.as_ref().map(|(link, _)| *link),
             is_awaiting_reply: request.is_some(),
@@ -87,6 +94,29 @@ impl Replica {
         if let Some((link, indexes)) = request {
             self.peers.send(link, &Message::HistoryRequest(indexes));
         }
+    }
+
+    /// Reads the newest unverified checkpoints of a confirmer, so that it finds damage while other copies
+    /// exist. Returns the indexes that remain. The first call reads nothing, which keeps the start fast.
+    fn scrub_history(&self) -> Range<u64> {
+        let history = self.storage.history();
+        let Some(mut indexes) = self.history_repair.unverified_indexes.clone() else {
+            return 0..history.checkpoint_count();
+        };
+        if !self.is_confirmer_key(&self.key) {
+            return indexes;
+        }
+        let mut byte_count = 0;
+        for index in indexes.by_ref().rev().take(SCRUB_STEP_CHECKPOINTS) {
+            // A read that finds damage adds `index` to the missing range.
+            if let Ok(record) = history.read_record(index) {
+                byte_count += record.pack.len();
+            }
+            if byte_count >= SCRUB_STEP_BYTES {
+                break;
+            }
+        }
+        indexes
     }
 
     /// An election waits for the longest certified chain. If this confirmer alone has its end and
@@ -183,7 +213,7 @@ impl Replica {
         }
     }
 
-    /// Takes turns among the members that have the end of `indexes`.
+    /// Takes turns among the members that may have the end of `indexes`, first those that advertise it.
     fn choose_history_source(&self, indexes: &Range<u64>) -> Option<LinkId> {
         let suppliers = self.peers.iter().filter(|(_, peer)| {
             let is_advertised = peer
@@ -197,12 +227,23 @@ impl Replica {
             });
             peer.access == Access::Member && (is_advertised || was_confirmer)
         });
-        let links: Vec<_> = suppliers.map(|(link, _)| link).collect();
+        let mut links: Vec<_> = suppliers.map(|(link, _)| link).collect();
         let HistoryRepair {
             source,
             is_source_useful,
+            attempt_count,
             ..
         } = self.history_repair;
+        let is_preferred = |link: &LinkId| {
+            let status = self.peers.get(*link).and_then(|peer| peer.status);
+            status.is_some_and(|status| {
+                status.first_checkpoint_index < indexes.end
+                    && indexes.end <= status.checkpoint_count
+            })
+        };
+        if !is_source_useful && attempt_count < links.iter().copied().filter(is_preferred).count() {
+            links.retain(is_preferred);
+        }
         let is_next =
             |link: &&LinkId| Some(**link) > source || is_source_useful && Some(**link) == source;
         links.iter().find(is_next).or(links.first()).copied()

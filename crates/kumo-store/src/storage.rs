@@ -136,6 +136,12 @@ impl Storage {
             stop_cause: None,
         };
         storage.record_losses();
+        // A power loss may have dropped both records of the last sync, and later damage would then look torn.
+        // After a loss, the old value is the evidence until the next sync.
+        if !storage.report.has_lost_state() && storage.wal.get_durable_position() > synced_position
+        {
+            storage.write_synced_end(false);
+        }
         if had_genesis_record || durable.checkpoint_count == 0 {
             storage.restore_genesis_record()?;
         }

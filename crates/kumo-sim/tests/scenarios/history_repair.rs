@@ -267,3 +267,43 @@ fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResul
     cluster.run_until(TIMEOUT, |cluster| get_first_index(cluster, former) > 0)?;
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn a_restarted_confirmer_repairs_unread_damage_before_the_other_copies_are_lost() -> TestResult {
+    let mut config = ClusterConfig::new(3, 0);
+    config.storage.history_segment_checkpoints = 2;
+    config.view.unflushed_bytes = 0;
+    let mut cluster = start_cluster_with(config)?;
+    write_checkpoints(&mut cluster)?;
+    write_checkpoints(&mut cluster)?;
+    run_seconds(&mut cluster, 310)?;
+    (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
+    restart_node(&mut cluster, HUB, false)?;
+    run_seconds(&mut cluster, 10)?;
+    (1..3).for_each(|hub| cluster.delete_file(hub, FIRST_SEGMENT));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn new_confirmers_request_history_first_from_the_hub_that_advertises_it() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..create_snapshot_config(5, 0)
+    })?;
+    cluster.isolate_nodes(&[HUB]);
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    let has_all_history = |cluster: &Cluster, hub| {
+        let history = cluster.get_storage(hub).unwrap().history();
+        history.get_first_index() == 0
+    };
+    assert!(!(1..5).any(|hub| has_all_history(&cluster, hub)));
+    // The links to `HUB` get the highest ids, so they are last in round-robin order.
+    cluster.reset_links(HUB);
+    run_seconds(&mut cluster, 5)?;
+    let roles: Vec<_> = (1..5).map(|hub| (hub, CONFIRMER_ROLES)).collect();
+    confirm_roles(&mut cluster, HUB, &roles)?;
+    run_seconds(&mut cluster, 2)?;
+    assert!((1..5).all(|hub| has_all_history(&cluster, hub)));
+    finish_scenario(&mut cluster)
+}

@@ -60,6 +60,21 @@ fn the_last_write_before_a_power_loss_survives_damage_to_the_history() {
 }
 
 #[test]
+fn truncation_between_recovery_from_a_power_loss_and_the_first_sync_is_reported() {
+    for seed in 0..16 {
+        let (disk, mut storage) = create_storage();
+        save_entries(&mut storage, 0..1);
+        disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        assert_eq!(get_stored_length(&open_storage(&disk)), 1, "seed {seed}");
+        let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+        disk.truncate_file(&path, Some(length - 100));
+        let storage = open_storage(&disk);
+        assert_eq!(get_stored_length(&storage), 0, "seed {seed}");
+        assert_eq!(storage.list_losses().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn repaired_wal_damage_is_no_new_loss_after_a_power_loss() {
     for seed in 0..8 {
         let (disk, mut storage) = create_storage();
