@@ -70,6 +70,17 @@ The seeds are of commit 737361a.
 
 Still open: a membership change that follows staged writes is staged and in no view, so a later write of that node need not follow it.
 
+## Rare failures of commit ba4cf40
+
+No checker or generator changed.
+
+| Seed | Cause | Change | Still open |
+| --- | --- | --- | --- |
+| 200120578 | A power loss took both records of the last sync. Recovery did not rewrite them, so a truncation before the next sync looked torn. | Recovery writes the synced end. | |
+| 200061825 | One WAL loss made the node ignore the detached end of every later own log. After damage to the history, a new write preceded two saved ones. | The flag is cleared when a new own log starts. | |
+| 200091216 | Damage in a sealed segment was unread for 39 s, until a restore took the only other hub's copy. | A confirmer reads its history once after each start. | Damage after that pass is found only by a read. |
+| 200141093 | Four new confirmers asked each other for checkpoints that only the founder had, with 2 s between attempts. Then it was wiped. | Peers that advertise the range are asked first. | Old history has one copy until the first backfill ends. |
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in

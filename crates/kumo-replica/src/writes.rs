@@ -196,6 +196,9 @@ impl Replica {
             changes.push(RecordChange::put(&key, codec::encode(&record)));
         }
         self.append_own_entries(OwnLog::Operations, &entries, changes)?;
+        if head.length == 0 {
+            self.storage.record_log_start();
+        }
         if let Some(writes) = &mut self.own_logs.staged_writes {
             writes.add_log(head.log);
         }

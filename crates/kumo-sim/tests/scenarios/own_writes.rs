@@ -54,3 +54,38 @@ fn a_staged_write_follows_an_entry_that_it_saw_through_a_lost_anchor() -> TestRe
     assert!(checked_count > 0, "no seed damaged the anchor");
     Ok(())
 }
+
+#[test]
+fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() -> TestResult {
+    let mut config = kumo_sim::ClusterConfig::new(1, 1);
+    config.storage.wal_segment_bytes = 600;
+    config.storage.history_segment_checkpoints = 2;
+    let (mut cluster, device) = (start_cluster_with(config)?, 1);
+    confirm_write(&mut cluster, device)?;
+    cluster.delete_file(device, "wal/");
+    restart_node(&mut cluster, device, false)?;
+    for _ in 0..20 {
+        confirm_write(&mut cluster, 0)?;
+    }
+    cluster.converge()?;
+    confirm_write(&mut cluster, device)?;
+    // Compaction removes the confirmed write from the WAL.
+    for _ in 0..40 {
+        confirm_write(&mut cluster, 0)?;
+    }
+    run_seconds(&mut cluster, 5)?;
+    cluster.isolate_nodes(&[device]);
+    save_operations(&mut cluster, device, &[PUT])?;
+    for index in 1..cluster.chain().checkpoint_count() {
+        cluster.delete_file(device, &format!("history/{index:016x}-"));
+    }
+    cluster.corrupt_view(device);
+    restart_node(&mut cluster, device, true)?;
+    let storage = cluster.get_storage(device).unwrap();
+    assert_eq!(storage.get_detached_entry_count(), 1);
+    // Without a dependency, this timestamp sorts the next write first.
+    cluster.set_clock_offset(device, -3_600_000);
+    save_operations(&mut cluster, device, &[PUT])?;
+    assert_eq!(get_status(&cluster, device).staged_entry_count, 1);
+    finish_scenario(&mut cluster)
+}

@@ -17,6 +17,7 @@ const PROBE_PATH: &str = "wal/space-probe.tmp";
 pub(super) struct Losses {
     /// Describes the WAL damage that nobody has acknowledged.
     descriptions: Vec<String>,
+    /// Whether the WAL lost data after the newest own log began.
     has_lost_wal_data: bool,
     /// The greatest checkpoint count that the history had before a loss.
     checkpoint_count: u64,
@@ -47,10 +48,18 @@ impl Storage {
     }
 
     /// The end of the detached entries of `log`, if peers have the entries before them. They do unless the
-    /// WAL has ever lost data, since the history holds only confirmed entries.
+    /// WAL lost data after [`record_log_start`](Self::record_log_start), since the history holds only confirmed entries.
     pub fn find_recoverable_end(&self, log: &LogId) -> Option<u64> {
         let end = self.tail.as_ref()?.find_detached_end(log);
         end.filter(|_| !self.losses.has_lost_wal_data)
+    }
+
+    /// Records that the first batch of a new own log was just appended. No earlier WAL loss can affect that log.
+    pub fn record_log_start(&mut self) {
+        self.has_unsaved_losses |= std::mem::take(&mut self.losses.has_lost_wal_data);
+        if let Err(error) = self.save_losses() {
+            tracing::warn!("cannot record the start of a log yet: {error}");
+        }
     }
 
     /// Writes and removes a file of `byte_count` bytes, to find out whether the disk takes that many.
