@@ -44,14 +44,24 @@ fn an_empty_device_downloads_from_its_camp_and_then_works_offline() {
 
 #[test]
 fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
-    let (test, _) = join_beside_resident();
+    let test = TestCluster::start(1, 1, 2);
+    test.write_wide_view();
+    // The resident starts from the snapshot too. If it had the earlier history, the joiner could replay
+    // that during the repair, and never need the chunk.
+    for node in [RESIDENT, JOINER] {
+        test.start_node(node);
+        test.wait_for_same_view(node);
+        assert_eq!(test.count_jumps(node), 1);
+    }
     let file_system = DiskFileSystem::open(test.get_data_path(RESIDENT, "")).unwrap();
     let store = SnapshotStore::new(Arc::new(file_system));
     test.wait_for_snapshot(RESIDENT, 1);
     let hashes = store.read_committed().unwrap().unwrap().manifest.row_chunks;
     let path = test.get_data_path(RESIDENT, &format!("snapshot/{}", hashes[1]));
     let expected = std::fs::read(&path).unwrap();
+    let count_commits = || test.find_log_lines(RESIDENT, "stored a snapshot").len();
     for has_valid_checksum in [true, false] {
+        let commit_count = count_commits();
         test.wipe_node(JOINER);
         if has_valid_checksum {
             let other_bytes = store.read_compressed(&hashes[0]).unwrap();
@@ -66,6 +76,10 @@ fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
         assert_eq!(test.count_jumps(JOINER), 1);
         wait_until("the resident has replaced its chunk", || {
             std::fs::read(&path).is_ok_and(|actual| actual == expected)
+        });
+        // Until then, it offers the next joiner no snapshot.
+        wait_until("the resident has committed the repaired snapshot", || {
+            count_commits() > commit_count
         });
     }
 }
