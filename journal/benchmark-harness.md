@@ -102,3 +102,21 @@ and a device syncs its history up to 5 s later. Idle now means 7 s.
   truck downloaded (60.8 s) were the 1,893 checkpoints of the fleet's own 28 writes per second.
 - `bench throughput` gave 85,000 operations per second on 15 hubs, at 5.0 µs of CPU per operation and hub,
   under a load average above 100. At that cost, 23 nodes on 32 idle cores cannot exceed about 300,000.
+
+## Crews that write in turn
+
+Concurrent writers give heads that no field device produces, and their number depended on the machine's speed.
+
+| Option | Result |
+| --- | --- |
+| Real nodes in turn, each waiting until it shows the previous write | About 33 writes a second per group, because a LAN gathers pushes for 100 ms. A group of 12 would take 48 minutes. |
+| A setting that turns the gathering off | Not built: 0.1.0 would not have it, so old and new could not get the same backlog. |
+| The benchmark prepares, applies and signs each entry with production code, and the devices import them | 28 to 40 s for 240,000 entries, with 1.69 heads each. Chosen. |
+
+The chosen way bypasses the HTTP write path, so `--backlog-rate` keeps concurrent writers. At full size on `bb98f59` they uploaded 7.06 bytes per
+operation against 6.72. No test compares the benchmark's heads with those of real nodes; both call `TailSnapshot::compute_heads`.
+
+The rich generator was written before the codecs and not changed afterwards. 0.1.0 uploads 19.1 bytes per operation of it and downloads 21.7 MB.
+It probably flatters the codecs: devices repeat a few items, and real text in place of its words costs 1 byte more per operation.
+
+The first full-size run failed the new check of the logs: 30 truck devices of 0.1.0 had filled an 8 GiB disk.
