@@ -195,3 +195,77 @@ The README and the documents were read against the tests.
 | Unknown disk and wire versions are refused; events have no gap across a jump; a clock jump keeps an idempotency key | Hold. |
 | An idempotency key lasts 7 days | Beyond a node's newest 50,000 keys, that is by its wall clock. The expiry itself has no test. |
 | Autobase's fast-forward cases | Hold (`fast_forward.rs`). Views created in another order do not apply: there is one view. |
+
+## The last run of release 0.1.0
+
+The run on separate machines checked a release build of commit `ce1c387`, and found **no violation**. Its 102 faults spanned
+32 minutes. It does not cover three later changes: a new ballot after a stalled validation (`f8adcc0`), the delay of the view's flush
+after a jump (`e576811`), and a check of block summaries (`c553dd5`).
+
+It used 27 virtual machines: 15 hubs with 2 cores each, 10 camps of 30 devices with 4 cores each, a truck of 30 devices,
+and the checker. Round trips were 100 ms between hubs, and 600 ms with 1% loss to and between camps. The options were
+`--seconds 1970 --seed 5 --rate 1000 --truck-devices 30`, so each truck merge had up to 60,000 backlog operations.
+
+| Observed | Count |
+| --- | ---: |
+| Requests and `confirmed` events | 1,897,025 |
+| Acknowledged operations | 4,484,848 |
+| Write requests accepted without a majority | 104,094 |
+| Entries; checkpoints; conflicts | 4,491,822; 17,763; 186,223 |
+| Membership changes accepted; refused | 2,876; 133 |
+| Repeated writes; retries with another body, refused | 53,870; 13,172 |
+| Confirmed entries; digests; row reads compared | 2,188,592; 185,491; 116,215 |
+| Tentative digests compared; tails reordered by the reference | 6,396; 38,134 |
+| `confirmed` events; reads with `min_confirmed_length` | 43,406; 16,341 |
+| Jumps to a snapshot, at least; history reads answered with `pruned` | 162; 20,710 |
+| Guaranteed receipts; of those, rejected after a disk loss or removal | 87,918; 33 |
+| Receipts exempt from P1 because a disk was lost | 0 |
+| **Violations** | **0** |
+
+| Fault | Count | Targets |
+| --- | ---: | --- |
+| Power loss of one hub, which drops unsynced writes | 14 | The leader 3 times, and a hub with a full disk 3 times |
+| Power loss of several machines | 16 | Four each: 8 hubs during a merge, everything during a merge, a camp just after a wipe in it, one hub with two camps |
+| Kill; pause | 4; 11 | The leader; the leader, 7 hubs, or up to 9 nodes during their backup |
+| Two-way; one-way; three-way partition | 8; 8; 4 | All nodes |
+| Truck absence and merge | 12 | 30 devices |
+| Destroyed and replaced machine | 4 | One hub, once each of the two admins |
+| Restore; wipe; corrupted file | 3; 4; 4 | 2 or 3 hubs and 6 devices; one hub and 4 devices; 2 hubs and 4 devices |
+| Full disk; slow disk | 3; 4 | One hub and one camp; 7 hubs at 30 operations per second |
+| Clock jump by 3, 9 or 20 years, and back | 3 | 4 hubs and two camps |
+
+While a majority was connected, confirmation paused for at most 5 s, or for about 8 s after a majority had rebooted.
+
+## Runs before release 0.2.0
+
+All ran on one shared 32-core machine with a load average of 70 to 380, with data on tmpfs. The scripts for field links, row streams and
+upgrades are not in the repository; [the guarantees](../docs/guarantees.md#results) describe them and give the runs on the final build.
+
+| Build | Run | Entries | Result |
+| --- | --- | --- | --- |
+| bb98f59 | Local seeds 901 to 903, 150 to 420 s, 3 to 7 hubs | 443,844 | No violation. |
+| bb98f59 | Field links with 0 to 2% loss, seeds 911 to 913, 200 to 360 s | 448,920 | No violation. Row streams had at most 110 kB and no base, so a test with a larger view was added. |
+| bb98f59 | Upgrade on field links, seed 921 | 104,936 | 206 refusals with `removed_key`: the checker of 0.1.0 adds removed devices again without `readmit=true`. The device was readmitted from outside, and nothing was lost or changed. |
+| bb98f59 | The same, with that parameter added once the admin is upgraded, as the changelog says | 89,731 | No violation. |
+| bb98f59 | Row streams, seed 931 | 660,001 | One failure of a wrong rule, which required a view in a process's first response. Its replacement allows the check's 15 s, but starts the device with no peer and also requires a write. |
+| A later one | Local seed 904; field seed 914; row streams, seed 931 | 239,537; 164,650; 880,025 | No violation. |
+| The same | Local seed 905 with 15 hubs; upgrade on unshaped links; row streams with 3% loss and outages | 241,895; 98,915; 880,025 | No violation. |
+| The same | Field seed 915, with uplinks that drop for 3 s in every 13 | 103,897 | **6 violations of diagnosis**, from two absences of a truck of three. |
+
+In seed 915, a truck that was cut off reported a quorum and no cause for 20 to 25 s of a stall. A QUIC link that has carried 24 KiB in 5 s stays
+open for 12 s more, outages inflate the measured round trip, and the status repeated the hub's last report until the link closed. The runs
+without outages had passed only by the rule's margin: 10 of their 19 absences were reported after 16 or 17 s, and three after 4 or 5 s.
+
+## Review of changes to tests, from 25c4fd6 on
+
+| Change | Verdict |
+| --- | --- |
+| 76ce562 replaces the view's scheduling tests | Stricter on freshness, weaker on cost. Two tests of 3 applies per entry are gone, and only a unit test of the scheduler now bounds repeated reorders. The largest step between published lengths in a heal rose from 8,000 to 11,000. No comparison with the reference was loosened. |
+| 76ce562 sets the simulator's replay budget | Needed, since idle views are no longer flushed. It draws no random number, so it is tied to the memory budget. |
+| 17e91d9 adds `trust-disk` to two recipes for restored hubs | As strict. It follows the product, keeps every assertion, and requires that the status names the hubs. The simulator never sets `is_data_copied`, so only real processes test that path. |
+| 6b0af79 expects 118 instead of 108 after a failed condition is corrected | Right: both batches moved goods. A new test covers the import, which the old figure was for. |
+| 06eaf02 limits the simulator's causal check | Weaker. P1 skips every write of a removed node with a damaged disk, although the documented limit is only for those that follow a lost checkpoint. After any fork, what a writer saw is capped by the view under test. |
+| 7074ef2 allows staged writes until their waiver | Stricter overall: it removes an exemption of 06eaf02, and checks receipts again after each waiver. The model takes the set of staged writes from the view under test. |
+| 56023b5 lets an entry omit restated members | As strict, except for a hub's first change, which may be omitted whatever its roles. |
+| eec86e5 and 9d43839 allow a postponed receipt | The first had no time limit. The second needs the specific message, a fault within 60 s and an answer in the end; a postponed retry of a write is not repeated. |
+| Coded streams | The simulator's access check did not classify `CodedCheckpoint` or `CodedBatch`. With both added locally, 2,000 seeds from 91,000,000 on passed, with 19,240 such messages. A coded batch was checked only against keys that were never members. |
