@@ -256,6 +256,12 @@ In seed 915, a truck that was cut off reported a quorum and no cause for 20 to 2
 open for 12 s more, outages inflate the measured round trip, and the status repeated the hub's last report until the link closed. The runs
 without outages had passed only by the rule's margin: 10 of their 19 absences were reported after 16 or 17 s, and three after 4 or 5 s.
 
+7c75cfc makes the 12 s a minimum of the timeout instead of an addition. On 627f458, seed 915 and a new seed with outages passed, and 10 of 19
+absences were reported after 12 to 14 s. The status still claims a quorum while a link is silent.
+
+Replaying the final upgrade records with the new checker gave thousands of differences, from entry 3 on and also for nodes on 0.1.0: it
+always replays the newest rules, so it cannot check a database with version 1.
+
 ## Review of changes to tests, from 25c4fd6 on
 
 | Change | Verdict |
@@ -268,4 +274,4 @@ without outages had passed only by the rule's margin: 10 of their 19 absences we
 | 7074ef2 allows staged writes until their waiver | Stricter overall: it removes an exemption of 06eaf02, and checks receipts again after each waiver. The model takes the set of staged writes from the view under test. |
 | 56023b5 lets an entry omit restated members | As strict, except for a hub's first change, which may be omitted whatever its roles. |
 | eec86e5 and 9d43839 allow a postponed receipt | The first had no time limit. The second needs the specific message, a fault within 60 s and an answer in the end; a postponed retry of a write is not repeated. |
-| Coded streams | The simulator's access check did not classify `CodedCheckpoint` or `CodedBatch`. With both added locally, 2,000 seeds from 91,000,000 on passed, with 19,240 such messages. A coded batch was checked only against keys that were never members. |
+| Coded streams | The simulator's access check did not classify `CodedCheckpoint` or `CodedBatch`. With both added, as 7c75cfc then did, 2,000 seeds from 91,000,000 on passed, with 19,240 such messages. A coded batch was checked only against keys that were never members. |
