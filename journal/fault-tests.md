@@ -256,7 +256,7 @@ In seed 915, a truck that was cut off reported a quorum and no cause for 20 to 2
 open for 12 s more, outages inflate the measured round trip, and the status repeated the hub's last report until the link closed. The runs
 without outages had passed only by the rule's margin: 10 of their 19 absences were reported after 16 or 17 s, and three after 4 or 5 s.
 
-7c75cfc makes the 12 s a minimum of the timeout instead of an addition. On 627f458, seed 915 and a new seed with outages passed, and 10 of 19
+7c75cfc makes the 12 s a minimum of the timeout instead of an addition. On 627f458, seed 915 and a new seed with outages passed, and 11 of 19
 absences were reported after 12 to 14 s. The status still claims a quorum while a link is silent.
 
 Replaying the final upgrade records with the new checker gave thousands of differences, from entry 3 on and also for nodes on 0.1.0: it
