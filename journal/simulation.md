@@ -177,3 +177,18 @@ before that was noticed.
 
 In seed 4011259 the only confirmer rebooted without its last checkpoint in its history, and waited for a peer whose copy was damaged.
 It now counts its own accepted checkpoints.
+
+## Results for release 0.1.0
+
+All 100,000 simulator seeds from 35,000,000 on pass on `ce1c387`. They cover 30 simulated days, 4.5 million saved writes, 135,000
+crashes at an I/O call, 165,000 wipes and restores, 23,000 epoch changes and 6,300 forks, with at most 5 hubs. So do 10,000 seeds from
+1,000,200,000 on; from 1,000,000,000 on, every run starts with a fork. So do 48,000 seeds from 37,000,000 on, on `f8adcc0`. The
+[bugs that the simulator found](simulation.md) were as rare as one in 100,000 seeds, and earlier clean runs of that size missed
+several, so more may remain.
+
+The model check finds no violation on `12a6b45`, whose confirmation code is that of `ce1c387`: 92.1 million states with two elections and a
+wipe, 8.4 million with two elections and two writes, and 3 million in random walks. It covers one epoch. `f8adcc0` adds a timeout that starts
+an election, which the model allows at any time; only its small bounds were run again.
+
+Each of the 12 fuzz targets whose decoder last changed ran on `ce1c387`. Eleven found nothing in 10 minutes. `storage_frames`, which edits
+files and forges their checksums, found two panics at a node's start. Both are fixed and kept as regression inputs, and it has not run since.

@@ -81,6 +81,16 @@ No checker or generator changed.
 | 200091216 | Damage in a sealed segment was unread for 39 s, until a restore took the only other hub's copy. | A confirmer reads its history once after each start. | Damage after that pass is found only by a read. |
 | 200141093 | Four new confirmers asked each other for checkpoints that only the founder had, with 2 s between attempts. Then it was wiped. | Peers that advertise the range are asked first. | Old history has one copy until the first backfill ends. |
 
+## 205,800 seeds on 627f458
+
+200,200 seeds from 300,000,000 on, and 5,600 fork seeds from 1,300,200,200 on. Earlier sweeps had 127 failures in 96,000 (737361a) and 4 in 45,000 (ba4cf40).
+Six fail, and are not fixed:
+
+| Seeds | Report | What is known |
+| --- | --- | --- |
+| 300064041 | CausalOrder | A one-entry write in its own log, probably a membership change, is staged behind truncated history. The next write does not follow it. This matches the open gap above: only staged operations are kept in the view. |
+| 300010089, 300033748, 300074359, 300104271, 300152718 | An entry left its node before its fsync | Each is an unanswered request of one entry. The guess, not verified: `record_synced_changes` takes the storage's sequence at the end of the step, which can be later than the append's, so a durable membership change counts as unsynced. |
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in

@@ -189,3 +189,21 @@ device that stayed, 0.52, 0.57 and 0.47 s against 0.88, 0.62 and 0.56, which ove
 - Dummy loads are as good as prefetch instructions. They overlap misses with each other, but not with work: the processor
   cannot retire past them.
 - Certificates and the store would stay the largest costs. What remains is flat; no function has more than a tenth.
+
+## Adaptive codecs and QUIC at full size
+
+163 machines, as in docs/performance.md. `merge_seconds` of every run:
+
+| Build | Rich | Standard |
+| --- | --- | --- |
+| 0.1.0 | 101.9, 104.7, 102.1; 104.0 failed on a full disk | 51.1, 55.9, 57.1 |
+| 168d97c | 58.2; failed, because the relay replaced its base snapshot in mid-download | |
+| bb98f59 | 43.1; invalid, because the shaping ended early | 30.5 |
+| 7c75cfc's product code | 44.7, 52.6, 51.1 | 30.2, 31.5, 32.3 |
+
+- Two more runs of bb98f59 overlapped the rich one, so only their bytes count: the truck at a hub (15.8 s), and concurrent writers (35.1 s).
+- The last rich run ended within about a second of the end of the shaping, after its download.
+- On standard data, 98% of the download arrived at 22.7 s with bb98f59, and at 28.5 to 29.1 s afterwards, which makes the truck the last to finish. The cause is not known.
+- The first confirmation came no earlier than in 0.1.0. It probably waits for a signed run of every log of a sync group.
+- The idle wait now ends by its timeout. Idle hubs use about 1.5% of a core, and QUIC heartbeats cost about twice those of TCP. A reading of 3 to 7% was probably
+  the verification's history reads, and was wrongly taken for a timer loop.
