@@ -38,8 +38,8 @@ pub(crate) struct MembershipRequests {
     requests: BTreeMap<RequestId, PendingChange>,
     /// The probes that this confirmer runs, with what they answer and when they expire.
     majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
-    /// The appended changes whose replies wait for the view.
-    appended_entries: Vec<(RequestId, EntryId)>,
+    /// The appended changes whose replies wait for the view, each with the storage sequence of its append.
+    appended_entries: Vec<(RequestId, EntryId, u64)>,
 }
 
 #[derive(Debug)]
@@ -112,9 +112,10 @@ impl PendingChange {
 }
 
 impl Replica {
-    /// Whether the membership change `id` is appended, and its reply waits for the view.
-    pub fn is_change_awaiting_view(&self, id: RequestId) -> bool {
-        (self.membership_requests.appended_entries.iter()).any(|(other, _)| *other == id)
+    /// The storage sequence at which the membership change `id` was appended, while its reply waits for the view.
+    pub fn find_change_sequence(&self, id: RequestId) -> Option<u64> {
+        let mut entries = self.membership_requests.appended_entries.iter();
+        entries.find_map(|&(other, _, sequence)| (other == id).then_some(sequence))
     }
 
     pub(crate) fn start_membership_request(
@@ -185,7 +186,10 @@ impl Replica {
                         .for_each(|probe| self.handle_probe(None, probe));
                 }
                 Ok(Some(_)) if request.is_answered => {}
-                Ok(Some(entry)) => self.membership_requests.appended_entries.push((id, entry)),
+                Ok(Some(entry)) => {
+                    let appended = (id, entry, self.storage.sequence());
+                    self.membership_requests.appended_entries.push(appended);
+                }
                 Err(error) => self.handle_failed_attempt(id, request, error),
             }
         }
@@ -195,7 +199,8 @@ impl Replica {
     /// Answers each appended change once the view has it, since a later write follows only that view.
     /// A staged entry is in no view, so it is answered at once.
     fn answer_appended_changes(&mut self) {
-        for (id, first) in std::mem::take(&mut self.membership_requests.appended_entries) {
+        for appended in std::mem::take(&mut self.membership_requests.appended_entries) {
+            let (id, first, _) = appended;
             let graph = self.storage.graph();
             let is_held =
                 graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index);
@@ -203,7 +208,7 @@ impl Replica {
             let accepts_writes = self.storage.stop_cause().is_none()
                 && self.view.get_status().unsupported_rules_version.is_none();
             if is_held && !is_in_view && accepts_writes {
-                self.membership_requests.appended_entries.push((id, first));
+                self.membership_requests.appended_entries.push(appended);
                 continue;
             }
             let reply = Reply::Written {

@@ -151,8 +151,8 @@ impl Cluster {
         };
         let storage = process.replica.storage();
         for (id, request) in &mut process.requests {
-            if process.replica.is_change_awaiting_view(*id) {
-                request.append_sequence.get_or_insert(storage.sequence());
+            if let Some(sequence) = process.replica.find_change_sequence(*id) {
+                request.append_sequence = Some(sequence);
             }
             self.checker.ledger.writes[request.write.0].is_synced = (request.append_sequence)
                 .is_some_and(|sequence| sequence <= storage.durable_sequence());
