@@ -40,8 +40,8 @@ impl TailSnapshot {
 /// The logs of one writer whose operations are staged, and what those wait for.
 #[derive(Debug)]
 pub struct StagedWrites {
-    /// The end of the newest log when the process started.
-    previous_end: Head,
+    /// At the start of the process: the end of the newest log of operations, and each log's last staged membership change.
+    previous_ends: BTreeMap<LogId, u64>,
     logs: BTreeSet<LogId>,
     required_lengths: BTreeMap<LogId, u64>,
     /// How much of `required_lengths` the last snapshot held, and then the index of each log's first staged write.
@@ -50,20 +50,18 @@ pub struct StagedWrites {
 }
 
 impl StagedWrites {
-    /// Collects the staged operations of `writer`, whose newest log is stored up to `previous_end`.
-    /// Returns `None` if that is held.
+    /// Collects the staged writes of `writer`, whose newest log of operations is stored up to `previous_end`.
+    /// Returns `None` if that end and the writer's membership changes are held.
     pub fn find(
         snapshot: &TailSnapshot,
         writer: PublicKey,
-        previous_end: Head,
+        previous_end: Option<Head>,
     ) -> Result<Option<Self>, LoadError> {
-        if snapshot.is_held(previous_end) {
-            return Ok(None);
-        }
+        let previous_ends = BTreeMap::from_iter(previous_end.map(|end| (end.log, end.length)));
         let mut writes = Self {
-            previous_end,
+            required_lengths: previous_ends.clone(),
+            previous_ends,
             logs: BTreeSet::new(),
-            required_lengths: BTreeMap::from([(previous_end.log, previous_end.length)]),
             held_lengths: Vec::new(),
             generation_offset: 0,
         };
@@ -71,14 +69,18 @@ impl StagedWrites {
             .iter_tails()
             .filter(|tail| tail.header.writer == writer)
         {
-            writes.add_staged_operations(snapshot, tail)?;
+            writes.add_staged_entries(snapshot, tail)?;
         }
-        Ok(Some(writes))
+        Ok(Some(writes).filter(|writes| !writes.has_held_previous_ends(snapshot)))
     }
 
-    /// The head by which a new log follows every stored write.
-    pub fn get_previous_end(&self) -> Head {
-        self.previous_end
+    /// The heads by which a new log follows every stored write.
+    pub fn iter_previous_ends(&self) -> impl Iterator<Item = Head> {
+        (self.previous_ends.iter()).map(|(&log, &length)| Head { log, length })
+    }
+
+    fn has_held_previous_ends(&self, snapshot: &TailSnapshot) -> bool {
+        self.iter_previous_ends().all(|end| snapshot.is_held(end))
     }
 
     /// The end in `snapshot` of each log with a staged write.
@@ -107,7 +109,7 @@ impl StagedWrites {
         let staged: Vec<_> = tails
             .filter(|tail| tail.lengths.held < tail.lengths.stored)
             .collect();
-        if staged.is_empty() && snapshot.is_held(self.previous_end) {
+        if staged.is_empty() && self.has_held_previous_ends(snapshot) {
             return None;
         }
         let mut next = snapshot.clone();
@@ -131,7 +133,7 @@ impl StagedWrites {
         Some(next)
     }
 
-    fn add_staged_operations(
+    fn add_staged_entries(
         &mut self,
         snapshot: &TailSnapshot,
         tail: &LogTail,
@@ -139,10 +141,17 @@ impl StagedWrites {
         let mut index = tail.lengths.held;
         while index < tail.lengths.stored {
             let slice = tail.load_run(index)?.slice;
-            let entries = slice.entries.iter();
-            for entry in entries.filter(|entry| matches!(entry.payload, Payload::Operation { .. }))
-            {
-                self.logs.insert(tail.id);
+            for (entry, length) in slice.entries.iter().zip(slice.start + 1..) {
+                match entry.payload {
+                    Payload::Operation { .. } => {
+                        self.logs.insert(tail.id);
+                    }
+                    Payload::Membership(..) if length > tail.lengths.held => {
+                        self.previous_ends.insert(tail.id, length);
+                        self.required_lengths.insert(tail.id, tail.lengths.stored);
+                    }
+                    _ => continue,
+                }
                 for head in entry.heads.filter(|head| !snapshot.is_held(*head)) {
                     let length = self.required_lengths.entry(head.log).or_default();
                     *length = head.length.max(*length);

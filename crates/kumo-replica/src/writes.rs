@@ -107,14 +107,17 @@ impl Replica {
     /// Finds the writes of earlier processes that wait for lost data. Call it once, at the start.
     pub(crate) fn find_staged_writes(&mut self) -> Result<(), StoreError> {
         let log = RecordKind::LastLog.read::<LogId>(&self.storage, &[]);
-        let Some((log, graph)) = log.zip(self.storage.graph()) else {
+        let Some(graph) = self.storage.graph() else {
             return Ok(());
         };
-        let length = self
-            .storage
-            .find_recoverable_end(&log)
-            .unwrap_or(graph.get_stored_length(&log));
-        let writes = StagedWrites::find(&graph.snapshot(), self.key, Head { log, length })?;
+        let previous_end = log.map(|log| {
+            let length = self.storage.find_recoverable_end(&log);
+            Head {
+                log,
+                length: length.unwrap_or(graph.get_stored_length(&log)),
+            }
+        });
+        let writes = StagedWrites::find(&graph.snapshot(), self.key, previous_end)?;
         // What waits for the discarded branch of a fork is not lost, and must not delay new writes.
         self.own_logs.staged_writes = writes.filter(|writes| {
             !writes
@@ -341,14 +344,13 @@ impl Replica {
             heads.push(Head { log, length });
             heads.sort();
         }
-        // The view cannot have the writes that follow a lost part of their own log.
-        if let Some(end) = self
+        // The view lacks staged membership changes, and writes that follow a lost part of their own log.
+        let staged_writes = self
             .own_logs
             .staged_writes
-            .as_ref()
-            .map(StagedWrites::get_previous_end)
-            && own.length == 0
-        {
+            .iter()
+            .filter(|_| own.length == 0);
+        for end in staged_writes.flat_map(StagedWrites::iter_previous_ends) {
             heads.retain(|head| head.log != end.log || head.length > end.length);
             if let Err(index) = heads.binary_search_by_key(&end.log, |head| head.log) {
                 heads.insert(index, end);

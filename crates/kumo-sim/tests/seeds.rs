@@ -41,6 +41,8 @@ const REGRESSION_SEEDS: &[u64] = &[
     22_936,
     1_000_002_625,
     1_000_003_091,
+    300_033_748,
+    300_064_041,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
