@@ -84,12 +84,23 @@ No checker or generator changed.
 ## 205,800 seeds on 627f458
 
 200,200 seeds from 300,000,000 on, and 5,600 fork seeds from 1,300,200,200 on. Earlier sweeps had 127 failures in 96,000 (737361a) and 4 in 45,000 (ba4cf40).
-Six fail, and are not fixed:
+Six failed:
 
-| Seeds | Report | What is known |
+| Seeds | Cause | Change |
 | --- | --- | --- |
-| 300064041 | CausalOrder | A one-entry write in its own log, probably a membership change, is staged behind truncated history. The next write does not follow it. This matches the open gap above: only staged operations are kept in the view. |
-| 300010089, 300033748, 300074359, 300104271, 300152718 | An entry left its node before its fsync | Each is an unanswered request of one entry. The guess, not verified: `record_synced_changes` takes the storage's sequence at the end of the step, which can be later than the append's, so a durable membership change counts as unsynced. |
+| 300064041 | A membership change was staged behind truncated history, and only staged operations were found at the start. | A new log's first entry follows such changes. |
+| 300010089, 300033748, 300074359, 300104271, 300152718 | The checker took the storage sequence at the end of the step. Traces show that each change was durable when it left. | It takes the sequence of the append. |
+
+## 200,000 seeds on 7206caa
+
+From 400,000,000 on. Four fail, also without those two changes, and are **not fixed**:
+
+| Seed | Report | What the log shows |
+| --- | --- | --- |
+| 400129792 | A saved write is lost, and no problem is reported | The WAL and the history are truncated at a power loss. The next start reports only the history, and the start after another power loss nothing. |
+| 400157360 | CausalOrder | In node 2's view just after a start, its own entries 27 and 28 come last, after another writer's entry that had seen them. |
+| 400007516 | Diagnosis | A device advises checking the uplink while the hubs have no working majority. |
+| 400019255 | Liveness | A hub refuses a waiver, because no entry there waits for the log. |
 
 ## Exemptions
 
