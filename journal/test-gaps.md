@@ -98,9 +98,13 @@ From 400,000,000 on. Four fail, also without those two changes, and are **not fi
 | Seed | Report | What the log shows |
 | --- | --- | --- |
 | 400129792 | A saved write is lost, and no problem is reported | The WAL and the history are truncated at a power loss. The next start reports only the history, and the start after another power loss nothing. |
-| 400157360 | CausalOrder | In node 2's view just after a start, its own entries 27 and 28 come last, after another writer's entry that had seen them. |
+| 400157360 | CausalOrder | In the view of node 2, which was cloned and starts with damaged history, its own entries 27 and 28 come last, after another writer's entry that had seen them. |
 | 400007516 | Diagnosis | A device advises checking the uplink while the hubs have no working majority. |
 | 400019255 | Liveness | A hub refuses a waiver, because no entry there waits for the log. |
+
+A review of 7206caa found these by reading, and reproduced none: a new membership change need not follow a staged one (`list_ends`); a forked
+dependency of a staged change now ends the tracking of staged operations too; changes behind a lost part of the control log are not tracked; and
+`has_staged_writes` is true more often, which widens the simulator's `may_be_lost`.
 
 ## Exemptions
 
