@@ -52,7 +52,16 @@ raise the row's revision, and a rejected offer must leave a record for its accep
 
 A `conflict.resolve` that was ordered first made a concurrent correction a no-op. It now leaves a tombstone with the conflict's stock keys,
 which that correction flags. Running the correction instead would count the goods twice if the resolver had recorded them with another
-quantity or in a separate entry. An undisputed tombstone is never deleted; corrections leave none.
+quantity or in a separate entry. In the other order the resolve was rejected and forgotten, so a movement that its writer had entered
+separately counted twice, with no flag. Two resolvers who both entered it did the same.
+
+| Option | Result |
+| --- | --- |
+| Match the separate movement with the conflict | Not built. Nothing tells it from a second real movement of that quantity. |
+| The resolve carries the conflict's stock keys | Not built. It needs no row, but a resolve that 0.1.0 wrote has none. |
+| **Every decision leaves a tombstone, and a rejected resolve flags its rows** | Chosen. A hash of each movement exempts a batch that repeats them all. |
+
+It costs one permanent row per closed conflict with goods, and a needless recount when two devices resolve one conflict and enter nothing.
 
 Reducing a reservation in a correction would reject its holder's guaranteed issues. `reserved` may exceed the quantity instead.
 

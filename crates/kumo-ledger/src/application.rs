@@ -78,22 +78,23 @@ impl Application for Ledger {
         if context.rules_version() < 2 || count_operations(bytes).is_none() {
             return true;
         }
-        // The conflict that such an entry closes is either closed already or still open.
-        if contains_operation(bytes, |operation| {
+        let is_decision = contains_operation(bytes, |operation| {
             matches!(
                 operation,
                 Operation::ResolveConflict(_) | Operation::CorrectConflict(_)
             )
-        }) {
-            return false;
-        }
+        });
         // A revoked writer's entry affects the rows only once a member corrects it.
         if reason != Reason::WRITER_REVOKED {
             let mut executor = Executor::new(context, transaction);
             // This changes no quantity on hand, so no check fails.
-            let _ = executor.record_rejected_entry(bytes);
+            let _ = match is_decision {
+                true => executor.record_rejected_decisions(bytes),
+                false => executor.record_rejected_entry(bytes),
+            };
         }
-        true
+        // The conflict that a decision closes is either closed already or still open.
+        !is_decision
     }
 
     /// Records in each operation what the writer sees, after the earlier operations of its batch.

@@ -47,7 +47,7 @@ pub(crate) enum Table {
     UsedReservationName = b'u',
     /// By base name of a handoff: a list of [`Shipment`] records.
     Shipments = b'w',
-    /// By the id of a conflict that was resolved without its movements: the keys of their stock rows.
+    /// By the id of a closed conflict that moved goods: how it was closed, and its stock rows.
     ConflictTombstone = b'x',
 }
 

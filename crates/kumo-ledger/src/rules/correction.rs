@@ -4,6 +4,7 @@ use kumo_log::EntryId;
 use kumo_view::{Conflict, KeyList, Reason, Transaction};
 
 use super::import::{MarkerState, find_marker};
+use super::resolution::Decision;
 use super::{Executor, Mode, Verdict, declare_keys, decode_row, ensure};
 use crate::goods::GoodsMovement;
 use crate::observed::{Fact, Observed};
@@ -155,16 +156,13 @@ impl Executor<'_> {
     pub(super) fn correct_conflict(&mut self, id: EntryId, observed: &Observed<'_>) -> Verdict {
         let slot = self.take_slot();
         let Some(row) = self.transaction.get(slot).map(<[u8]>::to_vec) else {
-            let has_seen_resolution = observed.get(Fact::Revision).is_some();
-            return match has_seen_resolution {
-                true => Ok(()),
-                false => self.dispute_resolution(id),
-            };
+            return self.dispute_resolution(id, observed);
         };
         self.transaction.delete(slot);
         let conflict = decode_conflict(id, &row)?;
         self.corrected_count += count_operations(conflict.operation).unwrap_or(1);
         ensure(self.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)?;
+        self.create_tombstone(&conflict, Decision::Recorded)?;
         apply_correction(&conflict, self.transaction)
     }
 

@@ -185,8 +185,7 @@ impl<'a> Executor<'a> {
         // A batch that repeats every movement of a conflict agrees with a concurrent correction.
         repeated_ids.retain(|id| originals.iter().all(|original| original.id != *id));
         for id in repeated_ids {
-            let slot = self.resolve_tombstone_slot(id);
-            self.transaction.delete(slot);
+            self.set_decision(id, resolution::Decision::Recorded)?;
         }
         Ok(())
     }

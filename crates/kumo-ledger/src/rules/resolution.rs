@@ -1,21 +1,46 @@
-//! `conflict.resolve`, and the tombstone that a concurrent `conflict.correct` finds.
+//! `conflict.resolve`, and the tombstone that a concurrent decision on the same conflict finds.
 
 use std::collections::BTreeSet;
 
-use kumo_log::EntryId;
-use kumo_view::Slot;
+use kumo_log::{EntryId, codec};
+use kumo_view::{Conflict, Reason, Slot};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::correction::{decode_conflict, visit_correction};
 use super::shipments::Target;
 use super::{Executor, Verdict, decode_row};
 use crate::goods::GoodsMovement;
-use crate::observed::Observed;
-use crate::operation::Operation;
+use crate::observed::{Fact, Observed};
+use crate::operation::{Operation, visit_operations};
 use crate::reason::NOT_FOUND;
 use crate::rows::{Handoff, ShipmentState, StockKey, Table, decode_key};
 
-/// Separates the stock keys in a tombstone. No key contains it.
-const KEY_SEPARATOR: u8 = 0xff;
+/// How a conflict was closed.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Decision {
+    /// Without its movements. The writer may have entered them separately.
+    Resolved,
+    /// With its movements, by a correction or by a batch that repeats them.
+    Recorded,
+    /// It was `Resolved`, and a concurrent correction has requested recounts.
+    Disputed,
+}
+
+/// What remains of a closed conflict that moved goods.
+#[derive(Serialize, Deserialize)]
+struct Tombstone {
+    decision: Decision,
+    stock_keys: BTreeSet<Vec<u8>>,
+    movement_hashes: Vec<u32>,
+}
+
+fn hash_movement(operation: &Operation<'_>, observed: &Observed<'_>) -> Option<u32> {
+    let movement = GoodsMovement::from_operation(operation, observed)?;
+    let names = [movement.debited, movement.credited].map(|stock| stock.map(|stock| stock.names()));
+    let bytes = codec::encode(&(operation.type_name(), names, movement.quantity));
+    Some(xxh3_64(&bytes) as u32)
+}
 
 impl Executor<'_> {
     pub(super) fn resolve_tombstone_slot(&mut self, id: EntryId) -> Slot {
@@ -26,23 +51,61 @@ impl Executor<'_> {
         let slot = self.take_slot();
         let row = self.transaction.get(slot).ok_or(NOT_FOUND)?.to_vec();
         self.transaction.delete(slot);
-        if !self.is_version_2 {
-            return Ok(());
-        }
-        let mut keys = BTreeSet::new();
-        visit_correction(
-            &decode_conflict(id, &row)?,
-            self.transaction,
-            |executor, operation, observed| {
-                executor.collect_stock_keys(operation, observed, &mut keys)
-            },
-        )?;
-        if !keys.is_empty() {
-            let slot = self.resolve_tombstone_slot(id);
-            let value = Vec::from_iter(keys).join(&KEY_SEPARATOR);
-            self.transaction.put(slot, &value);
+        self.create_tombstone(&decode_conflict(id, &row)?, Decision::Resolved)
+    }
+
+    /// Stores the tombstone of `conflict`, if it moved goods.
+    pub(super) fn create_tombstone(
+        &mut self,
+        conflict: &Conflict<'_>,
+        decision: Decision,
+    ) -> Verdict {
+        let tombstone = self.build_tombstone(conflict, decision)?;
+        if !tombstone.stock_keys.is_empty() {
+            self.write_tombstone(conflict.id, &tombstone);
         }
         Ok(())
+    }
+
+    /// Replaces the decision in the tombstone of conflict `id`, if it has one.
+    pub(super) fn set_decision(&mut self, id: EntryId, decision: Decision) -> Verdict {
+        if let Some(mut tombstone) = self.read_tombstone(id)? {
+            tombstone.decision = decision;
+            self.write_tombstone(id, &tombstone);
+        }
+        Ok(())
+    }
+
+    fn build_tombstone(
+        &mut self,
+        conflict: &Conflict<'_>,
+        decision: Decision,
+    ) -> Verdict<Tombstone> {
+        let (mut stock_keys, mut movement_hashes) = (BTreeSet::new(), Vec::new());
+        visit_correction(
+            conflict,
+            self.transaction,
+            |executor, operation, observed| {
+                movement_hashes.extend(hash_movement(operation, observed));
+                executor.collect_stock_keys(operation, observed, &mut stock_keys)
+            },
+        )?;
+        Ok(Tombstone {
+            decision,
+            stock_keys,
+            movement_hashes,
+        })
+    }
+
+    fn read_tombstone(&mut self, id: EntryId) -> Verdict<Option<Tombstone>> {
+        let slot = self.resolve_tombstone_slot(id);
+        let decode_tombstone = |row| decode_row(Some(row), |row| codec::decode("tombstone", row));
+        self.transaction.get(slot).map(decode_tombstone).transpose()
+    }
+
+    fn write_tombstone(&mut self, id: EntryId, tombstone: &Tombstone) {
+        let slot = self.resolve_tombstone_slot(id);
+        self.transaction.put(slot, &codec::encode(tombstone));
     }
 
     /// Adds to `keys` the stock rows that a correction of `operation` may change.
@@ -80,15 +143,58 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Sets `needs_recount` on the rows in the tombstone of conflict `id`, if it has one: two writers
-    /// disagree on whether its goods moved.
-    pub(super) fn dispute_resolution(&mut self, id: EntryId) -> Verdict {
-        let slot = self.resolve_tombstone_slot(id);
-        let Some(keys) = self.transaction.get(slot).map(<[u8]>::to_vec) else {
-            return Ok(());
-        };
-        self.transaction.delete(slot);
-        for key in keys.split(|&byte| byte == KEY_SEPARATOR) {
+    /// Runs a correction of the closed conflict `id`. If it has not seen a `conflict.resolve`, two writers
+    /// disagree on whether the goods moved, and their rows get `needs_recount`.
+    pub(super) fn dispute_resolution(&mut self, id: EntryId, observed: &Observed<'_>) -> Verdict {
+        if observed.get(Fact::Revision).is_none()
+            && let Some(tombstone) = self.read_tombstone(id)?
+            && tombstone.decision == Decision::Resolved
+        {
+            self.request_recounts(&tombstone)?;
+            self.set_decision(id, Decision::Disputed)?;
+        }
+        Ok(())
+    }
+
+    /// Sets `needs_recount` on the rows of each conflict that the rejected entry `bytes` resolves, since
+    /// its writer may have entered the movements separately. A batch that repeats them all is exempt
+    /// if they are recorded or still a conflict.
+    pub fn record_rejected_decisions(&mut self, bytes: &[u8]) -> Verdict {
+        let (mut resolved_ids, mut repeated_hashes) = (Vec::new(), Vec::new());
+        visit_operations::<false, Reason>(bytes, |operation, observed| {
+            match *operation {
+                Operation::ResolveConflict(id) => resolved_ids.push(id),
+                Operation::CorrectConflict(id) => self.dispute_resolution(id, observed)?,
+                _ => repeated_hashes.extend(hash_movement(operation, observed)),
+            }
+            Ok(())
+        })?;
+        for id in resolved_ids {
+            let slot = self.transaction.resolve_key(&Conflict::encode_key(id));
+            let tombstone = match self.transaction.get(slot).map(<[u8]>::to_vec) {
+                Some(row) => {
+                    Some(self.build_tombstone(&decode_conflict(id, &row)?, Decision::Recorded)?)
+                }
+                None => self.read_tombstone(id)?,
+            };
+            let take_hash = |hash: &u32| {
+                let index = repeated_hashes.iter().position(|other| other == hash);
+                index
+                    .map(|index| repeated_hashes.swap_remove(index))
+                    .is_some()
+            };
+            if let Some(tombstone) = tombstone
+                && !(tombstone.movement_hashes.iter().all(take_hash)
+                    && tombstone.decision == Decision::Recorded)
+            {
+                self.request_recounts(&tombstone)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn request_recounts(&mut self, tombstone: &Tombstone) -> Verdict {
+        for key in &tombstone.stock_keys {
             let names: [String; 3] = decode_row(Some(key), decode_key)?;
             let [site, item, lot] = names.each_ref().map(String::as_bytes);
             self.request_recount(&StockKey { site, item, lot })?;

@@ -30,8 +30,8 @@ fn create_conflict() -> (Device, EntryId) {
 #[test]
 fn correction_with_a_concurrent_resolve_is_recorded_or_needs_a_recount() {
     for (clock, moved_quantity, expected) in [
-        (-1, None, &["south rice 70"][..]),
-        (-1, Some(20), &["south rice 70"]),
+        (-1, None, &["north rice 0?", "south rice 70?"][..]),
+        (-1, Some(20), &["north rice 0?", "south rice 70?"]),
         (1, None, &["north rice 50?", "south rice 0?"]),
         (1, Some(20), &["north rice 30?", "south rice 20?"]),
     ] {
@@ -74,5 +74,82 @@ fn disputed_acceptance_of_a_cancelled_handoff_needs_a_recount_at_both_sites() {
         camp.correct_conflict(id);
         hub.exchange_entries(&mut camp);
         assert_eq!(hub.format_stock(), ["north rice 100?", "south rice 0?"]);
+    }
+}
+
+/// Resolves the conflict of `create_conflict`, and enters its move in separate entries.
+fn resolve_and_enter_move(device: &mut Device, resolution: Value) {
+    device.write(resolution);
+    device.write(build_receipt(200));
+    device.write(build_move(70));
+}
+
+#[test]
+fn movement_that_is_entered_separately_is_not_counted_twice_unnoticed() {
+    let decisions: [fn(&mut Device, EntryId); 3] = [
+        |device, id| device.correct_conflict(id),
+        |device, id| resolve_and_enter_move(device, build_resolve(id)),
+        |device, id| {
+            device.write(build_batch([
+                build_resolve(id),
+                build_receipt(20),
+                build_move(70),
+            ]));
+        },
+    ];
+    for (index, write_decision) in decisions.into_iter().enumerate() {
+        for clock in [-1, 1] {
+            let (mut hub, id) = create_conflict();
+            let mut tablet = hub.create_peer("tablet", clock);
+            resolve_and_enter_move(&mut hub, build_resolve(id));
+            write_decision(&mut tablet, id);
+            hub.exchange_entries(&mut tablet);
+            // A correction that loses to the resolve records nothing.
+            let quantity = if clock > 0 && index != 1 { 70 } else { 140 };
+            let (rows, case) = (
+                hub.format_stock(),
+                format!("decision {index}, clock {clock}"),
+            );
+            assert_eq!(rows[1], format!("south rice {quantity}?"), "{case}");
+            assert!(rows[0].ends_with('?'), "{case}: {rows:?}");
+            assert_eq!(hub.compute_card_balance("south", "rice"), quantity);
+        }
+    }
+}
+
+#[test]
+fn rejected_batch_of_resolves_flags_the_conflict_that_stays_open() {
+    let mut hub = Device::new("hub", 2);
+    hub.write(build_receipt(100));
+    let mut truck = hub.create_peer("truck", 1);
+    let ids = [truck.write(build_move(70)), truck.write(build_issue(30))];
+    hub.write(build_issue(90));
+    hub.pull_entries(&truck);
+    let mut tablet = hub.create_peer("tablet", -1);
+    resolve_and_enter_move(&mut hub, build_batch(ids.map(build_resolve)));
+    tablet.correct_conflict(ids[1]);
+    tablet.clock = 2;
+    tablet.correct_conflict(ids[0]);
+    hub.exchange_entries(&mut tablet);
+    assert_eq!(hub.format_stock()[1], "south rice 140?");
+}
+
+#[test]
+fn batch_that_repeats_the_movement_agrees_with_a_correction_and_not_with_a_resolve() {
+    for (is_correction, expected) in [(true, "south rice 70"), (false, "south rice 0?")] {
+        let (mut hub, id) = create_conflict();
+        let mut tablet = hub.create_peer("tablet", -1);
+        hub.write(build_batch([
+            build_resolve(id),
+            build_receipt(20),
+            build_move(70),
+        ]));
+        if is_correction {
+            tablet.correct_conflict(id);
+        } else {
+            tablet.write(build_resolve(id));
+        }
+        hub.exchange_entries(&mut tablet);
+        assert_eq!(hub.format_stock().last().unwrap(), expected);
     }
 }
