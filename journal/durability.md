@@ -37,7 +37,20 @@ Damage to a dependency left a device's saved writes staged. New writes neither c
 
 The last watermark is lost together with the end, which then looks like a torn write. A second file now has the synced position.
 Syncing it with each commit would double the syncs, so it is only overwritten. It is exact after a crash or a clean stop. After a
-power loss it may lag by the kernel's writeback delay, and damage confined to those last writes is not detected.
+power loss it lagged by the kernel's writeback delay, about 30 s, and damage confined to those last writes was not detected.
+
+| Option | Result |
+| --- | --- |
+| Record the intended end in the same sync | Not built. A power loss during that sync then reports a loss that never happened. |
+| Report every torn tail | Not built, for the same reason |
+| Preallocate the WAL, so that any truncation shows | Not built. It changes the format, and misses zeroed or flipped bytes. |
+| **Sync the record 1 s after an own write, if that is still unconfirmed** | Chosen. No reply waits for it, and it costs an offline writer at most one sync per second. |
+| **After a reboot, take lost history as a sign that the WAL's end may be lost too** | Chosen. It can list a loss that did not happen, but only on a disk that has lost synced data. |
+
+The last second cannot be closed without a second sync before each reply: the disk equals one whose sync never completed.
+
+A report could also be lost on a full disk. The record of the loss did not fit, smaller records did, and they extended the WAL past the synced
+end, which was the only evidence. Nothing is now appended before that record.
 
 ## A full disk
 

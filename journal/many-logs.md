@@ -48,3 +48,6 @@ logs that waited for refused ones. Logs that continue the held entries are now a
 
 The table of confirmed logs stays in memory, at up to 250 bytes per log, and a new device downloads it once. A snapshot build
 decodes and hashes all of it. Forgetting a log would let a replayed run be ordered twice, so flat memory needs that table on disk.
+
+A table entry has 120 bytes, 96 of them an id, a key, a nonce and a hash; the rest is the slack of B-tree nodes and of the allocator. By arithmetic,
+an index in place of the writer's key would save 28 bytes of the 120, and would change every user of `LogState`. Not built.

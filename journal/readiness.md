@@ -39,6 +39,17 @@ records one file's inode number and change time. Binding every marker to the dir
 Refusing a fifth hub would break the 0.1.0 deployment steps, and a default of 15 is rejected above. A restore by copying files does change inodes, so
 a copy with no marker is now `Lost`; one that is moved intact within a boot stays `current`. Disk images remain, and the status asks for a higher plan.
 
+**Growth is recorded outside the data.** An image of three hubs holds nothing that was written later, so no later change to the data helps.
+
+| Option | Result |
+| --- | --- |
+| Raise the plan in the chain or in `kumo.toml` as hubs are added | The image restores the old plan. |
+| Take the plan to be 15 from the fifth hub on | Five to thirteen hubs would need an operator after a power cut, and the epoch of three would remain. |
+| Refuse to resume from data that is old by the wall clock | A timer would decide safety, and a long outage would need an operator. |
+| **A file under `XDG_STATE_HOME` with the confirmed length at each start and epoch change** | Chosen. Its absence proves nothing, so unlike the durable marker it may be restored or lost. |
+
+That closes rolled-back data volumes and backups of 0.1.0 on the same machines. Images of whole machines remain, and must: they equal three hubs after a power cut.
+
 **Reverted machines.** A marker's change time shows a copy, and a certificate can show a forgotten vote. A jump of the wall clock was
 rejected as evidence: a guest's clock is corrected only after it may have voted, and an ordinary correction would stop a single hub. The
 kernel's VM generation id is not read, so a revert with memory stays outside the fault model.

@@ -106,6 +106,18 @@ A review of 7206caa found these by reading, and reproduced none: a new membershi
 dependency of a staged change now ends the tracking of staged operations too; changes behind a lost part of the control log are not tracked; and
 `has_staged_writes` is true more often, which widens the simulator's `may_be_lost`.
 
+### The loss and the diagnosis
+
+Both seeds were reproduced first. The fixes change their timing, so `diagnosis.rs` has each input as a scenario.
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 400129792 | No report was lost, as was first assumed. The power loss took the record of the last syncs, so the truncated WAL looked torn, and the report of the history, which lasts for one process, satisfied the checker once. | Lost history after a reboot lists a possible loss until it is acknowledged. See [durability](durability.md). |
+| 400007516 | A rebooted hub withheld its pre-vote during an unfinished import. The other hub was "electing", which it never reported, since most elections are short. | It reports an election after 3 s, and names the rebooted hubs. |
+
+A lagging node named no cause because it did not know that it lagged: a subscriber learned of checkpoints only by receiving them. Its source now sends
+the count every 5 s while the link is congested.
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in
@@ -116,7 +128,7 @@ cause of a postponed outcome.
 | --- | --- |
 | An own outcome may be postponed until 60 s after a fault of its node. | A snapshot skips outcomes. The 503 is no wrong answer, and the end of the run requires the receipt. |
 | A wiped, restored or damaged node may show less than before; a hub only after a reboot. | It has no record of what it showed. |
-| A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. 5 runs in 3,000. |
+| A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. The record is synced within 1 s of an unconfirmed write. |
 | In a damaged node's own tentative view, its stored writes need not follow entries that the view lacks. | They follow every held entry. The confirmed order is checked in full. |
 | Until the waiver, such writes may stay in that view, unconfirmed. | Their dependency is lost everywhere. Views and receipts are checked again after each waiver. |
 | A removed node with a damaged history may fail to upload its last writes. | It cannot refetch the checkpoints that they follow. They would be rejected as `writer_revoked`. |

@@ -160,7 +160,7 @@ pub(crate) fn open_marker(
         }
         Err(TryLockError::Error(cause)) => return Err(SetupError::for_file(path)(cause)),
     }
-    let mut marker = FileBootMarker::new(path);
+    let mut marker = FileBootMarker::new(path).with_growth_record(find_growth_path(identity));
     let is_used = marker
         .read_marker()
         .is_some_and(|content| !content.is_empty());
@@ -181,6 +181,18 @@ pub(crate) fn open_marker(
         marker = marker.with_durable_copy(get_durable_path(directory, data_path, identity)?);
     }
     Ok((Box::new(marker), Some(file)))
+}
+
+/// The growth record is outside the node's directory, so that a restore of that or of its volume leaves it.
+fn find_growth_path(identity: &Identity) -> Option<PathBuf> {
+    let configured = env::var_os("XDG_STATE_HOME").map(PathBuf::from);
+    let directory = (configured.filter(|path| path.is_absolute()))
+        .or_else(|| Some(env::home_dir()?.join(".local/state")))?;
+    Some(
+        directory
+            .join("kumo")
+            .join(format!("{}.growth", identity.public_key())),
+    )
 }
 
 /// Points `link` at the marker at `path`. The key may have an older one in another runtime directory.

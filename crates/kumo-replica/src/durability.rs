@@ -12,6 +12,8 @@ use crate::{Job, JobResult, Output, Replica, Reply, RequestError, RequestId};
 
 /// The delay before storage maintenance that failed is tried again.
 const MAINTENANCE_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// How long an own entry stays unconfirmed before the record of its sync is synced too.
+const SYNCED_END_DELAY: Duration = Duration::from_secs(1);
 
 /// What happens once the changes before it are durable.
 #[derive(Debug)]
@@ -39,6 +41,8 @@ pub(crate) struct Durability {
     sync_number: u64,
     covered_sequence: u64,
     maintain_at: Duration,
+    /// When the record of the finished syncs is due to be synced, and the newest own entries that it covers.
+    synced_end_due: Option<(Duration, Head)>,
 }
 
 impl Replica {
@@ -91,6 +95,7 @@ impl Replica {
 
     pub(crate) fn advance_durability(&mut self) {
         self.release_waiters();
+        self.advance_synced_end();
         let sequence = self.storage.sequence();
         if !self.durability.is_syncing
             && sequence > self.durability.covered_sequence
@@ -105,6 +110,20 @@ impl Replica {
         }
         if self.storage.stop_cause().is_none() && self.is_due(self.durability.maintain_at) {
             self.maintain_storage();
+        }
+    }
+
+    /// Makes a loss of unconfirmed own entries detectable after a power loss, with one more sync per
+    /// [`SYNCED_END_DELAY`] at most.
+    fn advance_synced_end(&mut self) {
+        if let Some((deadline, head)) = self.durability.synced_end_due
+            && self.is_due(deadline)
+        {
+            self.durability.synced_end_due = None;
+            let chain = self.storage.chain();
+            if chain.is_some_and(|chain| chain.get_log_length(&head.log) < head.length) {
+                self.storage.request_durable_synced_end();
+            }
         }
     }
 
@@ -167,6 +186,11 @@ impl Replica {
                 Waiter::Reply(id, reply) => self.reply(id, reply),
                 Waiter::Readable => self.outputs.push_back(Output::Readable(true)),
                 Waiter::OwnEntries(head) => {
+                    let deadline = self.now() + SYNCED_END_DELAY;
+                    self.durability
+                        .synced_end_due
+                        .get_or_insert((deadline, head))
+                        .1 = head;
                     let has_unsynced_write = self.durability.waiters.iter().any(|(_, waiter)| {
                         matches!(waiter, Waiter::OwnEntries(later) if later.log == head.log)
                     });

@@ -28,6 +28,7 @@ mod healing;
 mod history_repair;
 mod host;
 mod interface;
+mod lag;
 mod links;
 mod local_logs;
 mod marker;

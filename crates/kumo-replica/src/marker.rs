@@ -12,8 +12,12 @@ pub(crate) struct MarkerState {
     marker: Box<dyn BootMarker>,
     /// The confirmer's promise and accepted chain, while it is `current`.
     votes: Option<Marker>,
-    /// The greatest confirmed length since boot.
+    /// The greatest confirmed length since boot, or in the growth record.
     confirmed_length: u64,
+    /// The epoch for which this process last began to write the growth record.
+    pub growth_epoch: Option<u64>,
+    /// Whether no earlier process has held a checkpoint since boot.
+    pub is_first_since_boot: bool,
     /// Why the last write failed, if it did.
     write_error: Option<String>,
 }
@@ -27,9 +31,11 @@ impl MarkerState {
             None => (None, 0),
         };
         Self {
+            confirmed_length: marker.read_growth_record().max(confirmed_length),
+            is_first_since_boot: confirmed_length == 0,
+            growth_epoch: None,
             marker,
             votes,
-            confirmed_length,
             write_error: None,
         }
     }
@@ -67,10 +73,21 @@ impl MarkerState {
         if confirmed_length <= self.confirmed_length {
             return Ok(());
         }
-        self.reset_confirmed_length(confirmed_length)
+        self.confirmed_length = confirmed_length;
+        self.write_votes(self.votes)
+    }
+
+    /// The record only adds evidence of a restore, so a hub works without it.
+    pub fn write_growth_record(&mut self, confirmed_length: u64) {
+        if let Err(error) = self.marker.write_growth_record(confirmed_length) {
+            tracing::warn!("cannot write the growth record under XDG_STATE_HOME: {error}");
+        }
     }
 
     pub fn reset_confirmed_length(&mut self, confirmed_length: u64) -> io::Result<()> {
+        if self.marker.read_growth_record() > confirmed_length {
+            self.write_growth_record(0);
+        }
         self.confirmed_length = confirmed_length;
         self.write_votes(self.votes)
     }

@@ -26,7 +26,13 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
     let (hub_count, majority) = (hubs.len(), hubs.len() / 2 + 1);
     let remedy = "run `kumo confirmer trust-disk` on each rebooted hub whose disk was not restored or replaced, or on an admin with their names";
     let (cause, remedy) = match reason {
-        WaitReason::Electing => return "the confirmers are electing a leader".to_owned(),
+        WaitReason::Electing => {
+            let cause = "the confirmers are electing a leader".to_owned();
+            if hubs.iter().filter_map(|hub| hub.1).all(|state| state == DiskState::Current) {
+                return cause;
+            }
+            (cause, "if that lasts, run `kumo status` on each hub that rebooted or lost data".to_owned())
+        }
         WaitReason::CatchingUp => {
             return "the hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk` on it".to_owned();
         }

@@ -20,6 +20,8 @@ use crate::{Replica, RequestError, quorum_report::QuorumReport};
 
 /// The least time between two updates of the reports on a node's links.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long an election lasts before it is reported. Most end before the report would arrive.
+const ELECTION_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// The most links that a report crosses, so that a withdrawn one does not stay on a cycle.
 const MAX_HOP_COUNT: u8 = 6;
 /// The number of an admin's messages that are remembered, so that each is forwarded once.
@@ -55,6 +57,8 @@ pub(crate) struct RecoveryRelay {
     deferred_reports: BTreeMap<LinkId, (PublicKey, Bytes)>,
     sent_reports: BTreeMap<LinkId, Bytes>,
     updated_at: Duration,
+    /// Since when this node has had something to report.
+    waiting_since: Option<Duration>,
     trust_ids: VecDeque<u64>,
 }
 
@@ -146,6 +150,8 @@ impl Replica {
         let has_source =
             self.is_confirmer_key(&self.key) || !self.recovery.received_reports.is_empty();
         let has_report = has_source && self.peers.local_status().quorum_distance.is_none();
+        let waiting_since = self.recovery.waiting_since.unwrap_or(self.now());
+        self.recovery.waiting_since = has_report.then_some(waiting_since);
         if (!has_report && self.recovery.sent_reports.is_empty())
             || !self.is_due(self.recovery.updated_at + REPORT_INTERVAL)
         {
@@ -153,10 +159,10 @@ impl Replica {
         }
         let (source, report) = match (self.build_report(), self.recovery.find_nearest_report()) {
             _ if !has_report => (None, None),
-            // An election usually ends before the report would arrive.
             (Some(report), _)
                 if report.reason == WaitReason::Electing
-                    && self.recovery.sent_reports.is_empty() =>
+                    && self.recovery.sent_reports.is_empty()
+                    && self.now() < waiting_since + ELECTION_REPORT_DELAY =>
             {
                 (None, None)
             }

@@ -49,6 +49,7 @@ pub struct Replica {
     pub(crate) counters: Counters,
     pub(crate) download_backoff: DownloadBackoff,
     pub(crate) durability: Durability,
+    pub(crate) lag: crate::lag::CheckpointLag,
     pub(crate) entry_intake: EntryIntake,
     pub(crate) fork_search: ForkSearch,
     pub(crate) forks: Forks,
@@ -121,6 +122,7 @@ impl Replica {
             counters: Counters::default(),
             download_backoff: DownloadBackoff::default(),
             durability: Durability::default(),
+            lag: Default::default(),
             entry_intake: EntryIntake::default(),
             fork_search: ForkSearch::default(),
             history_repair: HistoryRepair::default(),
@@ -203,6 +205,7 @@ impl Replica {
         self.supply_checkpoints();
         self.advance_history_repair();
         self.expire_idempotency_records();
+        self.advance_lag();
         self.advance_durability();
     }
 
@@ -283,6 +286,7 @@ impl Replica {
             self.reported_effect_count = Some(chain.last_effect_count());
             self.exchange
                 .set_confirmer(chain.confirmers().find_index(&self.key).is_some());
+            self.record_growth(&chain);
             self.report_members();
         }
         self.confirmation.progress_at = self.now();

@@ -9,7 +9,7 @@ use kumo_sync::replication::Access;
 use kumo_view::ViewKind;
 
 use crate::{
-    Replica, ReplicaConfig, RequestError,
+    JobResult, Replica, ReplicaConfig, RequestError,
     durability::Waiter,
     marker::MarkerState,
     readiness::{Observation, Origin, PeerReports, Transition},
@@ -32,6 +32,9 @@ pub(crate) fn inspect_disk(
 ) -> io::Result<DiskReport> {
     let stored_length = storage.chain().map(ChainState::confirmed_length);
     let is_damaged = storage.recovery_report().has_lost_state();
+    if marker.is_first_since_boot {
+        storage.record_power_loss();
+    }
     let is_empty = stored_length.is_none() && !RecordKind::FirstDisk.is_present(storage);
     if is_empty && marker.is_unused_key() {
         sync_record(storage, RecordKind::FirstDisk);
@@ -93,6 +96,21 @@ impl Replica {
             self.storage.sync_now()?;
         }
         Ok(())
+    }
+
+    /// On a hub of a database that has outgrown its plan, records the length of `chain` outside the data, once
+    /// that is durable. An older disk is then behind its marker even after a reboot, and resumes no early epoch.
+    pub(crate) fn record_growth(&mut self, chain: &ChainState) {
+        let (genesis, confirmers) = (chain.genesis(), chain.confirmers());
+        let planned_count = usize::from(genesis.get_planned_confirmer_count());
+        if confirmers.keys.len() > planned_count.max(genesis.count_confirmers())
+            && confirmers.find_index(&self.key).is_some()
+            && self.marker.growth_epoch.replace(confirmers.epoch) != Some(confirmers.epoch)
+        {
+            let length = chain.confirmed_length();
+            let write_record = move |replica: &mut Self| replica.marker.write_growth_record(length);
+            self.wait_for_sync(Waiter::Action(JobResult(Box::new(write_record))));
+        }
     }
 
     pub(crate) fn advance_readiness(&mut self) {

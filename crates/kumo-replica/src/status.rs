@@ -105,6 +105,7 @@ impl Replica {
         let mut problems = self.list_problems();
         problems.extend(blocked_writers.iter().map(BlockedWriter::describe_problem));
         let checkpoint_count = self.get_checkpoint_count();
+        let known_checkpoint_count = self.get_known_checkpoint_count();
         let confirmer = self
             .confirmation
             .machine()
@@ -121,13 +122,15 @@ impl Replica {
             }),
             confirmation_wait: (!has_quorum)
                 .then(|| self.explain_wait())
-                .or_else(|| explain_blocked_entries(&blocked_writers)),
+                .or_else(|| explain_blocked_entries(&blocked_writers))
+                .or_else(|| {
+                    self.lag
+                        .describe_wait(self.now(), known_checkpoint_count - checkpoint_count)
+                }),
             problems,
             blocked_writers,
             checkpoint_count: self.storage.history().durable_checkpoint_count(),
-            known_checkpoint_count: (self.peers.iter())
-                .map(|(_, peer)| peer.get_known_checkpoint_count())
-                .fold(checkpoint_count, u64::max),
+            known_checkpoint_count,
             snapshot_length: self.snapshots.get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),
             unconfirmed_entry_count: counts.held,

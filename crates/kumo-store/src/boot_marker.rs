@@ -34,6 +34,16 @@ pub trait BootMarker: Debug + Send {
 
     /// Replaces the content. After an error, the caller must not send the vote that it covers.
     fn write_marker(&mut self, content: &[u8]) -> io::Result<()>;
+
+    /// Returns the confirmed length in the growth record, which survives a reboot, or 0 without one.
+    fn read_growth_record(&self) -> u64 {
+        0
+    }
+
+    /// Durably replaces the growth record, if this marker has a location for one.
+    fn write_growth_record(&mut self, _confirmed_length: u64) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A boot marker in a file. The caller chooses a path that a reboot clears.
@@ -46,6 +56,7 @@ pub struct FileBootMarker {
     /// The file of the last write.
     file: Option<fs::File>,
     durable_path: Option<PathBuf>,
+    growth_path: Option<PathBuf>,
 }
 
 impl FileBootMarker {
@@ -55,6 +66,7 @@ impl FileBootMarker {
             path: path.into(),
             file: None,
             durable_path: None,
+            growth_path: None,
         }
     }
 
@@ -66,18 +78,19 @@ impl FileBootMarker {
         }
     }
 
+    /// Keeps the growth record at `growth_path`.
+    pub fn with_growth_record(self, growth_path: Option<PathBuf>) -> Self {
+        Self {
+            growth_path,
+            ..self
+        }
+    }
+
     /// Opens the path for every write, so that a marker that was removed or replaced meanwhile never
     /// stays behind the votes. If its directory is gone for good, as after a logout, the last file takes
     /// the writes: the next process then finds either that file or none.
     fn open_file(&mut self) -> io::Result<&fs::File> {
-        let result = match (open_for_writing(&self.path), self.path.parent()) {
-            (Err(error), Some(directory)) if error.kind() == io::ErrorKind::NotFound => {
-                let mut builder = fs::DirBuilder::new();
-                let result = builder.recursive(true).mode(0o700).create(directory);
-                result.and_then(|()| open_for_writing(&self.path))
-            }
-            (result, _) => result,
-        };
+        let result = open_with_directory(&self.path);
         let file = result.or_else(|error| self.file.take().ok_or(error))?;
         Ok(self.file.insert(file))
     }
@@ -99,6 +112,35 @@ impl BootMarker for FileBootMarker {
         }
         let result = self.open_file().and_then(|file| write_file(file, content));
         result.map_err(|error| add_path(&self.path, error))
+    }
+
+    fn read_growth_record(&self) -> u64 {
+        let content = self.growth_path.as_deref().and_then(read_file);
+        let bytes = content.and_then(|content| content.try_into().ok());
+        bytes.map_or(0, u64::from_le_bytes)
+    }
+
+    fn write_growth_record(&mut self, confirmed_length: u64) -> io::Result<()> {
+        let Some(path) = &self.growth_path else {
+            return Ok(());
+        };
+        let created_count = path.ancestors().take_while(|path| !path.exists()).count();
+        let file = open_with_directory(path)?;
+        write_file(&file, &confirmed_length.to_le_bytes())?;
+        file.sync_data()?;
+        let mut directories = path.ancestors().skip(1).take(created_count);
+        directories.try_for_each(|directory| fs::File::open(directory)?.sync_all())
+    }
+}
+
+fn open_with_directory(path: &Path) -> io::Result<fs::File> {
+    match (open_for_writing(path), path.parent()) {
+        (Err(error), Some(directory)) if error.kind() == io::ErrorKind::NotFound => {
+            let mut builder = fs::DirBuilder::new();
+            let result = builder.recursive(true).mode(0o700).create(directory);
+            result.and_then(|()| open_for_writing(path))
+        }
+        (result, _) => result,
     }
 }
 

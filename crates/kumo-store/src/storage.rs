@@ -67,7 +67,9 @@ pub struct Storage {
     tail_memory_bytes: usize,
     report: RecoveryReport,
     synced_end: SyncedEndFile,
+    must_sync_synced_end: bool,
     losses: health::Losses,
+    /// While this is set, nothing else is appended to the WAL: its short length may be the only evidence.
     has_unsaved_losses: bool,
     sequence: u64,
     /// The last sequence number that a sync job covers.
@@ -128,6 +130,7 @@ impl Storage {
             history,
             report,
             synced_end,
+            must_sync_synced_end: false,
             losses: health::Losses::default(),
             has_unsaved_losses: false,
             sequence: 0,
@@ -353,6 +356,9 @@ impl Storage {
         };
         self.history.begin_sync(&mut targets, &mut point);
         self.wal.begin_sync(&mut targets, &mut point);
+        if std::mem::take(&mut self.must_sync_synced_end) {
+            targets.extend(self.synced_end.get_sync_target());
+        }
         self.syncing_sequence = self.sequence;
         SyncJob {
             file_system: Arc::clone(&self.file_system),
@@ -372,7 +378,10 @@ impl Storage {
                 .retain(|(sequence, _)| *sequence > sync.point.sequence);
         }
         // The data is durable even if a full disk refuses the watermark.
-        if let Err(error) = self.run_write(|storage| storage.wal.finish_sync(&sync.point)) {
+        let removal = self.run_write(|storage| storage.wal.finish_sync(&sync.point));
+        let result = (self.save_losses())
+            .and_then(|()| self.run_write(|storage| storage.wal.write_watermark()));
+        if let Err(error) = result.and(removal) {
             tracing::warn!("cannot update the WAL after a sync: {error}");
         }
         self.write_synced_end(false);
@@ -477,6 +486,7 @@ impl Storage {
         &mut self,
         write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
+        self.save_losses()?;
         let value = self.run_write(write)?;
         self.sequence += 1;
         let checkpoint_count = self.chain().map_or(0, ChainState::checkpoint_count);

@@ -7,6 +7,7 @@ use kumo_log::codec;
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
+use crate::sync_job::SyncTarget;
 use crate::wal::WalPosition;
 
 const DIRECTORY: &str = "integrity";
@@ -40,6 +41,11 @@ impl SyncedEndFile {
 
     pub fn get_end(&self) -> SyncedEnd {
         self.end
+    }
+
+    /// The file as a target of a sync job, if it exists.
+    pub fn get_sync_target(&self) -> Option<SyncTarget> {
+        self.file.clone().map(SyncTarget::File)
     }
 
     /// Records `end`. It syncs the file if `must_sync` is set, or if the previous value was ahead.

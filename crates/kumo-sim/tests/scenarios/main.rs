@@ -4,6 +4,7 @@
 
 mod coded_streams;
 mod confirmation;
+mod diagnosis;
 mod fast_forward;
 mod full_disk;
 mod history_repair;

@@ -5,11 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use crate::error::{IoContext, StoreError};
+use crate::wal::RecordChange;
 
 /// The record that holds the [`Losses`].
 const LOSSES_KEY: &[u8] = b"\0losses";
 /// Further losses are not listed.
 const MAX_LOSS_COUNT: usize = 16;
+const UNVERIFIED_END_DESCRIPTION: &str = "the disk lost synced history, and may also have lost the last \
+     writes that this node saved before it stopped";
 const PROBE_PATH: &str = "wal/space-probe.tmp";
 
 /// The synced data that this or an earlier process found missing.
@@ -23,7 +26,35 @@ pub(super) struct Losses {
     checkpoint_count: u64,
 }
 
+impl Losses {
+    fn add_description(&mut self, description: String) {
+        if !self.descriptions.contains(&description) && self.descriptions.len() < MAX_LOSS_COUNT {
+            self.descriptions.push(description);
+        }
+    }
+}
+
 impl Storage {
+    /// Tells the just opened storage that the machine may have lost power, and with it the record of the last
+    /// syncs. If the history is damaged, a truncated WAL then cannot be ruled out, and is listed as a loss.
+    pub fn record_power_loss(&mut self) {
+        if self.report.lost_checkpoint_count > 0 && self.report.wal_damage.is_empty() {
+            self.losses
+                .add_description(UNVERIFIED_END_DESCRIPTION.to_owned());
+            self.has_unsaved_losses = true;
+            if let Err(error) = self.save_losses() {
+                tracing::warn!("cannot record the possible loss yet: {error}");
+            }
+        }
+    }
+
+    /// Makes the next sync job also cover the record of the finished syncs, so that damage to their
+    /// writes is detected even after a power loss. It counts as a change.
+    pub fn request_durable_synced_end(&mut self) {
+        self.must_sync_synced_end = true;
+        self.sequence += 1;
+    }
+
     /// Describes each loss of synced WAL data that this or an earlier process found, and that nobody
     /// has acknowledged.
     pub fn list_losses(&self) -> &[String] {
@@ -83,9 +114,7 @@ impl Storage {
         let losses = &mut self.losses;
         for loss in self.report.describe_wal_damage() {
             losses.has_lost_wal_data = true;
-            if !losses.descriptions.contains(&loss) && losses.descriptions.len() < MAX_LOSS_COUNT {
-                losses.descriptions.push(loss);
-            }
+            losses.add_description(loss);
         }
         let previous_count = self.durable.checkpoint_count + self.report.lost_checkpoint_count;
         losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
@@ -94,11 +123,16 @@ impl Storage {
         if let Err(error) = self.save_losses() {
             tracing::warn!("cannot record the loss yet: {error}");
         }
+        if self.synced_end.get_end() == Default::default() {
+            self.record_power_loss();
+        }
     }
 
     pub(super) fn save_losses(&mut self) -> Result<(), StoreError> {
         if self.has_unsaved_losses {
-            self.put_record(LOSSES_KEY, codec::encode(&self.losses))?;
+            let change = RecordChange::put(LOSSES_KEY, codec::encode(&self.losses));
+            self.run_write(|storage| storage.wal.change_records(vec![change]))?;
+            self.sequence += 1;
             self.has_unsaved_losses = false;
         }
         Ok(())
@@ -111,6 +145,7 @@ impl Storage {
             self.durable.checkpoint_count,
         );
         if !self.has_unsaved_losses
+            && (must_sync || end != self.synced_end.get_end())
             && let Err(error) = self
                 .synced_end
                 .write_end(&*self.file_system, end, must_sync)

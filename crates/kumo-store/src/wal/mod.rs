@@ -175,15 +175,14 @@ impl Wal {
         point.first_wal_segment = self.watermark.first_segment;
     }
 
-    /// Records a completed sync, and removes the segments that it made obsolete.
+    /// Records a completed sync, and removes the segments that it made obsolete. The caller then writes the watermark.
     pub fn finish_sync(&mut self, point: &SyncPoint) -> Result<(), StoreError> {
         let previous = self.watermark;
         self.watermark.durable_position = point.wal_position.max(previous.durable_position);
         self.watermark.durable_checkpoint_count = point.checkpoint_count;
         self.is_watermark_written &= self.watermark == previous;
         self.removed_files.clear();
-        let removal = self.remove_segments_before(point.first_wal_segment);
-        self.write_watermark().and(removal)
+        self.remove_segments_before(point.first_wal_segment)
     }
 
     /// Appends the watermark if it changed. It needs no sync of its own.

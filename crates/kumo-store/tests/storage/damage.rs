@@ -75,6 +75,73 @@ fn truncation_between_recovery_from_a_power_loss_and_the_first_sync_is_reported(
 }
 
 #[test]
+fn truncation_of_the_wal_and_the_history_at_a_power_loss_stays_listed() {
+    for seed in 0..32 {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let (disk, mut storage) = create_storage();
+        save_checkpoints(&mut storage, 0..2);
+        let index = 2 * CHECKPOINT_LENGTH;
+        save_entries(&mut storage, index..index + 1);
+        let (wal_path, wal_length) = list_paths(&disk, "wal/").pop().unwrap();
+        save_entries(&mut storage, index + 1..index + 2);
+        disk.lose_power(random);
+        for (path, _) in list_paths(&disk, "wal/")
+            .iter()
+            .filter(|file| file.0 >= wal_path)
+        {
+            disk.truncate_file(path, (*path == wal_path).then_some(wal_length));
+        }
+        let (path, length) = list_paths(&disk, "history/").pop().unwrap();
+        disk.truncate_file(&path, Some(length / 2));
+
+        let mut storage = open_storage(&disk);
+        storage.record_power_loss();
+        save_checkpoints(&mut storage, 0..2);
+        disk.lose_power(random);
+        let storage = open_storage(&disk);
+        assert_eq!(get_stored_length(&storage), index + 1, "seed {seed}");
+        assert!(!storage.list_losses().is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn small_writes_on_a_full_disk_do_not_hide_a_truncation_that_is_not_recorded_yet() {
+    let (original, mut storage) = create_storage();
+    let (path, length) = list_paths(&original, "wal/").pop().unwrap();
+    storage.put_record(b"lost", vec![0]).unwrap();
+    storage.close().unwrap();
+    for free_bytes in (0..300).step_by(10) {
+        let disk = original.copy_disk();
+        disk.truncate_file(&path, Some(length));
+        disk.set_free_bytes(Some(free_bytes));
+        let mut storage = open_storage(&disk);
+        while storage.put_record(b"k", vec![0]).is_ok() {
+            storage.sync_now().unwrap();
+        }
+        disk.set_free_bytes(None);
+        assert_eq!(
+            open_storage(&disk).list_losses().len(),
+            1,
+            "free_bytes {free_bytes}"
+        );
+    }
+}
+
+#[test]
+fn truncation_at_a_power_loss_is_reported_once_the_synced_end_is_durable() {
+    for seed in 0..16 {
+        let (disk, mut storage) = create_storage();
+        let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+        save_entries(&mut storage, 0..1);
+        storage.request_durable_synced_end();
+        storage.sync_now().unwrap();
+        disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        disk.truncate_file(&path, Some(length));
+        assert_eq!(open_storage(&disk).list_losses().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn repaired_wal_damage_is_no_new_loss_after_a_power_loss() {
     for seed in 0..8 {
         let (disk, mut storage) = create_storage();

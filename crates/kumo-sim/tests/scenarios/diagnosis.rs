@@ -1,0 +1,120 @@
+//! The status names each loss, and the cause of each stall.
+
+use kumo_sim::{ClusterConfig, NodeId};
+
+use crate::support::*;
+
+const HUB: NodeId = 0;
+const DEVICE: NodeId = 1;
+
+#[test]
+fn damage_to_the_wal_and_the_history_at_a_power_loss_is_listed_after_another() -> TestResult {
+    let mut undetected_count = 0;
+    for seed in 0..40 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        for _ in 0..4 {
+            confirm_write(&mut cluster, DEVICE)?;
+        }
+        cluster.isolate_nodes(&[DEVICE]);
+        save_operations(&mut cluster, DEVICE, &[PUT])?;
+        cluster.stop_node(DEVICE, true);
+        cluster.truncate_file(DEVICE, "wal/");
+        cluster.truncate_file(DEVICE, "history/");
+        cluster.start_node(DEVICE)?;
+        let report = cluster.get_storage(DEVICE).unwrap().recovery_report();
+        if report.lost_checkpoint_count > 0 {
+            undetected_count += usize::from(report.wal_damage.is_empty());
+            cluster.stop_node(DEVICE, true);
+            cluster.start_node(DEVICE)?;
+            let problems = get_status(&cluster, DEVICE).problems.concat();
+            assert!(
+                problems.contains("acknowledge-loss"),
+                "seed {seed}: {problems}"
+            );
+        }
+    }
+    assert_ne!(undetected_count, 0, "no truncated WAL looked torn");
+    Ok(())
+}
+
+#[test]
+fn the_loss_of_a_write_that_was_unconfirmed_for_a_second_is_always_reported() -> TestResult {
+    for seed in 0..20 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        cluster.isolate_nodes(&[DEVICE]);
+        run_seconds(&mut cluster, 10)?;
+        save_operations(&mut cluster, DEVICE, &[PUT])?;
+        run_seconds(&mut cluster, 2)?;
+        cluster.stop_node(DEVICE, true);
+        cluster.delete_file(DEVICE, "wal/");
+        cluster.start_node(DEVICE)?;
+        let losses = cluster.get_storage(DEVICE).unwrap().list_losses();
+        assert_eq!(losses.len(), 1, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn devices_name_an_election_that_does_not_end() -> TestResult {
+    let mut cluster = start_cluster(2, 4)?;
+    confirm_write(&mut cluster, HUB)?;
+    confirm_write(&mut cluster, HUB)?;
+    run_seconds(&mut cluster, 1)?;
+    // A rebooted hub supports no candidate during an unfinished import.
+    let mut records = cluster.export_bundle(HUB)?;
+    records.push(Default::default());
+    restart_node(&mut cluster, HUB, true)?;
+    restart_node(&mut cluster, 1, true)?;
+    let result = cluster.import_bundle(1, &records, records.len() - 1, Default::default())?;
+    assert_eq!(result, Ok(()));
+    run_seconds(&mut cluster, 20)?;
+    for device in 2..6 {
+        let cause = get_status(&cluster, device).confirmation_wait.unwrap();
+        assert!(cause.contains("reports: "), "node {device}: {cause}");
+    }
+    let cause = get_status(&cluster, HUB).confirmation_wait.unwrap();
+    assert!(
+        cause.contains("electing a leader (rebooted: node-0, node-1)"),
+        "{cause}"
+    );
+    Ok(())
+}
+
+#[test]
+fn a_node_that_stays_behind_a_working_majority_says_so() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    cluster.stall_bulk_lane(HUB);
+    let build_put = |index: u32| {
+        let value = kumo_log::Hash::compute("incompressible value", &[&index.to_le_bytes()]);
+        format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#)
+    };
+    save_operations(
+        &mut cluster,
+        HUB,
+        &Vec::from_iter((0..10_000).map(build_put)),
+    )?;
+    confirm_write(&mut cluster, DEVICE)?;
+    run_seconds(&mut cluster, 15)?;
+    let status = get_status(&cluster, DEVICE);
+    assert!(
+        status.has_quorum && status.own_unconfirmed_count > 0,
+        "{status:?}"
+    );
+    assert!(
+        status
+            .confirmation_wait
+            .as_ref()
+            .is_some_and(|cause| cause.contains("this node lacks")),
+        "{status:?}"
+    );
+    cluster.reset_links(DEVICE);
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_status(&cluster, DEVICE).confirmation_wait, None);
+    Ok(())
+}
