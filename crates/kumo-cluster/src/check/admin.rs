@@ -2,11 +2,13 @@
 //!
 //! Every `POST` also adds a member with a new name, which identifies the request in the history.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
 use kumo_log::{Hash, Keypair};
+use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
@@ -28,6 +30,8 @@ pub struct Admins {
     recorder: Arc<Recorder>,
     /// The item of `GET /v1/members` that each node has when nothing is changed.
     members: Arc<Vec<Value>>,
+    /// The admins that were last seen running release 0.1.0.
+    old_admins: Arc<Mutex<BTreeSet<usize>>>,
 }
 
 impl Admins {
@@ -43,7 +47,21 @@ impl Admins {
             members.extend(member.cloned());
         }
         members[recorder.hub_count - 1]["roles"] = json!(["admin", "confirmer", "writer"]);
+        let mut old_admins = BTreeSet::new();
+        for admin in [0, recorder.hub_count - 1] {
+            let status = recorder.clients[admin]
+                .wait_for_status(|status| status.state == "ready")
+                .await?;
+            let version = status.rules_version;
+            recorder
+                .record
+                .lock()
+                .first_rules_version
+                .get_or_insert(version.unwrap_or(1));
+            old_admins.extend(version.is_none().then_some(admin));
+        }
         let admins = Admins {
+            old_admins: Arc::new(Mutex::new(old_admins)),
             recorder: recorder.clone(),
             members: Arc::new(members),
         };
@@ -124,14 +142,31 @@ impl Admins {
         }
     }
 
-    /// Asks for confirmers that never run, which must be refused with no effect.
+    /// Asks for confirmers that never run, which must be refused with no effect. Release 0.1.0 is known to
+    /// enrol them as readers, so the requests start once the admin is upgraded.
     async fn add_offline_confirmers(self) {
         while !self.recorder.is_stopping() {
             sleep(CHANGE_INTERVAL).await;
+            if self.is_old_admin(self.recorder.hub_count - 1).await {
+                continue;
+            }
             let (_, probe) = self.create_probe("confirmer");
             self.put_members(self.recorder.hub_count - 1, vec![probe])
                 .await;
         }
+    }
+
+    /// Whether `admin` still runs release 0.1.0, as far as its status shows.
+    async fn is_old_admin(&self, admin: usize) -> bool {
+        let was_old = self.old_admins.lock().contains(&admin);
+        if was_old
+            && let Ok(status) = self.recorder.clients[admin].get_status().await
+            && status.rules_version.is_some()
+        {
+            self.old_admins.lock().remove(&admin);
+            return false;
+        }
+        was_old
     }
 
     /// Returns a new name, and a member with that name and `role`.
@@ -147,8 +182,12 @@ impl Admins {
     async fn put_members(&self, admin: usize, mut members: Vec<Value>) -> Option<String> {
         let (name, probe) = self.create_probe("reader");
         members.push(probe);
+        let path = match self.is_old_admin(admin).await {
+            true => "/v1/members",
+            false => "/v1/members?readmit=true",
+        };
         let http_request = self.recorder.clients[admin]
-            .build_request(Method::POST, "/v1/members?readmit=true")
+            .build_request(Method::POST, path)
             .json(&members);
         for member in &mut members {
             member["type"] = json!("member.put");

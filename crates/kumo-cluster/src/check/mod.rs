@@ -14,6 +14,7 @@ mod record;
 mod recorder;
 mod schedule;
 mod statuses;
+mod upgrade;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -61,6 +62,10 @@ pub struct CheckArguments {
     /// Keeps the local nodes' data and logs in this new directory.
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// Starts the local nodes on this `kumo` program of release 0.1.0, and upgrades them and then the
+    /// rules under load, before the faults.
+    #[arg(long, value_name = "PATH", conflicts_with_all = ["nodes", "hub_hosts", "load_record"])]
+    upgrade_from: Option<PathBuf>,
     /// Drives the running nodes of these files, in the format of cluster.json, and injects no fault.
     /// Their database must have no operations, and hub-00 must be its only admin.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "hub_hosts")]
@@ -118,6 +123,10 @@ impl CheckArguments {
         config.directory.clone_from(&self.directory);
         let is_local = self.hosts.hub_hosts.is_empty();
         config.plan.has_single_founder = is_local;
+        if let Some(path) = &self.upgrade_from {
+            config.executable.clone_from(path);
+            config.plan.rules_version = 1;
+        }
         if !is_local {
             config.plan.secret = self.hosts.secret.clone().unwrap_or_default();
             config.placement = Placement::Trucks(self.hosts.clone());
@@ -158,6 +167,13 @@ impl CheckArguments {
             match &local {
                 Some((cluster, early_backups)) => {
                     let (seed, truck_size) = (self.load.seed, self.load.truck_devices);
+                    if self.upgrade_from.is_some() {
+                        let upgrade =
+                            upgrade::upgrade_cluster(cluster, &recorder, seed, duration / 2);
+                        cluster
+                            .run_stage(duration + timeout, "the upgrade", upgrade)
+                            .await?;
+                    }
                     let schedule = Schedule::new(cluster, &recorder, seed, truck_size);
                     schedule.run(duration, early_backups).await?;
                 }

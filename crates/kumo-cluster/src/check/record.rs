@@ -232,6 +232,8 @@ pub struct Record {
     pub statuses: Vec<StatusSample>,
     /// What went wrong outside any request: a crash, or no convergence after the faults.
     pub run_failures: Vec<String>,
+    /// The rules version at the start of the run, or `None` for the newest.
+    pub first_rules_version: Option<u32>,
     /// The order after the faults have stopped. All of it is confirmed.
     pub history: Vec<Entry>,
     pub checkpoints: Vec<Checkpoint>,
@@ -242,6 +244,7 @@ pub struct Record {
 #[serde(rename_all = "snake_case")]
 enum Line {
     Version(u32),
+    FirstRulesVersion(u32),
     Node(String),
     Write((u64, Vec<String>)),
     Event(Event),
@@ -258,6 +261,7 @@ impl Record {
         let write = || -> std::io::Result<()> {
             let file = &mut BufWriter::new(File::create(path)?);
             write_lines(file, "version", [FORMAT_VERSION])?;
+            write_lines(file, "first_rules_version", self.first_rules_version)?;
             write_lines(file, "node", &self.nodes)?;
             write_lines(file, "fault", &self.faults)?;
             write_lines(file, "run_failure", &self.run_failures)?;
@@ -283,6 +287,7 @@ impl Record {
                     "{} has version {version}; expected {FORMAT_VERSION}",
                     path.display()
                 ),
+                Line::FirstRulesVersion(version) => record.first_rules_version = Some(version),
                 Line::Node(name) => record.nodes.push(name),
                 Line::Write(write) => record.writes.extend([write]),
                 Line::Event(event) => record.events.push(event),

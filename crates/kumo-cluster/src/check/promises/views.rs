@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::{Index, Promise, Report, order};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{
-    Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Request,
+    Body, Entry, EntryKind, Event, Lengths, Outcome, ReceiptStatus, Record, Request,
 };
 use crate::client::{Digest, MAX_PAGE_SIZE};
 
@@ -27,12 +27,13 @@ const ROW_VISITS_PER_ENTRY: usize = 40;
 struct Model {
     replay: Replay<'static>,
     roles: HashMap<String, Vec<String>>,
+    rules_version: u32,
 }
 
 impl Model {
     /// The hubs are the first confirmers, and the first of them is the admin.
-    fn new(nodes: &[String]) -> Model {
-        let hubs = nodes.iter().filter(|name| name.starts_with("hub"));
+    fn new(record: &Record) -> Model {
+        let hubs = record.nodes.iter().filter(|name| name.starts_with("hub"));
         let list_roles = |(index, name): (usize, &String)| {
             let roles = &["admin", "confirmer", "writer"][usize::from(index > 0)..];
             (
@@ -43,6 +44,7 @@ impl Model {
         Model {
             replay: Replay::new(&Ledger),
             roles: hubs.enumerate().map(list_roles).collect(),
+            rules_version: record.first_rules_version.unwrap_or(Ledger.rules_version()),
         }
     }
 
@@ -63,7 +65,7 @@ impl Model {
             name: entry.writer.clone(),
             is_admin: self.has_role(&entry.writer, "admin"),
             is_revoked: !self.has_role(&entry.writer, "writer"),
-            rules_version: Ledger.rules_version(),
+            rules_version: self.rules_version,
         };
         let outcome = self.replay.apply_operation(
             &Context {
@@ -78,6 +80,10 @@ impl Model {
 
     fn apply_changes(&mut self, changes: Vec<Value>) {
         for mut change in changes {
+            if change["type"] == "rules.set" {
+                self.rules_version = change["version"].as_u64().unwrap_or(0) as u32;
+                continue;
+            }
             let name = change["name"].as_str().unwrap_or_default().to_owned();
             match serde_json::from_value(change["roles"].take()) {
                 Ok(roles) => self.roles.insert(name, roles),
@@ -120,7 +126,7 @@ pub(super) fn check_views(index: &Index<'_>, report: &mut Report) {
     let mut checker = Checker {
         index,
         report,
-        model: Model::new(&index.record.nodes),
+        model: Model::new(index.record),
         remaining_row_visits: INITIAL_ROW_VISITS,
         tails: Vec::new(),
     };
@@ -176,6 +182,10 @@ impl Checker<'_, '_> {
                 let message = format!("a plain replay gives another outcome for {entry:?}");
                 self.report.add_violation(Promise::P4, message);
             }
+        }
+        if self.model.rules_version < Ledger.rules_version() {
+            self.report
+                .add_count("entries_under_old_rules", entries.len());
         }
         let applied = entries.iter().filter(|entry| entry.reason.is_none());
         let changes = applied.filter_map(Entry::parse_changes).flatten();
