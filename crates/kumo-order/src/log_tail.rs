@@ -10,6 +10,7 @@ use crate::{
     LoadError,
     run_index::{RunIndex, RunRef},
     slot_table::SlotGuard,
+    staged_writes::StagedPart,
 };
 
 /// The number of other writers whose references end an entry's being a head. With one, a writer
@@ -58,8 +59,7 @@ pub(crate) struct LogTail {
     pub lengths: LogLengths,
     /// The length that checkpoints and the heads of anchors cover. It excludes a last anchor itself.
     pub covered_length: u64,
-    /// The index from which [`StagedWrites`](crate::StagedWrites) counts staged entries as held, or `u64::MAX`.
-    pub staged_start: u64,
+    pub staged_part: StagedPart,
     pub confirmed_hash: Hash,
     pub stored_hash: Hash,
     pub is_closed: bool,
@@ -98,7 +98,7 @@ impl LogTail {
             referrers: SmallVec::new(),
             other_writer_count: 0,
             staged_bytes: 0,
-            staged_start: u64::MAX,
+            staged_part: StagedPart::NONE,
             runs: RunIndex::default(),
         }
     }

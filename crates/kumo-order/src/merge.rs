@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 use hashbrown::HashMap;
 use kumo_log::{Entry, Head, LogId};
 
-use crate::compute_sort_timestamp;
+use crate::{compute_sort_timestamp, staged_writes::StagedPart};
 
 /// Supplies the entries of a segment.
 pub(crate) trait EntrySource {
@@ -32,8 +32,8 @@ pub(crate) struct LogRange {
     /// each to [`Merger::mark_emitted`].
     pub start: u64,
     pub end: u64,
-    /// The index from which entries are staged writes, which sort after all others.
-    pub staged_start: u64,
+    /// The staged writes, which sort after all other entries.
+    pub staged_part: StagedPart,
 }
 
 impl LogRange {
@@ -44,7 +44,7 @@ impl LogRange {
             emitted: start,
             start,
             end,
-            staged_start: u64::MAX,
+            staged_part: StagedPart::NONE,
         }
     }
 }
@@ -245,7 +245,7 @@ impl Merger {
         let fields = Entry::parse_ordering_fields(bytes);
         let (timestamp_ms, heads) = fields.expect("`Entries` holds valid entries only");
         let timestamp_ms =
-            compute_sort_timestamp(timestamp_ms, range.emitted >= range.staged_start);
+            compute_sort_timestamp(timestamp_ms, range.staged_part.find_rank(range.emitted));
         (cursor.timestamp_ms, cursor.byte_count) = (timestamp_ms, bytes.len() as u32);
         self.outside_heads.clear();
         for head in heads {

@@ -14,6 +14,7 @@ use crate::{
     run_index::{RunIndex, RunRef},
     segment::is_confirmed,
     slot_table::SlotTable,
+    staged_writes::{CURRENT_LOG_RANK, StagedPart},
     stored_batch::{BatchContent, StoredBatch},
 };
 
@@ -24,6 +25,8 @@ pub struct TailSnapshot {
     pub(crate) generation: u64,
     /// The first generation whose held entries are all still held or confirmed.
     pub(crate) first_intact_generation: u64,
+    /// Identifies the staged writes that count as held. It is 0 in a graph's own snapshots.
+    pub(crate) staged_hash: u64,
     pub(crate) anchors: AnchorTable,
     /// By slot. A slot that is free, or whose log only other snapshots have, is `None`.
     logs: Vector<Option<Arc<LogTail>>>,
@@ -37,6 +40,7 @@ impl TailSnapshot {
             chain: chain.clone(),
             generation: 0,
             first_intact_generation: 0,
+            staged_hash: 0,
             anchors: AnchorTable::default(),
             logs: Vector::new(),
             slots: SlotTable::default(),
@@ -48,9 +52,10 @@ impl TailSnapshot {
         &self.chain
     }
 
-    /// Changes whenever a held entry is withdrawn, after which its id may name other bytes.
-    pub fn generation(&self) -> u64 {
-        self.generation
+    /// Changes whenever a held entry is withdrawn, after which its id may name other bytes, and whenever
+    /// a staged write may have moved.
+    pub fn generation(&self) -> (u64, u64) {
+        (self.generation, self.staged_hash)
     }
 
     /// The slot of `log`, which has one at least while it has an unconfirmed entry.
@@ -154,7 +159,8 @@ impl TailSnapshot {
 
     /// Returns this snapshot with newer entries of the node's own log as loose entries.
     ///
-    /// It skips entries that the snapshot has, and stops at a gap or an unmet dependency.
+    /// It skips entries that the snapshot has, and stops at a gap or a missing checkpoint. An entry with
+    /// an unmet head is added as a staged write.
     #[must_use]
     pub fn with_local(&self, header: LogHeader, slice: &Slice) -> Self {
         let mut next = self.clone();
@@ -168,17 +174,24 @@ impl TailSnapshot {
             return next;
         }
         let slice = slice.intersect(held..u64::MAX);
-        let is_holdable = |entry: &Entry<'_>| {
-            let mut heads = entry.heads;
-            // A write that follows staged ones is in the view although what it depends on is not.
-            entry.checkpoint_count <= self.chain.checkpoint_count()
-                && (self.has_staged_writes() || heads.all(|head| self.is_held(head)))
-        };
+        let is_holdable =
+            |entry: &Entry<'_>| entry.checkpoint_count <= self.chain.checkpoint_count();
         let end = held + slice.entries.iter().take_while(is_holdable).count() as u64;
         if end == held {
             return next;
         }
         let slice = slice.intersect(held..end);
+        let is_unmet = |head: Head| {
+            let tail = self.find_tail(&head.log);
+            !self.is_held(head) || tail.is_some_and(|tail| head.length > tail.staged_part.start)
+        };
+        if tail.staged_part.find_rank(held).is_none()
+            && let Some(offset) =
+                (slice.entries.iter()).position(|mut entry| entry.heads.any(is_unmet))
+        {
+            let (start, rank) = (held + offset as u64, CURRENT_LOG_RANK);
+            next.set_staged_part(slot, StagedPart { start, rank });
+        }
         for head in slice.entries.iter().flat_map(|entry| entry.heads) {
             next.record_reference(slot, head);
         }
@@ -220,6 +233,7 @@ impl TailSnapshot {
         let needs_check = self.generation != later.generation
             || self.chain.last_effect_count() != chain.last_effect_count();
         if !self.is_of_same_graph(later)
+            || self.staged_hash != later.staged_hash
             || !(later.first_intact_generation..=later.generation).contains(&self.generation)
             || (needs_check && (has_anchor() || self.iter_tails().any(is_newly_closed)))
         {

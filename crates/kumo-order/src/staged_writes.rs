@@ -1,164 +1,146 @@
-//! Keeps a node's own saved writes in its own view after its disk lost something that they depend on.
+//! Keeps a node's writes after what it has shown, when its disk or a fork has taken a dependency of that.
 //!
-//! They stay staged in the graph, so nothing anchors or confirms them ahead of their dependencies. New
-//! writes are evaluated after them, and depend on them. See `journal/durability.md`.
+//! Such writes stay staged in the graph, so nothing anchors or confirms them ahead of their dependencies.
+//! Only the node's own view has them. See `journal/causal-order.md`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
+use kumo_log::{EntryId, Hash, Head, LogId};
 
-use crate::{LoadError, TailSnapshot, log_tail::LogTail};
+use crate::{LogSlot, TailSnapshot};
 
-/// Exceeds the generation of any graph.
-const GENERATION_STEP: u64 = 1 << 32;
-/// Exceeds the difference between any two clocks.
-const STAGED_TIMESTAMP_OFFSET_MS: i64 = i64::MAX / 2;
+/// The rank of the logs of this process, which follow those of earlier ones.
+pub(crate) const CURRENT_LOG_RANK: u32 = u32::MAX;
 
-/// The timestamp by which an entry is sorted. The lost data may have been a staged write's only path to
-/// an entry that it saw, so it follows every held entry.
+/// The timestamp by which an entry is sorted. The missing data may have been a staged write's only path
+/// to an entry that it saw, so it follows every held entry, and the own logs of a lower `staged_rank`.
 #[inline]
-pub fn compute_sort_timestamp(timestamp_ms: i64, is_staged: bool) -> i64 {
-    match is_staged {
-        true => timestamp_ms.saturating_add(STAGED_TIMESTAMP_OFFSET_MS),
-        false => timestamp_ms,
+pub fn compute_sort_timestamp(timestamp_ms: i64, staged_rank: Option<u32>) -> i64 {
+    staged_rank.map_or(timestamp_ms, |rank| {
+        i64::MAX - i64::from(CURRENT_LOG_RANK - rank)
+    })
+}
+
+/// The staged entries of an own log that a snapshot counts as held.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct StagedPart {
+    pub start: u64,
+    pub rank: u32,
+}
+
+impl StagedPart {
+    pub const NONE: Self = Self {
+        start: u64::MAX,
+        rank: 0,
+    };
+
+    /// The rank of the entry `index`, if it is in this part.
+    #[inline]
+    pub fn find_rank(self, index: u64) -> Option<u32> {
+        (index >= self.start).then_some(self.rank)
     }
 }
 
 impl TailSnapshot {
-    /// Whether this is a result of [`StagedWrites::extend_snapshot`].
+    /// Whether this is a node's own view while its writes wait for a missing dependency.
     pub fn has_staged_writes(&self) -> bool {
-        self.generation >= GENERATION_STEP
+        self.staged_hash != 0
     }
 
-    /// Whether `id` is a staged write that this snapshot counts as held.
-    pub fn is_staged_write(&self, id: EntryId) -> bool {
-        self.find_tail(&id.log)
-            .is_some_and(|tail| (tail.staged_start..tail.lengths.held).contains(&id.index))
+    /// The rank of the log of `id`, if that is a staged write which this snapshot counts as held.
+    pub fn find_staged_rank(&self, id: EntryId) -> Option<u32> {
+        let tail = self.find_tail(&id.log)?;
+        (tail.staged_part.find_rank(id.index)).filter(|_| id.index < tail.lengths.held)
+    }
+
+    pub(crate) fn set_staged_part(&mut self, slot: LogSlot, part: StagedPart) {
+        let tail = self.get_tail_mut(slot);
+        tail.staged_part = part;
+        let log = tail.id;
+        self.extend_staged_hash(log, part.start);
+    }
+
+    fn extend_staged_hash(&mut self, log: LogId, index: u64) {
+        let (previous, index) = (self.staged_hash.to_le_bytes(), index.to_le_bytes());
+        let hash = Hash::compute("kumo staged writes", &[&previous, &log.0, &index]);
+        self.staged_hash = u64::from_le_bytes(std::array::from_fn(|offset| hash.0[offset])) | 1;
     }
 }
 
-/// The logs of one writer whose operations are staged, and what those wait for.
-#[derive(Debug)]
+/// The part of a log of operations that this node wrote. A clone of the node may have continued the log.
+#[derive(Clone, Copy, Debug)]
+struct WrittenPart {
+    rank: u32,
+    length: u64,
+}
+
+/// What a node's next write or membership change must follow besides its view.
+#[derive(Debug, Default)]
 pub struct StagedWrites {
-    /// At the start of the process: the end of the newest log of operations, and each log's last staged membership change.
-    previous_ends: BTreeMap<LogId, u64>,
-    logs: BTreeSet<LogId>,
-    required_lengths: BTreeMap<LogId, u64>,
-    /// How much of `required_lengths` the last snapshot held, and then the index of each log's first staged write.
-    held_lengths: Vec<u64>,
-    generation_offset: u64,
+    /// Their causal past has every entry that the node has saved or shown, and may not hold.
+    ends: BTreeMap<LogId, u64>,
+    logs: BTreeMap<LogId, WrittenPart>,
 }
 
 impl StagedWrites {
-    /// Collects the staged writes of `writer`, whose newest log of operations is stored up to `previous_end`.
-    /// Returns `None` if that end and the writer's membership changes are held.
-    pub fn find(
-        snapshot: &TailSnapshot,
-        writer: PublicKey,
-        previous_end: Option<Head>,
-    ) -> Result<Option<Self>, LoadError> {
-        let previous_ends = BTreeMap::from_iter(previous_end.map(|end| (end.log, end.length)));
-        let mut writes = Self {
-            required_lengths: previous_ends.clone(),
-            previous_ends,
-            logs: BTreeSet::new(),
-            held_lengths: Vec::new(),
-            generation_offset: 0,
-        };
-        for tail in snapshot
-            .iter_tails()
-            .filter(|tail| tail.header.writer == writer)
-        {
-            writes.add_staged_entries(snapshot, tail)?;
+    /// Adds the operations of an earlier process up to `end`. `rank` ascends from log to log.
+    pub fn add_previous_log(&mut self, end: Head, rank: u32) {
+        let length = end.length;
+        self.logs.insert(end.log, WrittenPart { rank, length });
+    }
+
+    /// Makes every later own entry follow `end`.
+    pub fn require_end(&mut self, end: Head) {
+        let length = self.ends.entry(end.log).or_default();
+        *length = end.length.max(*length);
+    }
+
+    /// Records new own operations up to `end`, which follow [`Self::iter_ends`].
+    pub fn record_operations(&mut self, end: Head) {
+        self.add_previous_log(end, CURRENT_LOG_RANK);
+        self.replace_ends(end);
+    }
+
+    /// Records a new own entry that ends at `end`, and follows [`Self::iter_ends`].
+    pub fn replace_ends(&mut self, end: Head) {
+        self.ends.retain(|log, _| *log == end.log);
+        self.require_end(end);
+    }
+
+    /// The heads that a new own entry needs, except those that its view has.
+    pub fn iter_ends(&self) -> impl Iterator<Item = Head> {
+        (self.ends.iter()).map(|(&log, &length)| Head { log, length })
+    }
+
+    /// Whether `snapshot` would stage a new own entry.
+    pub fn is_waiting(&self, snapshot: &TailSnapshot) -> bool {
+        self.iter_ends().any(|end| !snapshot.is_held(end))
+    }
+
+    /// Returns `snapshot` with the node's staged operations as loose entries.
+    pub fn extend_snapshot(&self, mut snapshot: TailSnapshot) -> TailSnapshot {
+        if !self.is_waiting(&snapshot) {
+            return snapshot;
         }
-        Ok(Some(writes).filter(|writes| !writes.has_held_previous_ends(snapshot)))
-    }
-
-    /// The heads by which a new log follows every stored write.
-    pub fn iter_previous_ends(&self) -> impl Iterator<Item = Head> {
-        (self.previous_ends.iter()).map(|(&log, &length)| Head { log, length })
-    }
-
-    fn has_held_previous_ends(&self, snapshot: &TailSnapshot) -> bool {
-        self.iter_previous_ends().all(|end| snapshot.is_held(end))
-    }
-
-    /// The end in `snapshot` of each log with a staged write.
-    pub fn list_ends(&self, snapshot: &TailSnapshot) -> Vec<Head> {
-        let tails = self.logs.iter().filter_map(|log| snapshot.find_tail(log));
-        let get_end = |tail: &LogTail| Head {
-            log: tail.id,
-            length: tail.lengths.stored,
-        };
-        tails.map(get_end).collect()
-    }
-
-    /// The logs that have a staged write, or an entry that one waits for.
-    pub fn iter_required_logs(&self) -> impl Iterator<Item = &LogId> {
-        self.required_lengths.keys()
-    }
-
-    /// Adds a log of this process, whose entries follow the staged ones.
-    pub fn add_log(&mut self, log: LogId) {
-        self.logs.insert(log);
-    }
-
-    /// Returns `snapshot` with the staged writes as loose entries, or `None` once it holds them all.
-    pub fn extend_snapshot(&mut self, snapshot: &TailSnapshot) -> Option<TailSnapshot> {
-        let tails = self.logs.iter().filter_map(|log| snapshot.find_tail(log));
-        let staged: Vec<_> = tails
-            .filter(|tail| tail.lengths.held < tail.lengths.stored)
-            .collect();
-        if staged.is_empty() && self.has_held_previous_ends(snapshot) {
-            return None;
-        }
-        let mut next = snapshot.clone();
-        for tail in &staged {
-            let next_tail = next.get_tail_mut(tail.slot);
-            next_tail.staged_start = tail.lengths.held;
-            next_tail.raise_held_length(tail.lengths.stored);
-        }
-        // An order is updated on the assumption that no entry depends on one that arrives later.
-        let required = self.required_lengths.iter();
-        let held_lengths: Vec<_> = required
-            .map(|(log, length)| next.get_held_length(log).min(*length))
-            .chain(staged.iter().map(|tail| tail.lengths.held))
-            .collect();
-        if held_lengths != self.held_lengths {
-            self.held_lengths = held_lengths;
-            self.generation_offset += GENERATION_STEP;
-        }
-        next.generation += self.generation_offset;
-        next.first_intact_generation += self.generation_offset;
-        Some(next)
-    }
-
-    fn add_staged_entries(
-        &mut self,
-        snapshot: &TailSnapshot,
-        tail: &LogTail,
-    ) -> Result<(), LoadError> {
-        let mut index = tail.lengths.held;
-        while index < tail.lengths.stored {
-            let slice = tail.load_run(index)?.slice;
-            for (entry, length) in slice.entries.iter().zip(slice.start + 1..) {
-                match entry.payload {
-                    Payload::Operation { .. } => {
-                        self.logs.insert(tail.id);
-                    }
-                    Payload::Membership(..) if length > tail.lengths.held => {
-                        self.previous_ends.insert(tail.id, length);
-                        self.required_lengths.insert(tail.id, tail.lengths.stored);
-                    }
-                    _ => continue,
-                }
-                for head in entry.heads.filter(|head| !snapshot.is_held(*head)) {
-                    let length = self.required_lengths.entry(head.log).or_default();
-                    *length = head.length.max(*length);
+        snapshot.staged_hash = 1;
+        for (log, &WrittenPart { rank, length }) in &self.logs {
+            let Some(tail) = snapshot.find_tail(log) else {
+                continue;
+            };
+            let (slot, start, end) = (
+                tail.slot,
+                tail.lengths.held,
+                tail.lengths.stored.min(length),
+            );
+            if start < end {
+                snapshot.get_tail_mut(slot).raise_held_length(end);
+                snapshot.set_staged_part(slot, StagedPart { start, rank });
+                // An order is updated on the assumption that no entry depends on one that arrives later.
+                if rank != CURRENT_LOG_RANK {
+                    snapshot.extend_staged_hash(*log, end);
                 }
             }
-            index = slice.end();
         }
-        Ok(())
+        snapshot
     }
 }

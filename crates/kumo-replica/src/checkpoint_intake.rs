@@ -240,10 +240,7 @@ impl Replica {
         }
         let result = self.storage.commit_checkpoints(&records);
         self.download_backoff.record_download(self.now(), &result);
-        for branch in result? {
-            self.exchange.reset_log(branch.log);
-            self.record_fork(branch.runs);
-        }
+        self.handle_losing_branches(result?)?;
         self.handle_chain_change();
         Ok(())
     }

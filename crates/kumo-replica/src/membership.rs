@@ -12,12 +12,11 @@ use std::{
 
 use kumo_chain::{Change, MAX_CHANGES, Member, Membership, Role, Roles};
 use kumo_confirm::{PROBE_LIFETIME, ProbeId};
-use kumo_log::{EntryId, Head, Payload, PublicKey, codec};
+use kumo_log::{EntryId, Payload, PublicKey, codec};
 use kumo_sync::{
     replication::{Access, Probe, ProbeReply},
     topology::LinkId,
 };
-use kumo_view::ViewKind;
 use rand::RngExt;
 
 use crate::{
@@ -38,17 +37,22 @@ pub(crate) struct MembershipRequests {
     requests: BTreeMap<RequestId, PendingChange>,
     /// The probes that this confirmer runs, with what they answer and when they expire.
     majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
-    /// The appended changes whose replies wait for the view, each with the storage sequence of its append.
-    appended_entries: Vec<(RequestId, EntryId, u64)>,
+    appended_changes: Vec<AppendedChange>,
+}
+
+/// A change whose reply waits for the view.
+#[derive(Debug)]
+struct AppendedChange {
+    request: RequestId,
+    entry: EntryId,
+    /// The storage sequence number of its append.
+    sequence: u64,
 }
 
 #[derive(Debug)]
 struct PendingChange {
     changes: Vec<Change>,
     options: ChangeOptions,
-    /// The heads of the view at the request, and the ends of this node's staged writes. A fork can stage
-    /// the view's entries again before the append.
-    shown_heads: Vec<Head>,
     expires_at: Duration,
     probe_at: Duration,
     /// The probes whose replies still count.
@@ -114,8 +118,8 @@ impl PendingChange {
 impl Replica {
     /// The storage sequence at which the membership change `id` was appended, while its reply waits for the view.
     pub fn find_change_sequence(&self, id: RequestId) -> Option<u64> {
-        let mut entries = self.membership_requests.appended_entries.iter();
-        entries.find_map(|&(other, _, sequence)| (other == id).then_some(sequence))
+        let mut changes = self.membership_requests.appended_changes.iter();
+        changes.find_map(|change| (change.request == id).then_some(change.sequence))
     }
 
     pub(crate) fn start_membership_request(
@@ -136,13 +140,9 @@ impl Replica {
         let mut earlier = requests.values().filter(|other| other.changes == changes);
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
-        let view = self.view.read(ViewKind::Latest);
-        let mut shown_heads = view.map_or(Vec::new(), |view| view.compute_heads());
-        shown_heads.extend(self.list_staged_write_ends());
         let request = PendingChange {
             changes,
             options,
-            shown_heads,
             expires_at: self.now() + REQUEST_TIMEOUT,
             probe_at: self.now(),
             probes: Vec::new(),
@@ -187,8 +187,12 @@ impl Replica {
                 }
                 Ok(Some(_)) if request.is_answered => {}
                 Ok(Some(entry)) => {
-                    let appended = (id, entry, self.storage.sequence());
-                    self.membership_requests.appended_entries.push(appended);
+                    let appended = AppendedChange {
+                        request: id,
+                        entry,
+                        sequence: self.storage.sequence(),
+                    };
+                    self.membership_requests.appended_changes.push(appended);
                 }
                 Err(error) => self.handle_failed_attempt(id, request, error),
             }
@@ -199,8 +203,8 @@ impl Replica {
     /// Answers each appended change once the view has it, since a later write follows only that view.
     /// A staged entry is in no view, so it is answered at once.
     fn answer_appended_changes(&mut self) {
-        for appended in std::mem::take(&mut self.membership_requests.appended_entries) {
-            let (id, first, _) = appended;
+        for appended in std::mem::take(&mut self.membership_requests.appended_changes) {
+            let (id, first) = (appended.request, appended.entry);
             let graph = self.storage.graph();
             let is_held =
                 graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index);
@@ -208,7 +212,7 @@ impl Replica {
             let accepts_writes = self.storage.stop_cause().is_none()
                 && self.view.get_status().unsupported_rules_version.is_none();
             if is_held && !is_in_view && accepts_writes {
-                self.membership_requests.appended_entries.push(appended);
+                self.membership_requests.appended_changes.push(appended);
                 continue;
             }
             let reply = Reply::Written {
@@ -372,9 +376,7 @@ impl Replica {
             (false, _) => vec![None],
             (true, None) if awaited.is_empty() => {
                 let changes = omit_redundant_changes(&membership, &request.changes);
-                return self
-                    .write_membership_entry(&changes, &request.shown_heads)
-                    .map(Some);
+                return self.write_membership_entry(&changes).map(Some);
             }
             (true, Some(member)) if is_expired => {
                 let name = member.name.clone();
@@ -441,23 +443,19 @@ impl Replica {
         let changes: Vec<_> = candidates.iter().map(build_change).collect();
         let next = membership.apply(&changes, self.get_checkpoint_count() + 1)?;
         Ok(Enrolment {
-            entry: self.write_membership_entry(&changes, &[])?,
+            entry: self.write_membership_entry(&changes)?,
             name: candidates[0].name.clone(),
             memberships: [membership, next],
         })
     }
 
-    /// Appends an entry that depends on every held entry, and on `shown_heads`.
-    fn write_membership_entry(
-        &mut self,
-        changes: &[Change],
-        shown_heads: &[Head],
-    ) -> Result<EntryId, RequestError> {
+    /// Appends an entry that depends on every held entry, and on the own ends that are not held.
+    fn write_membership_entry(&mut self, changes: &[Change]) -> Result<EntryId, RequestError> {
         let own_log = self.get_appendable_writer(OwnLog::Control).head().log;
         let graph = self.storage.graph().ok_or(RequestError::CatchingUp)?;
         let mut heads = graph.snapshot().compute_heads(Some(own_log));
-        let is_withdrawn = |head: &&Head| graph.get_held_length(&head.log) < head.length;
-        heads.extend(shown_heads.iter().filter(is_withdrawn));
+        let ends = self.own_ends.staged_writes.iter_ends();
+        heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
         heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
         heads.dedup_by_key(|head| head.log);
         self.write_control_entry(&heads, Payload::Membership(&codec::encode(changes)))

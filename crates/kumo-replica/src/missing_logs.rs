@@ -189,10 +189,18 @@ impl Replica {
         if self.peers.local_status().quorum_distance.is_none() {
             return Err(RequestError::NoQuorum);
         }
+        let mut logs = logs.clone();
         // Only a confirmer is sent the staged entries, and linked to the other confirmers.
         if self.confirmation.is_confirmer() {
             let missing = self.find_missing_entries();
             let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
+            // Another node also lists the logs that are staged here, since it is not sent them.
+            if let Some(graph) = self.storage.graph().filter(|_| !logs.is_disjoint(&missing)) {
+                logs.retain(|log| {
+                    missing.contains(log)
+                        || graph.get_held_length(log) == graph.get_stored_length(log)
+                });
+            }
             if let Some(log) = logs.difference(&missing).next() {
                 return Err(RequestError::LogNotMissing(*log));
             }
@@ -201,7 +209,7 @@ impl Replica {
             }
         }
         Ok(Reply::Written {
-            first: self.write_control_entry(&build_waiver_heads(logs), Payload::Empty)?,
+            first: self.write_control_entry(&build_waiver_heads(&logs), Payload::Empty)?,
             entry_count: 1,
             is_retry: false,
         })

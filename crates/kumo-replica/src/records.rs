@@ -20,6 +20,16 @@ pub(crate) enum RecordKind {
     Idempotency = b'i',
     /// The newest incarnation that has an operation of this node.
     LastLog = b'l',
+    /// The final end of an earlier such incarnation, by the log's id.
+    PreviousLog = b'p',
+    /// The end of this node's newest membership change.
+    LastChange = b'm',
+    /// The length of each losing branch that this node has stored, while entries may wait for it.
+    DiscardedLengths = b'd',
+    /// The longest chain at which this node has appended an entry.
+    WrittenChain = b'k',
+    /// The confirmers and the removed members of that chain.
+    Receivers = b'e',
     /// How long a confirmer has waited for each missing entry.
     MissingEntryWaits = b'g',
     /// Present once the node has caught up for the first time.

@@ -17,9 +17,10 @@ use crate::{
     confirmation::Confirmation, download_backoff::DownloadBackoff, durability::Durability,
     entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks, healing::Healing,
     history_repair::HistoryRepair, marker::MarkerState, member_updates::MemberUpdates,
-    membership::MembershipRequests, missing_logs::MissingLogs, pack_jobs::PackJobs,
-    readiness::Readiness, records::RecordKind, recovery::RecoveryRelay, snapshots::Snapshots,
-    startup::inspect_disk, status::Counters, writes::OwnLogs,
+    membership::MembershipRequests, missing_logs::MissingLogs, own_ends::OwnEnds,
+    pack_jobs::PackJobs, readiness::Readiness, records::RecordKind, recovery::RecoveryRelay,
+    removed_upload::RemovedUpload, snapshots::Snapshots, startup::inspect_disk, status::Counters,
+    writes::OwnLogs,
 };
 
 /// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
@@ -57,10 +58,12 @@ pub struct Replica {
     pub(crate) member_updates: MemberUpdates,
     pub(crate) membership_requests: MembershipRequests,
     pub(crate) missing_logs: MissingLogs,
+    pub(crate) own_ends: OwnEnds,
     pub(crate) own_logs: OwnLogs,
     pub(crate) pack_jobs: PackJobs,
     pub(crate) readiness: Readiness,
     pub(crate) recovery: RecoveryRelay,
+    pub(crate) removed_upload: RemovedUpload,
     pub(crate) snapshots: Snapshots,
 
     /// The fewest entries that are verified or packed in a job.
@@ -128,7 +131,9 @@ impl Replica {
             history_repair: HistoryRepair::default(),
             member_updates: MemberUpdates::default(),
             membership_requests: MembershipRequests::default(),
+            own_ends: OwnEnds::default(),
             pack_jobs: PackJobs::default(),
+            removed_upload: RemovedUpload::default(),
             min_job_entries: DEFAULT_MIN_JOB_ENTRIES,
             outputs: VecDeque::from([Output::Readable(false)]),
             is_target_stale: false,
@@ -140,7 +145,7 @@ impl Replica {
             None => replica.handle_chain_change(),
         }
         replica.sync_startup_state(disk.origin)?;
-        replica.find_staged_writes()?;
+        replica.restore_own_ends()?;
         replica.advance(time);
         Ok(replica)
     }
@@ -201,6 +206,7 @@ impl Replica {
         self.advance_download_backoff();
         self.advance_checkpoint_intake();
         self.advance_entry_exchange();
+        self.advance_removed_upload();
         self.advance_snapshots();
         self.supply_checkpoints();
         self.advance_history_repair();
@@ -306,8 +312,11 @@ impl Replica {
     fn update_view_target(&mut self) {
         if let Some(graph) = self.storage.graph().filter(|_| self.is_target_stale) {
             self.require_sync_for_view();
-            self.view
-                .set_target(self.own_logs.build_view_target(graph.snapshot()));
+            self.view.set_target(
+                self.own_ends
+                    .staged_writes
+                    .extend_snapshot(graph.snapshot()),
+            );
             self.is_target_stale = false;
         }
     }

@@ -224,7 +224,7 @@ impl Replica {
             .map(describe_loss)
             .collect();
         problems.extend(self.storage.recovery_report().describe_lost_checkpoints());
-        problems.extend(self.own_logs.describe_problem());
+        problems.extend(self.describe_staged_writes());
         problems.extend(self.download_backoff.describe_problem());
         problems.extend(
             self.storage

@@ -7,9 +7,8 @@ use kumo_log::{
     Entries, EntriesBuilder, EntryFields, EntryId, Head, LogId, LogWriter, MAX_ENTRY_BYTES,
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
-use kumo_order::{StagedWrites, TailSnapshot};
-use kumo_store::{RecordChange, StoreError};
-use kumo_view::{Outcome, ViewKind, WriteGuard};
+use kumo_store::RecordChange;
+use kumo_view::{Outcome, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -44,10 +43,6 @@ pub(crate) struct OwnLogs {
     /// Every log that this process has written, and how much of it is durable. That is `u64::MAX` once all its
     /// writes are, since any further entry is from a clone of this process, and is relayed like any other.
     pub durable_lengths: BTreeMap<LogId, u64>,
-    /// Present if the process started with writes whose dependencies were lost.
-    staged_writes: Option<StagedWrites>,
-    /// Whether some of those are still missing.
-    has_staged_writes: bool,
     sweep_at: Option<Duration>,
 }
 
@@ -56,28 +51,8 @@ impl OwnLogs {
         Self {
             writers: [operations, control],
             durable_lengths: BTreeMap::new(),
-            staged_writes: None,
-            has_staged_writes: false,
             sweep_at: None,
         }
-    }
-
-    /// Returns the view's target: the held entries of `snapshot`, and this node's staged writes.
-    pub fn build_view_target(&mut self, snapshot: TailSnapshot) -> TailSnapshot {
-        let extended = self
-            .staged_writes
-            .as_mut()
-            .and_then(|writes| writes.extend_snapshot(&snapshot));
-        self.has_staged_writes = extended.is_some();
-        extended.unwrap_or(snapshot)
-    }
-
-    pub fn describe_problem(&self) -> Option<String> {
-        self.has_staged_writes.then(|| {
-            "this node's unconfirmed writes, new ones included, wait for data that its disk lost; \
-             connect it to a peer"
-                .to_owned()
-        })
     }
 }
 
@@ -91,58 +66,6 @@ struct IdempotencyRecord {
 }
 
 impl Replica {
-    /// Whether the view has writes of this node that wait for lost data.
-    pub fn has_staged_writes(&self) -> bool {
-        self.own_logs.staged_writes.is_some()
-    }
-
-    /// The heads by which an entry follows this node's writes that wait for lost data.
-    pub(crate) fn list_staged_write_ends(&self) -> Vec<Head> {
-        let writes = self.own_logs.staged_writes.as_ref();
-        (writes.zip(self.storage.graph())).map_or(Vec::new(), |(writes, graph)| {
-            writes.list_ends(&graph.snapshot())
-        })
-    }
-
-    /// Finds the writes of earlier processes that wait for lost data. Call it once, at the start.
-    pub(crate) fn find_staged_writes(&mut self) -> Result<(), StoreError> {
-        let log = RecordKind::LastLog.read::<LogId>(&self.storage, &[]);
-        let Some(graph) = self.storage.graph() else {
-            return Ok(());
-        };
-        let previous_end = log.map(|log| {
-            let length = self.storage.find_recoverable_end(&log);
-            Head {
-                log,
-                length: length.unwrap_or(graph.get_stored_length(&log)),
-            }
-        });
-        let writes = StagedWrites::find(&graph.snapshot(), self.key, previous_end)?;
-        // What waits for the discarded branch of a fork is not lost, and must not delay new writes.
-        self.own_logs.staged_writes = writes.filter(|writes| {
-            !writes
-                .iter_required_logs()
-                .any(|log| self.forks.is_forked(log))
-        });
-        Ok(())
-    }
-
-    /// A guarantee must count every earlier write of this node, so there is none while one may be missing.
-    pub(crate) fn update_guarantees(&mut self) {
-        let OwnLogs {
-            staged_writes,
-            has_staged_writes,
-            ..
-        } = &mut self.own_logs;
-        staged_writes.take_if(|_| {
-            let view = self.view.read(ViewKind::Latest);
-            !*has_staged_writes && view.is_some_and(|view| !view.has_staged_writes())
-        });
-        self.view.set_guarantees_suspended(
-            staged_writes.is_some() || !self.storage.list_losses().is_empty(),
-        );
-    }
-
     /// Evaluates, signs and stores `operations`. The reply is valid once storage is synced.
     pub(crate) fn write_operations(
         &mut self,
@@ -182,11 +105,10 @@ impl Replica {
             },
             entries.len() as u64,
         );
-        let mut changes = Vec::new();
-        if head.length == 0 {
-            let key = RecordKind::LastLog.build_key(&[]);
-            changes.push(RecordChange::put(&key, codec::encode(&head.log)));
-        }
+        let mut changes = match head.length {
+            0 => self.build_log_start_records(head.log),
+            _ => Vec::new(),
+        };
         if let Some(Idempotency { key, body }) = idempotency {
             let timestamp_ms = self.time.wall_clock_ms;
             let record = IdempotencyRecord {
@@ -202,9 +124,8 @@ impl Replica {
         if head.length == 0 {
             self.storage.record_log_start();
         }
-        if let Some(writes) = &mut self.own_logs.staged_writes {
-            writes.add_log(head.log);
-        }
+        let length = head.length + entry_count;
+        self.own_ends.record_operations(Head { length, ..head });
         self.require_sync_for_view();
         guard.commit(Slice {
             log: head.log,
@@ -245,7 +166,17 @@ impl Replica {
         if !self.get_own_roles().permits(&payload) {
             return Err(RequestError::NotAdmin);
         }
-        self.append_own_entries(OwnLog::Control, &builder.finish(), Vec::new())?;
+        let length = index + 1;
+        let change_end = matches!(payload, Payload::Membership(_)).then_some(Head { log, length });
+        let changes = change_end.map_or(Vec::new(), |end| self.build_change_records(end));
+        self.append_own_entries(OwnLog::Control, &builder.finish(), changes)?;
+        if let Some(end) = change_end {
+            self.storage.record_log_start();
+            // The reply to a held change waits for the view, through which later writes follow it.
+            if (self.storage.graph()).is_some_and(|graph| !graph.tail().is_held(end)) {
+                self.own_ends.staged_writes.replace_ends(end);
+            }
+        }
         Ok(EntryId { log, index })
     }
 
@@ -329,7 +260,8 @@ impl Replica {
         }
     }
 
-    /// The heads of the view and, for an incarnation's first entry, its link to the previous one.
+    /// The heads of the view, the own ends that it lacks and, for an incarnation's first entry, its link to
+    /// the previous one.
     fn compute_write_heads(
         &self,
         guard: &WriteGuard<'_>,
@@ -344,13 +276,8 @@ impl Replica {
             heads.push(Head { log, length });
             heads.sort();
         }
-        // The view lacks staged membership changes, and writes that follow a lost part of their own log.
-        let staged_writes = self
-            .own_logs
-            .staged_writes
-            .iter()
-            .filter(|_| own.length == 0);
-        for end in staged_writes.flat_map(StagedWrites::iter_previous_ends) {
+        let ends = self.own_ends.staged_writes.iter_ends();
+        for end in ends.filter(|end| guard.get_log_length(&end.log) < end.length) {
             heads.retain(|head| head.log != end.log || head.length > end.length);
             if let Err(index) = heads.binary_search_by_key(&end.log, |head| head.log) {
                 heads.insert(index, end);
@@ -408,8 +335,9 @@ impl Replica {
         &mut self,
         own_log: OwnLog,
         entries: &Entries,
-        changes: Vec<RecordChange>,
+        mut changes: Vec<RecordChange>,
     ) -> Result<(), RequestError> {
+        changes.extend(self.build_receiver_records());
         let mut writer = self.own_logs.writers[own_log as usize].clone();
         self.storage
             .append_local_batch(Batch::encode(writer.append(entries)), changes)

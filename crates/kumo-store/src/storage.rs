@@ -227,6 +227,22 @@ impl Storage {
         })
     }
 
+    /// The branches that were in the WAL at the start, and that the chain contradicts.
+    pub fn take_recovered_branches(&mut self) -> Vec<LosingBranch> {
+        (self.tail.as_mut()).map_or(Vec::new(), Tail::take_recovered_branches)
+    }
+
+    /// Loads about `max_bytes` of the unconfirmed entries, also those that follow a lost part of their log.
+    /// The runs of `first_writer` come first.
+    pub fn load_unconfirmed_runs(
+        &self,
+        first_writer: kumo_log::PublicKey,
+        max_bytes: usize,
+    ) -> Result<Vec<kumo_log::Run>, StoreError> {
+        let tail = self.tail.as_ref().ok_or(StoreError::NoGenesis)?;
+        tail.load_unconfirmed_runs(&self.wal, first_writer, max_bytes)
+    }
+
     /// Atomically appends consecutive checkpoints, whose certificate and packs the caller has
     /// verified. The last one should carry the certificate. Returns the unconfirmed branches that
     /// they contradict.

@@ -8,8 +8,10 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use kumo_chain::ChainState;
 use kumo_log::batch::{self, Batch, RunInfo};
-use kumo_log::{LogId, codec};
-use kumo_order::{BatchId, BatchLoader, Block, BlockSummary, Graph, Insertion, SpillPlan};
+use kumo_log::{EntryId, LogId, PublicKey, Run, codec};
+use kumo_order::{
+    BatchId, BatchLoader, Block, BlockSummary, Graph, Insertion, LosingBranch, SpillPlan,
+};
 
 use crate::error::StoreError;
 use crate::wal::{BlockHeader, RecordChange, StoredBatch, Wal};
@@ -22,6 +24,8 @@ pub(crate) struct Tail {
     /// The batches that have a detached run, by WAL id.
     pins: BTreeMap<u64, Pin>,
     reattached_ranges: Vec<(LogId, Range<u64>)>,
+    /// The runs that were in the WAL at the start, and contradict the chain.
+    losing_runs: Vec<Run>,
     /// The sequence number and id of each batch that must not be merged until it is durable.
     pub unsynced_local_ids: VecDeque<(u64, u64)>,
     spill_count: u64,
@@ -88,6 +92,7 @@ impl Tail {
             detached_runs: BTreeMap::new(),
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
+            losing_runs: Vec::new(),
             unsynced_local_ids: VecDeque::new(),
             spill_count: 0,
             is_spilling: false,
@@ -193,6 +198,58 @@ impl Tail {
         self.detached_runs.get(log)?.values().copied().max()
     }
 
+    pub fn take_recovered_branches(&mut self) -> Vec<LosingBranch> {
+        let runs = std::mem::take(&mut self.losing_runs);
+        let build_branch = |run: Run| LosingBranch {
+            log: run.slice.log,
+            header: run.header,
+            length: (self.find_detached_end(&run.slice.log).unwrap_or(0)).max(run.slice.end()),
+            runs: vec![run],
+        };
+        runs.into_iter().map(build_branch).collect()
+    }
+
+    /// Loads the stored and the detached runs, until their entries have `max_bytes`. Those of `first_writer`
+    /// come first.
+    pub fn load_unconfirmed_runs(
+        &self,
+        wal: &Wal,
+        first_writer: PublicKey,
+        max_bytes: usize,
+    ) -> Result<Vec<Run>, StoreError> {
+        let (mut runs, mut byte_count) = (Vec::new(), 0);
+        for is_first in [true, false] {
+            let is_selected = |writer| (writer == first_writer) == is_first;
+            let start = runs.len();
+            let logs = self.graph.iter_logs();
+            for (log, _, lengths) in logs.filter(|(_, header, _)| is_selected(header.writer)) {
+                let mut index = lengths.confirmed;
+                while byte_count < max_bytes
+                    && let Some(run) = self.graph.load_run(EntryId { log, index })?
+                {
+                    index = run.slice.end();
+                    byte_count += run.slice.entries.byte_count();
+                    runs.push(run);
+                }
+            }
+            for stored in self.pins.keys().filter_map(|id| wal.get_batch(*id)) {
+                if byte_count >= max_bytes {
+                    break;
+                }
+                for run in Batch::decode(stored.read_content()?.1)?.into_parts().1 {
+                    if is_selected(run.header.writer)
+                        && self.is_after_gap(&run.slice.log, run.slice.start)
+                    {
+                        byte_count += run.slice.entries.byte_count();
+                        runs.push(run);
+                    }
+                }
+            }
+            runs[start..].sort_by_key(|run| (run.slice.log, run.slice.start));
+        }
+        Ok(runs)
+    }
+
     pub fn count_detached_entries(&self) -> u64 {
         let runs = self.detached_runs.values().flatten();
         runs.map(|((start, _), end)| end - start).sum()
@@ -222,16 +279,22 @@ impl Tail {
         if is_used && self.graph.has_batch(id) {
             return Err(kumo_log::DecodeError::Invalid("id of a WAL batch").into());
         }
+        let mut forks = Vec::new();
         if let (true, Some(block)) = (is_used, &block) {
             let summary: BlockSummary = codec::decode("block summary", &block.summary)?;
             if !summary.runs().iter().map(|(run, _)| run).eq(&directory) {
                 return Err(kumo_log::DecodeError::Invalid("block summary").into());
             }
             let loader = self.create_loader(Arc::clone(stored));
-            self.graph.restore_block(id, &summary, loader)?;
+            forks = self.graph.restore_block(id, &summary, loader)?.forks;
         } else if is_used {
-            self.graph.insert(Batch::decode(bytes)?, id)?;
+            forks = self.graph.insert(Batch::decode(bytes)?, id)?.forks;
         }
+        forks.retain(|run| {
+            let lengths = self.graph.get_lengths(&run.slice.log);
+            lengths.stored == lengths.confirmed
+        });
+        self.losing_runs.extend(forks);
         for run in directory {
             if self.is_after_gap(&run.log, run.start) {
                 let runs = self.detached_runs.entry(run.log).or_default();

@@ -136,9 +136,9 @@ impl ViewReader {
         self.published.tail.has_staged_writes()
     }
 
-    /// Whether `id` is a write of this node that waits for lost data.
-    pub fn is_staged_write(&self, id: EntryId) -> bool {
-        self.published.tail.is_staged_write(id)
+    /// The rank of its log among this node's logs, if `id` is an own write that waits for a dependency.
+    pub fn find_staged_rank(&self, id: EntryId) -> Option<u32> {
+        self.published.tail.find_staged_rank(id)
     }
 
     /// The state after the view's checkpoints.

@@ -13,6 +13,8 @@ pub struct LosingBranch {
     pub log: LogId,
     /// Identifies its writer.
     pub header: LogHeader,
+    /// The length of the log on this branch.
+    pub length: u64,
     /// The discarded runs, at least one. The last one's signed head proves the fork.
     pub runs: Vec<Run>,
 }
@@ -180,6 +182,7 @@ fn load_branch(tail: &LogTail) -> Result<LosingBranch, LoadError> {
     Ok(LosingBranch {
         log: tail.id,
         header: tail.header,
+        length: tail.lengths.stored,
         runs: tail.load_runs(tail.lengths.confirmed..tail.lengths.stored)?,
     })
 }

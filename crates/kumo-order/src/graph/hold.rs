@@ -1,6 +1,6 @@
 //! Turns staged entries into held ones as their dependencies are met.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hashbrown::HashMap;
 use kumo_chain::Roles;
@@ -29,6 +29,8 @@ pub(super) struct Waits {
     reasons: HashMap<LogSlot, Wait>,
     by_head: BTreeSet<(Head, LogSlot)>,
     by_checkpoint_count: BTreeSet<(u64, LogSlot)>,
+    /// The lengths that count as held during [`Graph::list_withdrawn_heads`].
+    assumed_lengths: BTreeMap<LogId, u64>,
 }
 
 impl Waits {
@@ -94,6 +96,25 @@ impl Graph {
                     )
                 })
             })
+    }
+
+    /// The heads of the staged entries that would be held if the losing branches of forks, which had
+    /// `discarded_lengths`, still were. Unless that is empty, it examines every unconfirmed entry twice.
+    pub fn list_withdrawn_heads(
+        &mut self,
+        discarded_lengths: &BTreeMap<LogId, u64>,
+    ) -> Result<Vec<Head>, LoadError> {
+        if discarded_lengths.is_empty() || self.counts.staged == 0 {
+            return Ok(Vec::new());
+        }
+        self.withdraw_held_entries();
+        self.waits.assumed_lengths = discarded_lengths.clone();
+        let result = self.hold_ready_entries();
+        let mut heads = self.state.compute_heads(None);
+        self.withdraw_held_entries();
+        result.and(self.hold_ready_entries())?;
+        heads.retain(|head| !self.state.is_held(*head));
+        Ok(heads)
     }
 
     /// Marks a log for examination if it has a staged entry that is not known to wait.
@@ -243,7 +264,10 @@ impl Graph {
             if head.log == id.log && head.length > id.index {
                 return Some(Wait::Invalid);
             }
-            if head.log != id.log && !self.state.is_held(head) {
+            if head.log != id.log
+                && !self.state.is_held(head)
+                && self.waits.assumed_lengths.get(&head.log) < Some(&head.length)
+            {
                 heads.push(head);
             }
         }

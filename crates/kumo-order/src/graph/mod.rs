@@ -18,7 +18,7 @@ use std::{
 
 use hashbrown::HashMap;
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, LogHeader, LogId, PublicKey, SignedHead, Slice};
+use kumo_log::{EntryId, LogHeader, LogId, PublicKey, Run, SignedHead, Slice};
 
 pub use confirm::LosingBranch;
 pub use insert::{Insertion, RunStatus};
@@ -163,6 +163,14 @@ impl Graph {
     /// Loads the entries of `log` at `indexes`, if all are unconfirmed, and held or staged.
     pub fn load_slice(&self, log: &LogId, indexes: Range<u64>) -> Result<Option<Slice>, LoadError> {
         self.state.load_slice(log, indexes)
+    }
+
+    /// Loads the stored run that has the entry `id`, if that is unconfirmed.
+    pub fn load_run(&self, id: EntryId) -> Result<Option<Run>, LoadError> {
+        let tail = self.state.find_tail(&id.log);
+        tail.filter(|tail| (tail.lengths.confirmed..tail.lengths.stored).contains(&id.index))
+            .map(|tail| tail.load_run(id.index))
+            .transpose()
     }
 
     /// The signed end of each stored run of `log` whose last entry is at one of `indexes`.

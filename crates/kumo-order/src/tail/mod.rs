@@ -87,7 +87,7 @@ impl TailOrder {
             index: id.index,
             timestamp_ms: crate::compute_sort_timestamp(
                 slice.entries.get(0).timestamp_ms,
-                id.index >= tail.staged_start,
+                tail.staged_part.find_rank(id.index),
             ),
         };
         Ok(items.find_offset(item).map(|offset| start + offset))

@@ -167,7 +167,7 @@ impl OrderReader {
         let bounds = ranges
             .iter()
             .map(|range| (range.key, range.log, range.start, range.end));
-        let key = (snapshot.generation(), bounds.collect());
+        let key = (snapshot.generation, bounds.collect());
         if let Some((cached_key, items)) = &*self.order.large_segment.lock()
             && *cached_key == key
         {

@@ -261,7 +261,7 @@ impl OrderTracker {
 fn build_loose_range(tail: &LogTail, min_start: u64) -> Option<LogRange> {
     let (start, end) = (tail.lengths.anchored.max(min_start), tail.lengths.held);
     (start < end).then(|| LogRange {
-        staged_start: tail.staged_start,
+        staged_part: tail.staged_part,
         ..LogRange::new(tail.id, tail.slot.0, start, end)
     })
 }

@@ -95,10 +95,8 @@ impl Replica {
 
     fn jump_chain(&mut self, snapshot: &SharedSnapshot) -> Result<(), kumo_store::StoreError> {
         let chain = self.snapshots.store.read_chain_state(&snapshot.manifest)?;
-        for branch in self.storage.install_chain_state(chain.clone())? {
-            self.exchange.reset_log(branch.log);
-            self.record_fork(branch.runs);
-        }
+        let branches = self.storage.install_chain_state(chain.clone())?;
+        self.handle_losing_branches(branches)?;
         tracing::info!(
             confirmed_length = chain.confirmed_length(),
             "jumped to a snapshot"

@@ -117,7 +117,6 @@ impl Checker {
         staged_writer: Option<kumo_log::PublicKey>,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
-        model.staged_writer = staged_writer;
         check_rows(confirmed, &model)?;
         let mut items = Vec::new();
         while let position = latest.confirmed_length() + items.len() as u64
@@ -131,15 +130,17 @@ impl Checker {
             bytes: item.bytes().to_vec(),
         });
         let entries: Vec<_> = entries.collect();
-        model.staged_ids = (entries.iter())
-            .filter(|entry| Some(entry.writer) == staged_writer && latest.is_staged_write(entry.id))
-            .map(|entry| entry.id)
+        model.staged_ranks = (entries.iter())
+            .filter(|entry| Some(entry.writer) == staged_writer)
+            .filter_map(|entry| Some((entry.id, latest.find_staged_rank(entry.id)?)))
             .collect();
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
         self.ledger.record_forked_logs(&entries);
         self.ledger
-            .check_order(lengths.clone(), &entries, staged_writer)
+            .check_order(lengths.clone(), &entries, |id| {
+                model.staged_ranks.contains_key(id)
+            })
             .inspect_err(|_| items.iter().for_each(log_item))?;
         let ordered = model.order_entries(entries, &[])?;
         if !items
@@ -257,7 +258,7 @@ impl Checker {
         }
         let ordered = model.order_entries(entries, &checkpoint.compute_cuts())?;
         self.ledger
-            .check_order(model.get_lengths(), &ordered, None)?;
+            .check_order(model.get_lengths(), &ordered, |_| false)?;
         self.ledger.record_confirmed(&ordered);
         for entry in &ordered {
             let is_change = matches!(

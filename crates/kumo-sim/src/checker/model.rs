@@ -1,6 +1,6 @@
 //! The expected order and view of a set of entries, from the reference rule and a plain replay.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kumo_chain::{ChainState, Cut};
 use kumo_ledger::Ledger;
@@ -30,10 +30,8 @@ impl ModelEntry {
 pub(crate) struct Model {
     pub chain: ChainState,
     pub replay: Replay<'static>,
-    /// The writer whose own view this is, if its disk lost dependencies of its entries.
-    pub staged_writer: Option<PublicKey>,
-    /// That writer's entries which wait for the lost data, and so follow all others.
-    pub staged_ids: BTreeSet<EntryId>,
+    /// In a node's own view, its writes that wait for a dependency, each with the rank of its log.
+    pub staged_ranks: BTreeMap<EntryId, u32>,
 }
 
 impl Model {
@@ -42,8 +40,7 @@ impl Model {
         Self {
             chain,
             replay,
-            staged_writer: None,
-            staged_ids: BTreeSet::new(),
+            staged_ranks: BTreeMap::new(),
         }
     }
 
@@ -118,7 +115,7 @@ impl Model {
             id: EntryId { log, index },
             timestamp_ms: kumo_order::compute_sort_timestamp(
                 parsed.timestamp_ms,
-                self.staged_ids.contains(&entry.id),
+                self.staged_ranks.get(&entry.id).copied(),
             ),
             heads: parsed.heads.map(|head| self.rebase_head(head)).collect(),
             anchor_weight: anchor.map(|anchor| anchor.weight),
@@ -146,7 +143,7 @@ impl Model {
         let is_closed = |log: &LogId| self.chain.logs().get(log).is_some_and(|s| s.is_closed);
         for entry in ordered {
             let (id, parsed) = (entry.id, entry.parse());
-            if Some(entry.writer) == self.staged_writer {
+            if self.staged_ranks.contains_key(&id) {
                 // The reference has ordered it after those of its heads that the view has.
                 lengths.insert(id.log, id.index + 1);
                 continue;

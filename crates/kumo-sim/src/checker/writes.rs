@@ -166,19 +166,18 @@ impl WriteLedger {
 
     /// Checks an order that follows `lengths` and every entry confirmed within them.
     ///
-    /// In the own view of `staged_writer`, its entries need not follow those that the view lacks.
+    /// In a node's own view, its writes that are `is_staged` need not follow entries that the view lacks.
     pub fn check_order(
         &self,
         mut lengths: Lengths,
         ordered: &[ModelEntry],
-        staged_writer: Option<PublicKey>,
+        is_staged: impl Fn(&EntryId) -> bool,
     ) -> Result<(), Violation> {
         let mut ids = BTreeMap::new();
         for (position, entry) in ordered.iter().enumerate() {
             let id = entry.id;
             let is_lost = |log: &LogId| {
-                staged_writer == Some(entry.writer)
-                    && ordered[position..].iter().all(|later| later.id.log != *log)
+                is_staged(&id) && ordered[position..].iter().all(|later| later.id.log != *log)
             };
             if let Some(tag @ (write_id, offset)) = find_tag(entry) {
                 let (write, other_id) = (self.get(write_id), ids.insert(tag, id));
@@ -247,13 +246,12 @@ impl WriteLedger {
         }
     }
 
-    /// Returns a saved write that must be confirmed and is not, from a node that `can_upload`.
-    pub fn find_unconfirmed(&self, can_upload: impl Fn(NodeId) -> bool) -> Option<WriteId> {
+    /// Returns a saved write that must be confirmed and is not.
+    pub fn find_unconfirmed(&self) -> Option<WriteId> {
         (0..self.writes.len()).map(WriteId).find(|id| {
             let write = self.get(*id);
             matches!(write.state, WriteState::Saved(_))
                 && !write.may_be_lost
-                && can_upload(write.node)
                 && !self.is_confirmed(*id)
         })
     }

@@ -197,11 +197,7 @@ impl Cluster {
                 }
                 if is_change {
                     self.check_majority_contact(&request)?;
-                    // A change that follows staged writes is staged itself, and so in no view.
-                    let graph = self.get_process(node).replica.storage().graph();
-                    if graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index) {
-                        (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);
-                    }
+                    (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);
                 }
                 self.statistics.count_event(if is_change {
                     "saved change"
@@ -279,15 +275,17 @@ impl Cluster {
         entry_count: usize,
     ) -> Result<WriteId, Violation> {
         let write = WriteId(self.checker.ledger.writes.len());
-        // It then depends on entries whose only copy may be destroyed.
-        let follows_staged_writes = self.get_process(node).replica.has_staged_writes();
+        // Only the WAL can have had the only copy of a dependency.
+        let replica = &self.get_process(node).replica;
+        let follows_lost_entries =
+            replica.has_staged_writes() && !replica.storage().list_losses().is_empty();
         self.checker.ledger.writes.push(Write {
             node,
             request,
             entry_count,
             state: WriteState::Pending,
             seen_lengths: Default::default(),
-            may_be_lost: follows_staged_writes || self.nodes[node].is_forked,
+            may_be_lost: follows_lost_entries || self.nodes[node].is_forked,
             is_first_attempt: true,
             is_synced: false,
             is_expected_on_disk: !self.nodes[node].is_forked,
@@ -302,13 +300,6 @@ impl Cluster {
             for (log, shown_length) in &self.nodes[node].shown.lengths {
                 let length = lengths.entry(*log).or_default();
                 *length = *shown_length.max(length);
-            }
-            // A fork withdraws entries from the view that a write extends one sync before reads see that.
-            if !self.checker.ledger.forked_keys.is_empty() {
-                let view = &self.get_process(node).view;
-                for (log, length) in &mut lengths {
-                    *length = view.get_published_log_length(log).unwrap_or(0).min(*length);
-                }
             }
             self.checker.ledger.writes[write.0].seen_lengths = lengths;
         }

@@ -133,9 +133,7 @@ impl Cluster {
         {
             return Some(violation!(Liveness, "{:?} has no reply", WriteId(index)));
         }
-        // A removed node cannot refetch lost checkpoints, and passes on no entry that follows them.
-        let can_upload = |node| self.is_member(node) || !self.nodes[node].is_damaged;
-        if let Some(write) = self.checker.ledger.find_unconfirmed(can_upload) {
+        if let Some(write) = self.checker.ledger.find_unconfirmed() {
             let record = self.checker.ledger.get(write);
             let (node, state) = (record.node, &record.state);
             return Some(violation!(

@@ -217,16 +217,14 @@ impl Cluster {
             return Ok(Default::default());
         };
         self.statistics.checked_view_count += 1;
+        let has_fork = !self.checker.ledger.forked_keys.is_empty();
         let staged_writer = self.get_process(node).staged_writer;
+        let staged_writer = staged_writer.or(has_fork.then_some(self.nodes[node].key));
         let result = self
             .checker
             .check_view(node, &confirmed, &latest, staged_writer);
         let lengths = self.excuse_read_failure(node, result)?;
         let shown = &mut self.nodes[node].shown;
-        // Entries that depend on the losing branch of a fork leave the view.
-        if !self.checker.ledger.forked_keys.is_empty() {
-            shown.lengths.clear();
-        }
         if is_readable {
             shown.check_confirmed_length(latest.confirmed_length())?;
             shown.extend_lengths(lengths.iter().map(|(log, length)| (*log, *length)));

@@ -23,14 +23,14 @@ impl Cluster {
         self.run_command(node, Request::TrustDisk).map(drop)
     }
 
-    /// Has the running `node` save a waiver of `log`, and returns the reply.
-    pub fn waive_log(
+    /// Has the running `node` save a waiver of `logs`, and returns the reply.
+    pub fn waive_logs(
         &mut self,
         node: NodeId,
-        log: kumo_log::LogId,
+        logs: &[kumo_log::LogId],
     ) -> Result<Result<(), RequestError>, Violation> {
         Ok(self
-            .run_command(node, Request::WaiveLogs([log].into()))?
+            .run_command(node, Request::WaiveLogs(logs.iter().copied().collect()))?
             .map(drop))
     }
 

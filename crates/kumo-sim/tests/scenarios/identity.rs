@@ -104,9 +104,7 @@ fn a_device_accepts_writes_while_its_earlier_ones_wait_for_a_discarded_branch() 
     // Without a majority the fork is not closed, but hub 0 supplies the confirmed branch.
     (1..3).for_each(|hub| cluster.stop_node(hub, false));
     cluster.heal_network();
-    cluster.run_until(TIMEOUT, |cluster| {
-        find_receipt(cluster, 4, dependent).is_none()
-    })?;
+    cluster.run_until(TIMEOUT, |cluster| is_staged_in_view(cluster, 4, dependent))?;
     let later = save_operations(&mut cluster, 4, &[PUT])?;
     finish_scenario(&mut cluster)?;
     assert!(cluster.is_confirmed(dependent) && cluster.is_confirmed(later));
@@ -320,9 +318,7 @@ fn a_membership_change_follows_shown_entries_that_a_fork_stages_before_it_is_app
         (1..3).for_each(|hub| cluster.stop_node(hub, false));
         let change = cluster.change_membership(0, Vec::new())?;
         cluster.heal_network();
-        cluster.run_until(TIMEOUT, |cluster| {
-            find_receipt(cluster, 0, dependent).is_none()
-        })?;
+        cluster.run_until(TIMEOUT, |cluster| is_staged_in_view(cluster, 0, dependent))?;
         finish_scenario(&mut cluster)?;
         let [dependent, change] =
             [dependent, change].map(|write| find_receipt(&cluster, 0, write).unwrap());

@@ -69,7 +69,7 @@ fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() ->
     }
     cluster.converge()?;
     confirm_write(&mut cluster, device)?;
-    // Compaction removes the confirmed write from the WAL.
+    force_wal_compaction(&mut cluster, device)?;
     for _ in 0..40 {
         confirm_write(&mut cluster, 0)?;
     }

@@ -113,6 +113,11 @@ pub fn find_receipt(cluster: &Cluster, node: NodeId, write: WriteId) -> Option<R
     read_view(cluster, node).get_receipt(id).unwrap()
 }
 
+/// Whether the view of `node` has its saved `write` as one that waits for a dependency.
+pub fn is_staged_in_view(cluster: &Cluster, node: NodeId, write: WriteId) -> bool {
+    matches!(*cluster.get_write_state(write), WriteState::Saved(id) if read_view(cluster, node).find_staged_rank(id).is_some())
+}
+
 pub fn format_stock_operation(kind: &str, quantity: u64) -> String {
     format!(r#"{{"type":"stock.{kind}","site":"north","item":"rice","quantity":{quantity}}}"#)
 }
@@ -135,6 +140,31 @@ pub fn find_leader(cluster: &Cluster) -> usize {
 pub fn find_leader_of(cluster: &Cluster, follower: NodeId) -> usize {
     let name = get_status(cluster, follower).leader.unwrap();
     name.strip_prefix("node-").unwrap().parse().unwrap()
+}
+
+/// Signs the first entry of the log `nonce` of `node`. It has several kilobytes, also when compressed.
+pub fn sign_large_operation(cluster: &Cluster, node: NodeId, nonce: u8) -> Batch {
+    let (keypair, database) = (
+        cluster.get_keypair(node).clone(),
+        *cluster.chain().database(),
+    );
+    let hash_index = |index: u8| kumo_log::Hash::compute("operation", &[&[index]]).0;
+    let operation: Vec<_> = (0..200).flat_map(hash_index).collect();
+    sign_operation(
+        &mut LogWriter::new(keypair, database, [nonce; 16]),
+        &[],
+        &operation,
+    )
+}
+
+/// Fills the small WAL segments of `node` until compaction has removed its confirmed entries.
+pub fn force_wal_compaction(cluster: &mut Cluster, node: NodeId) -> TestResult {
+    for nonce in 0..3 {
+        let batch = sign_large_operation(cluster, 0, nonce);
+        assert_eq!(cluster.import_batch(node, &batch)?, Ok(()));
+        run_seconds(cluster, 2)?;
+    }
+    Ok(())
 }
 
 /// Appends one operation to `writer`.

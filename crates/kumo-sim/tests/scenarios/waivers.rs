@@ -43,6 +43,24 @@ fn deliver_blocked_log(cluster: &mut Cluster) -> Result<(Head, Head, Vec<Batch>)
 }
 
 #[test]
+fn a_waiver_may_also_name_a_log_that_a_device_lacks_and_the_hubs_have_staged() -> TestResult {
+    let (mut cluster, other_device) = (start_cluster(HUBS.len(), 2)?, DEVICE + 1);
+    cluster.stop_node(other_device, false);
+    run_seconds(&mut cluster, 10)?;
+    let (blocked, lost, _) = deliver_blocked_log(&mut cluster)?;
+    restart_node(&mut cluster, other_device, false)?;
+    let mut dependent = open_log(&cluster, 2);
+    let batch = sign_operation(&mut dependent, &[blocked], b"dependent");
+    assert_eq!(cluster.import_batch(other_device, &batch)?, Ok(()));
+    run_seconds(&mut cluster, 10)?;
+    let find_missing_log = |node| get_status(&cluster, node).blocked_writers[0].missing_logs[0];
+    let logs = [0, other_device].map(find_missing_log);
+    assert_eq!(logs, [lost.log, blocked.log]);
+    assert_eq!(cluster.waive_logs(0, &logs)?, Ok(()));
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, dependent.head()))
+}
+
+#[test]
 fn a_waiver_confirms_the_waiting_entries_and_no_later_one() -> TestResult {
     for admin in [0, 1, 2, DEVICE] {
         let mut cluster = start_cluster(HUBS.len(), 1)?;
@@ -63,8 +81,8 @@ fn a_waiver_confirms_the_waiting_entries_and_no_later_one() -> TestResult {
             assert!(status.has_quorum && status.confirmation_wait.is_some());
         }
         let refusal = Err(RequestError::LogNotMissing(blocked.log));
-        assert_eq!(cluster.waive_log(0, blocked.log)?, refusal);
-        assert_eq!(cluster.waive_log(admin, lost.log)?, Ok(()));
+        assert_eq!(cluster.waive_logs(0, &[blocked.log])?, refusal);
+        assert_eq!(cluster.waive_logs(admin, &[lost.log])?, Ok(()));
         cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
 
         let mut later = open_log(&cluster, 2);
@@ -97,7 +115,7 @@ fn a_writer_can_neither_waive_a_log_nor_have_an_invalid_entry_confirmed_by_a_wai
     confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Writer])])?;
     let (blocked, lost, _) = deliver_blocked_log(&mut cluster)?;
     assert_eq!(
-        cluster.waive_log(DEVICE, lost.log)?,
+        cluster.waive_logs(DEVICE, &[lost.log])?,
         Err(RequestError::NotAdmin)
     );
     for (nonce, length, payload) in [(2, 0, Payload::Empty), (3, 1, Payload::Membership(&[0]))] {
@@ -114,7 +132,7 @@ fn a_writer_can_neither_waive_a_log_nor_have_an_invalid_entry_confirmed_by_a_wai
     run_seconds(&mut cluster, 10)?;
     assert!(!is_confirmed(&cluster, blocked));
 
-    assert_eq!(cluster.waive_log(0, lost.log)?, Ok(()));
+    assert_eq!(cluster.waive_logs(0, &[lost.log])?, Ok(()));
     cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
     let invalid_log = open_log(&cluster, 3).head().log;
     assert_eq!(cluster.chain().get_log_length(&invalid_log), 0);

@@ -1,0 +1,216 @@
+//! Causal order and uploads while a node's entries wait for lost data or for a forked log.
+//!
+//! Each later write has an earlier timestamp, so that only a dependency orders it correctly.
+
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
+
+use crate::support::*;
+
+const HOUR_MS: i64 = 3600 * 1000;
+
+fn create_config(hub_count: usize, device_count: usize) -> ClusterConfig {
+    let mut config = ClusterConfig::new(hub_count, device_count);
+    config.storage.history_segment_checkpoints = 2;
+    config
+}
+
+fn confirm_writes(cluster: &mut Cluster, write_count: usize) -> TestResult {
+    (0..write_count).try_for_each(|_| confirm_write(cluster, 0).map(drop))?;
+    run_seconds(cluster, 5)
+}
+
+/// Restarts `node` without its view store, and with only its first history segment.
+fn restart_without_history(cluster: &mut Cluster, node: NodeId) -> TestResult {
+    for index in 1..cluster.chain().checkpoint_count() {
+        cluster.delete_file(node, &format!("history/{index:016x}-"));
+    }
+    cluster.corrupt_view(node);
+    restart_node(cluster, node, true)
+}
+
+fn assert_order(cluster: &Cluster, node: NodeId, writes: &[WriteId]) {
+    let get_position = |write: &WriteId| find_receipt(cluster, node, *write).unwrap().position;
+    let positions: Vec<_> = writes.iter().map(get_position).collect();
+    assert!(positions.is_sorted(), "{writes:?} are at {positions:?}");
+}
+
+fn save_change(cluster: &mut Cluster, admin: NodeId) -> Result<WriteId, Violation> {
+    let change = cluster.change_membership(admin, Vec::new())?;
+    let state = wait_for_reply(cluster, change)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    Ok(change)
+}
+
+#[test]
+fn a_damaged_node_shows_no_staged_write_of_its_clone() -> TestResult {
+    let (mut cluster, device) = (start_cluster_with(create_config(2, 1))?, 2);
+    confirm_writes(&mut cluster, 5)?;
+    let clone = cluster.clone_node(device);
+    cluster.start_node(clone)?;
+    cluster.set_clock_offset(clone, -HOUR_MS);
+    let own = confirm_write(&mut cluster, device)?;
+    cluster.converge()?;
+    cluster.stop_node(1, false);
+    run_seconds(&mut cluster, 10)?;
+    // Its only path to `own` is a checkpoint.
+    let cloned = save_operations(&mut cluster, clone, &[PUT])?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, device, cloned).is_some()
+    })?;
+    cluster.isolate_nodes(&[device]);
+    restart_without_history(&mut cluster, device)?;
+    assert!(find_receipt(&cluster, device, own).is_some());
+    assert!(find_receipt(&cluster, device, cloned).is_none());
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn staged_changes_and_writes_keep_the_order_in_which_they_were_saved() -> TestResult {
+    let (admin, mut checked_count) = (1, 0);
+    for seed in 0..8 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 2)
+        })?;
+        confirm_roles(&mut cluster, 0, &[(admin, ADMIN_ROLES)])?;
+        cluster.isolate_nodes(&[admin]);
+        // It is most of the WAL, so that a random bit is likely to be in it.
+        let dependency = sign_large_operation(&cluster, 2, 0);
+        assert_eq!(cluster.import_batch(admin, &dependency)?, Ok(()));
+        run_seconds(&mut cluster, 1)?;
+        let mut writes = vec![save_operations(&mut cluster, admin, &[PUT])?];
+        cluster.flip_bit(admin, "wal/");
+        restart_node(&mut cluster, admin, false)?;
+        if !read_view(&cluster, admin).has_staged_writes() {
+            continue;
+        }
+        cluster.heal_network();
+        let steps = [
+            (true, false),
+            (true, false),
+            (false, false),
+            (true, false),
+            (true, true),
+            (false, true),
+        ];
+        for (is_change, is_after_restart) in steps {
+            if is_after_restart {
+                restart_node(&mut cluster, admin, true)?;
+            }
+            run_seconds(&mut cluster, 10)?;
+            cluster.set_clock_offset(admin, -HOUR_MS * writes.len() as i64);
+            writes.push(match is_change {
+                true => save_change(&mut cluster, admin)?,
+                false => save_operations(&mut cluster, admin, &[PUT])?,
+            });
+        }
+        assert!(writes.iter().all(|write| !cluster.is_confirmed(*write)));
+        assert_eq!(cluster.import_batch(0, &dependency)?, Ok(()));
+        wait_until_confirmed(&mut cluster, writes[0])?;
+        finish_scenario(&mut cluster)?;
+        assert_order(&cluster, 0, &writes);
+        checked_count += 1;
+    }
+    assert!(checked_count > 0, "no seed damaged the dependency");
+    Ok(())
+}
+
+#[test]
+fn a_write_follows_a_change_behind_a_lost_part_of_the_control_log() -> TestResult {
+    let mut config = create_config(1, 1);
+    config.storage.wal_segment_bytes = 600;
+    let (mut cluster, admin) = (start_cluster_with(config)?, 1);
+    confirm_roles(&mut cluster, 0, &[(admin, ADMIN_ROLES)])?;
+    confirm_writes(&mut cluster, 5)?;
+    confirm_roles(&mut cluster, admin, &[])?;
+    force_wal_compaction(&mut cluster, admin)?;
+    cluster.stall_bulk_lane(admin);
+    let change = save_change(&mut cluster, admin)?;
+    cluster.isolate_nodes(&[admin]);
+    restart_without_history(&mut cluster, admin)?;
+    assert_eq!(
+        cluster
+            .get_storage(admin)
+            .unwrap()
+            .get_detached_entry_count(),
+        1
+    );
+    cluster.set_clock_offset(admin, -HOUR_MS);
+    let write = save_operations(&mut cluster, admin, &[PUT])?;
+    finish_scenario(&mut cluster)?;
+    assert_order(&cluster, 0, &[change, write]);
+    Ok(())
+}
+
+#[test]
+fn a_write_follows_shown_entries_that_a_fork_has_withdrawn() -> TestResult {
+    let (forked, reader, honest) = (3, 4, 5);
+    let crashes = (0..12).flat_map(|call_count| [(call_count, false), (call_count, true)]);
+    for crash in crashes.map(Some).chain([None]) {
+        let mut cluster = start_cluster(3, 3)?;
+        let clone = cluster.fork_node(forked)?;
+        cluster.isolate_nodes(&[reader, honest, clone]);
+        run_seconds(&mut cluster, 7)?;
+        let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+        confirm_write(&mut cluster, forked)?;
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, honest, losing).is_some()
+        })?;
+        let shown = save_operations(&mut cluster, honest, &[PUT])?;
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, reader, shown).is_some()
+        })?;
+        // Without a majority the fork is not closed, but hub 0 supplies the confirmed branch.
+        for node in [1, 2, forked, honest, clone] {
+            cluster.stop_node(node, false);
+        }
+        cluster.heal_network();
+        if let Some((call_count, is_power_loss)) = crash {
+            cluster.crash_after_calls(reader, call_count, is_power_loss);
+            run_seconds(&mut cluster, 10)?;
+            restart_node(&mut cluster, reader, is_power_loss)?;
+        }
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, reader, shown).is_none()
+        })?;
+        cluster.set_clock_offset(reader, -HOUR_MS);
+        let later = save_operations(&mut cluster, reader, &[PUT])?;
+        run_seconds(&mut cluster, 1)?;
+        assert!(find_receipt(&cluster, reader, later).is_some());
+        finish_scenario(&mut cluster)?;
+        assert_order(&cluster, 0, &[shown, later]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removed_device_uploads_writes_that_follow_its_lost_checkpoints() -> TestResult {
+    let (device, removed_earlier) = (1, 2);
+    for is_log_start_lost in [false, true] {
+        let mut config = create_config(1, 2);
+        config.storage.wal_segment_bytes = 600;
+        let mut cluster = start_cluster_with(config)?;
+        confirm_writes(&mut cluster, 5)?;
+        // The device forgets this removal, and must not send that key a later entry.
+        confirm_roles(&mut cluster, 0, &[(removed_earlier, &[])])?;
+        if is_log_start_lost {
+            confirm_write(&mut cluster, device)?;
+        }
+        force_wal_compaction(&mut cluster, device)?;
+        cluster.isolate_nodes(&[device]);
+        let write = save_operations(&mut cluster, device, &[PUT])?;
+        confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+        restart_without_history(&mut cluster, device)?;
+        let detached_count = cluster
+            .get_storage(device)
+            .unwrap()
+            .get_detached_entry_count();
+        assert_eq!(detached_count, u64::from(is_log_start_lost));
+        run_seconds(&mut cluster, 30)?;
+        assert!(!cluster.is_confirmed(write));
+        cluster.heal_network();
+        wait_until_confirmed(&mut cluster, write)?;
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
