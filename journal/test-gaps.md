@@ -68,8 +68,6 @@ The seeds are of commit 737361a.
 | 101683891, 101692893, 101773248 | The checker's own: it required a view without staged writes before it had issued the waiver. | It does so after the waiver. |
 | 101732689 | The generator's own: a hub that was wiped while its promotion was unconfirmed counted as recovered, so two of three confirmers lost data. They stopped, and named the remedy. | Such a hub counts as having lost state. |
 
-Still open: a membership change that follows staged writes is staged and in no view, so a later write of that node need not follow it.
-
 ## Rare failures of commit ba4cf40
 
 No checker or generator changed.
@@ -104,7 +102,8 @@ From 400,000,000 on. Four fail, also without those two changes, and are **not fi
 
 A review of 7206caa found these by reading, and reproduced none: a new membership change need not follow a staged one (`list_ends`); a forked
 dependency of a staged change now ends the tracking of staged operations too; changes behind a lost part of the control log are not tracked; and
-`has_staged_writes` is true more often, which widens the simulator's `may_be_lost`.
+`has_staged_writes` is true more often, which widens the simulator's `may_be_lost`. These, and seeds 400157360 and 400019255,
+were [fixed afterwards](causal-order.md).
 
 ### The loss and the diagnosis
 
@@ -122,14 +121,13 @@ the count every 5 s while the link is congested.
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in
 catch-up; `catching_up`, `not_admin` and `not_writer` for an unlimited time after a restart with an intact disk; a clock jump as the
-cause of a postponed outcome.
+cause of a postponed outcome; staged membership changes, entries that a fork withdrew, and a removed node's damaged history
+([how](causal-order.md)).
 
 | Kept or added | Why |
 | --- | --- |
 | An own outcome may be postponed until 60 s after a fault of its node. | A snapshot skips outcomes. The 503 is no wrong answer, and the end of the run requires the receipt. |
 | A wiped, restored or damaged node may show less than before; a hub only after a reboot. | It has no record of what it showed. |
 | A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. The record is synced within 1 s of an unconfirmed write. |
-| In a damaged node's own tentative view, its stored writes need not follow entries that the view lacks. | They follow every held entry. The confirmed order is checked in full. |
+| After damage or a fork, a node's staged writes in its own tentative view need not follow entries that the view lacks. | They follow every held entry. The confirmed order is checked in full. |
 | Until the waiver, such writes may stay in that view, unconfirmed. | Their dependency is lost everywhere. Views and receipts are checked again after each waiver. |
-| A removed node with a damaged history may fail to upload its last writes. | It cannot refetch the checkpoints that they follow. They would be rejected as `writer_revoked`. |
-| A write need not follow entries that a fork has withdrawn. | It takes a stolen key or a cloned process image. |
