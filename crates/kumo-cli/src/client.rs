@@ -4,7 +4,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use kumo_cluster::client::create_client_builder;
 use kumo_node::{DataDirectory, is_valid_token};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::{Method, RequestBuilder, Response};
@@ -58,6 +57,24 @@ impl ResponseError {
 #[derive(Deserialize)]
 struct ErrorBody {
     error: ResponseError,
+}
+
+/// Starts a client of an API. With `uses_tls`, building it loads the system's root certificates.
+///
+/// It ignores proxy environment variables, because a proxy would receive the token.
+fn create_client_builder(uses_tls: bool) -> reqwest::ClientBuilder {
+    // An error means that the process already has a provider.
+    #[expect(
+        deprecated,
+        reason = "peer links use ring, and the binary links one provider"
+    )]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let builder = reqwest::Client::builder().no_proxy();
+    if uses_tls {
+        builder
+    } else {
+        builder.tls_certs_only([])
+    }
 }
 
 /// An authenticated connection to one node's API.

@@ -1,5 +1,6 @@
 //! The `kumo` command, and the HTTP API that `kumo serve` provides.
 
+#[cfg(all(feature = "cluster-tools", target_os = "linux"))]
 mod bench;
 mod client;
 mod commands;
@@ -18,12 +19,18 @@ use crate::client::ResponseError;
 #[cfg(feature = "fuzzing")]
 pub use crate::{commands::import::fuzzing::check_csv, http::build_router};
 
+const HELP_FOOTER: &str = if cfg!(all(feature = "cluster-tools", target_os = "linux")) {
+    "Start with `kumo demo`, or `kumo init --data-dir DIRECTORY --name NAME`."
+} else {
+    "Start with `kumo init --data-dir DIRECTORY --name NAME`."
+};
+
 /// A peer-to-peer database for stock and tasks that keeps working offline.
 #[derive(Parser)]
 #[command(
     name = "kumo",
     version,
-    after_help = "Start with `kumo demo`, or `kumo init --data-dir DIRECTORY --name NAME`."
+    after_help = HELP_FOOTER
 )]
 struct Arguments {
     /// Print the result, or the error, as JSON.

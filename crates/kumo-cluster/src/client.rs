@@ -190,27 +190,22 @@ pub struct NodeClient {
     token: Arc<str>,
 }
 
-/// Starts a client of an API. With `uses_tls`, building it loads the system's root certificates.
+/// Starts a client of an API without TLS.
 ///
 /// It ignores proxy environment variables, because a proxy would receive the token.
-pub fn create_client_builder(uses_tls: bool) -> reqwest::ClientBuilder {
+pub fn create_client_builder() -> reqwest::ClientBuilder {
     // An error means that the process already has a provider.
     #[expect(
         deprecated,
         reason = "peer links use ring, and the binary links one provider"
     )]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = reqwest::Client::builder().no_proxy();
-    if uses_tls {
-        builder
-    } else {
-        builder.tls_certs_only([])
-    }
+    reqwest::Client::builder().no_proxy().tls_certs_only([])
 }
 
 /// Creates a connection pool for [`NodeClient::new`].
 pub fn create_connection_pool() -> reqwest::Result<reqwest::Client> {
-    let builder = create_client_builder(false).connect_timeout(CONNECT_TIMEOUT);
+    let builder = create_client_builder().connect_timeout(CONNECT_TIMEOUT);
     builder
         .timeout(REQUEST_TIMEOUT)
         .pool_max_idle_per_host(4)

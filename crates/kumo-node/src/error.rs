@@ -11,8 +11,9 @@ use kumo_store::view_store::ViewStoreError;
 use kumo_transport::{ParsePeerError, StartError};
 use kumo_view::ViewError;
 
-/// A call to a running node failed.
+/// A call to a running node failed. It saved nothing, unless [`is_possibly_saved`](Self::is_possibly_saved).
 #[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
 pub enum NodeError {
     /// The replica refused the request.
     #[error(transparent)]
@@ -23,12 +24,26 @@ pub enum NodeError {
     /// The view has no such entry.
     #[error("this node has no entry with id {0}")]
     UnknownEntry(EntryId),
-    /// The node has stopped. A write that was in progress may or may not be saved.
+    /// The node has stopped.
     #[error("the node is stopping")]
     Stopped,
     /// The node stopped by itself.
     #[error("the node failed: {0}")]
     Failed(String),
+    /// The node or its storage stopped, for the given cause, and the write may be on the disk. After a
+    /// restart, a retry with the same [`Idempotency`](crate::Idempotency) saves it exactly once.
+    #[error("{0}; the write may have been saved")]
+    PossiblySaved(Box<NodeError>),
+}
+
+impl NodeError {
+    /// Whether the failed write or membership change may still take effect. Otherwise this call never does.
+    pub fn is_possibly_saved(&self) -> bool {
+        matches!(
+            self,
+            Self::PossiblySaved(_) | Self::Request(RequestError::PromotionPending { .. })
+        )
+    }
 }
 
 /// A node could not be created or started.

@@ -45,6 +45,7 @@ mod directory;
 mod error;
 mod first_view;
 mod identity;
+mod inspection;
 mod invitation;
 mod marker;
 mod node;
@@ -59,10 +60,27 @@ pub use directory::{DataDirectory, is_valid_token};
 pub use error::{NodeError, SetupError};
 pub use first_view::download_first_view;
 pub use identity::{Identity, create_genesis, generate_keypair, generate_random_bytes};
+pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
-pub use kumo_replica::{ChangeOptions, Idempotency, RequestError, Status};
+pub use kumo_replica::{
+    BlockedWriter, ChangeOptions, ConfirmerState, Idempotency, PeerStatus, RequestError,
+    SnapshotProgress, Status,
+};
 pub use kumo_transport::is_hub_site;
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
-pub use runtime::{Allocator, configure_allocator, release_thread_memory};
+pub use runtime::allocator::release_thread_memory;
+#[cfg(feature = "mimalloc")]
+pub use runtime::allocator::{Allocator, configure_allocator};
 pub use settings::{DEFAULT_API_ADDRESS, DEFAULT_LISTEN_ADDRESS, Settings, resolve_address};
-pub use {kumo_chain as chain, kumo_log as log, kumo_view as view};
+pub use {kumo_chain as chain, kumo_log as log};
+
+pub mod view {
+    //! What an application implements, and what a program reads from a view.
+
+    pub use kumo_view::{
+        AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Event, EventPage,
+        FIRST_RESERVED_KEY_BYTE, HistoryItem, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode,
+        Reason, Receipt, RowVisitor, Rows, Slot, Transaction, ViewError, ViewKind, ViewReader,
+        ViewStatus, Writer, reference,
+    };
+}

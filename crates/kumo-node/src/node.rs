@@ -9,9 +9,8 @@ use std::time::Duration;
 use kumo_chain::Change;
 use kumo_log::{DatabaseId, EntryId, Keypair, LogId, PublicKey};
 use kumo_replica::{ChangeOptions, Idempotency, Reply, Request, RequestError, Status};
-use kumo_store::HistoryReader;
 use kumo_transport::{EnrolmentRequest, Transport};
-use kumo_view::{Application, Receipt, ViewHandle, ViewKind, ViewReader};
+use kumo_view::{Application, Receipt, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
@@ -137,21 +136,6 @@ impl Node {
         self.transport().local_address()
     }
 
-    /// The node's links and their byte counters.
-    pub fn transport(&self) -> &Transport {
-        &self.inner.runtime.transport
-    }
-
-    /// The view engine, for its events and counters. Use [`read_view`](Self::read_view) for reads.
-    pub fn view(&self) -> &ViewHandle {
-        &self.shared().view
-    }
-
-    /// The confirmed checkpoints.
-    pub fn history(&self) -> &HistoryReader {
-        &self.shared().history
-    }
-
     /// Shifts the wall clock that the node stamps on its entries.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
         self.shared().clock.set_offset_ms(offset_ms);
@@ -164,6 +148,9 @@ impl Node {
 
     /// Saves one entry per operation, all or none, and returns once they are durable. They are
     /// visible in the latest view by then, and tentative until they are confirmed.
+    ///
+    /// After an error, [`NodeError::is_possibly_saved`] says whether the entries may exist. They may
+    /// also exist if the future is dropped.
     pub async fn write_operations(
         &self,
         operations: Vec<Vec<u8>>,
@@ -319,8 +306,8 @@ impl Node {
         }
     }
 
-    /// Stops the node, and returns once its state is on disk and its directory is unlocked. Requests
-    /// in progress fail with [`NodeError::Stopped`].
+    /// Stops the node, and returns once its state is on disk and its directory is unlocked. Writes
+    /// in progress fail with [`NodeError::PossiblySaved`], and other calls with [`NodeError::Stopped`].
     pub async fn shutdown(&self) -> Result<(), NodeError> {
         let node = self.clone();
         node.shared().stop(None);
@@ -331,11 +318,23 @@ impl Node {
     }
 
     pub(crate) async fn send_request(&self, request: Request) -> Result<Reply, NodeError> {
+        if self.shared().is_stopped() {
+            return Err(NodeError::Stopped);
+        }
+        let is_read = matches!(request, Request::GetStatus | Request::ExportRecords { .. });
         let (sender, receiver) = oneshot::channel();
         self.shared()
             .inbox
             .push_local(LocalWork::Request(request, sender));
-        Ok(receiver.await.map_err(|_| NodeError::Stopped)??)
+        let (error, is_uncertain) = match receiver.await {
+            Ok(Ok(reply)) => return Ok(reply),
+            Ok(Err(failure)) => (failure.error.into(), failure.is_storage_stopped),
+            Err(_) => (NodeError::Stopped, true),
+        };
+        if is_uncertain && !is_read {
+            return Err(NodeError::PossiblySaved(Box::new(error)));
+        }
+        Err(error)
     }
 
     async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {
@@ -357,7 +356,11 @@ impl Node {
         &self.inner.keypair
     }
 
-    fn shared(&self) -> &Shared {
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.inner.runtime.transport
+    }
+
+    pub(crate) fn shared(&self) -> &Shared {
         &self.inner.runtime.shared
     }
 }

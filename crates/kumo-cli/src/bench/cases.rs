@@ -211,7 +211,7 @@ impl Request {
 
     async fn write_through_library(&self, fixture: &Fixture) -> Result<usize> {
         let node = &fixture.node;
-        let sequence = node.view().next_event_sequence();
+        let sequence = node.get_next_event_sequence();
         let operations = self
             .lines
             .lines()
@@ -230,9 +230,7 @@ impl Request {
         }
         if self.case == Case::Event {
             let event = node
-                .wait_until(TIMEOUT, || {
-                    node.view().read_events(sequence, 1).events.pop()
-                })
+                .wait_until(TIMEOUT, || node.read_events(sequence, 1).events.pop())
                 .await;
             event.context("the write has no event")?;
         }

@@ -1,6 +1,8 @@
 //! The subcommands of `kumo`.
 
 mod bundle;
+#[cfg(all(feature = "cluster-tools", target_os = "linux"))]
+mod cluster_tools;
 mod conflicts;
 pub mod import;
 mod init;
@@ -24,8 +26,6 @@ use crate::output::{print_json, print_result};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a small cluster, merge a truck's offline work into it, and verify the result.
-    Demo(kumo_cluster::DemoArguments),
     /// Create a database, or an identity for an existing one.
     Init(init::InitArguments),
     /// Print an expiring, single-use token that enrols one new device. Run it on an admin's node.
@@ -76,22 +76,9 @@ pub enum Command {
     Storage(Group<storage::StorageCommand>),
     /// Print the OpenAPI document of the HTTP API.
     Openapi,
-    /// Run a local cluster, and inject faults into it.
-    #[command(subcommand)]
-    Cluster(kumo_cluster::ClusterCommand),
-    /// Record what clients see while nodes fail, and check it against each promise.
-    Check(Box<kumo_cluster::CheckArguments>),
-    /// Run benchmarks.
-    #[command(subcommand)]
-    Bench(BenchCommand),
-}
-
-#[derive(clap::Subcommand)]
-pub enum BenchCommand {
+    #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
     #[command(flatten)]
-    Cluster(kumo_cluster::BenchCommand),
-    /// Times reads and writes through the library, HTTP and the CLI, on small and large views.
-    Interfaces(crate::bench::InterfaceArguments),
+    ClusterTool(cluster_tools::ClusterTool),
 }
 
 #[derive(clap::Subcommand)]
@@ -171,13 +158,8 @@ fn block_on(future: impl Future<Output = Result<()>>) -> Result<()> {
 impl Command {
     pub fn run(self, is_json: bool) -> Result<()> {
         match self {
-            Self::Demo(arguments) => arguments.run(is_json),
-            Self::Cluster(command) => command.run(is_json),
-            Self::Check(arguments) => arguments.run(is_json),
-            Self::Bench(BenchCommand::Cluster(command)) => command.run(is_json),
-            Self::Bench(BenchCommand::Interfaces(arguments)) => {
-                block_on(crate::bench::run_benchmark(arguments, is_json))
-            }
+            #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
+            Self::ClusterTool(tool) => tool.run(is_json),
             Self::Init(arguments) => init::initialize_node(arguments, is_json),
             Self::Invite(command) => command.call(is_json, invite::print_invitation),
             Self::Join(arguments) => block_on(invite::join_database(arguments, is_json)),

@@ -10,10 +10,10 @@ use axum::response::IntoResponse;
 use subtle::ConstantTimeEq;
 use tokio::sync::OwnedSemaphorePermit;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_CONCURRENT_REQUESTS;
 use super::server::ConnectionAuthentication;
+use super::state::ApiState;
 
 /// Passes on only requests that carry the node's token and come from no other web origin.
 ///

@@ -4,13 +4,12 @@ use axum::extract::State;
 use kumo_ledger::audit::{CompetitorFilter, Movement, StockCard};
 use kumo_ledger::query::Page;
 use kumo_log::{EntryId, Payload};
-use kumo_view::{CheckpointSource, Context, ViewError, ViewReader, Writer};
+use kumo_view::{Context, ViewError, ViewReader, Writer};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
 use super::entry_json::{EntryWriter, HistoryItem, get_writer_name};
 use super::error::{ApiError, ApiResult};
 use super::history::explain_history_error;
@@ -19,6 +18,7 @@ use super::names::filter_by_names;
 use super::operations::{ReceiptStatus, read_receipt};
 use super::read::{List, respond_from_scan};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
+use super::state::ApiState;
 
 /// History is searched in steps of this many entries.
 const STEP_ENTRY_COUNT: u64 = 8192;
@@ -97,11 +97,7 @@ fn find_raise_position(state: &ApiState, reader: &ViewReader) -> Result<u64, Vie
     Ok(match (0..=chain.checkpoint_count()).find(is_raised) {
         None => u64::MAX,
         Some(0) => 0,
-        Some(count) => {
-            CheckpointSource::load_checkpoint(state.node.history(), count - 1)?
-                .0
-                .confirmed_length
-        }
+        Some(count) => state.node.read_checkpoint(count - 1)?.confirmed_length,
     })
 }
 
@@ -206,10 +202,10 @@ pub async fn list_competitors(
                 .entry()
                 .checkpoint_count
                 .checked_sub(1)
-                .map(|index| state.node.history().read_header(index));
+                .map(|index| state.node.read_checkpoint(index));
             let seen_length = last_seen_header
                 .and_then(Result::ok)
-                .map_or(0, |(checkpoint, _)| checkpoint.confirmed_length);
+                .map_or(0, |checkpoint| checkpoint.confirmed_length);
             let positions = seen_length.max(position.saturating_sub(MAX_COMPETITOR_DISTANCE))
                 ..position.min(cursor.unwrap_or(position));
             Ok(find_competitors(

@@ -12,10 +12,10 @@ use serde::{Deserialize, Serialize};
 use tokio_util::io::{ReaderStream, StreamReader};
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
-use super::read::Lengths;
+use super::lengths::Lengths;
 use super::request::Parameters;
+use super::state::ApiState;
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -42,8 +42,7 @@ pub async fn export_bundle(
 ) -> ApiResult {
     let lengths = state
         .node
-        .view()
-        .read(ViewKind::Latest)
+        .read_stored_view(ViewKind::Latest)
         .as_ref()
         .map(Lengths::from)
         .unwrap_or_default();

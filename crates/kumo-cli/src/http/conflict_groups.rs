@@ -9,17 +9,18 @@ use kumo_view::ViewKind;
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::ledger::respond_with_page;
+use super::lengths::Lengths;
 use super::limits::MAX_JSON_BYTES;
 use super::names::filter_by_names;
 use super::operations::{
     Receipts, Wait, adapt_to_view, respond_with_receipts, wait_for_saved_entry,
 };
-use super::read::{Cost, Lengths, List, WithLengths};
+use super::read::{Cost, List, WithLengths};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
 use super::search::{Searchable, search_list};
+use super::state::ApiState;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

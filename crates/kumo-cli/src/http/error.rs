@@ -6,7 +6,7 @@ use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::read::Lengths;
+use super::lengths::Lengths;
 
 /// The cause of a failed request.
 #[derive(Debug, Serialize, ToSchema)]
@@ -18,6 +18,9 @@ pub struct ErrorDetail {
     /// Line of the NDJSON body that caused the error, from 1.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub line: Option<usize>,
+    /// Present if the write may be saved despite the error. Repeat it only with the same `Idempotency-Key`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub possibly_saved: bool,
 }
 
 /// The body of every response with an error status.
@@ -48,6 +51,7 @@ impl ApiError {
             code: code.into(),
             message: message.to_string(),
             line: None,
+            possibly_saved: false,
         };
         Self {
             status,
@@ -90,6 +94,12 @@ impl ApiError {
             detail.message = format!("line {line}: {}", detail.message);
             detail.line = Some(line);
         }
+        self
+    }
+
+    /// Says that the request's write may be saved despite the error.
+    pub fn mark_possibly_saved(mut self) -> Self {
+        self.body.error.possibly_saved = true;
         self
     }
 

@@ -4,8 +4,7 @@ use axum::http::StatusCode;
 use kumo_chain::ChangeError;
 use kumo_ledger::ParseError;
 use kumo_ledger::query::QueryError;
-use kumo_node::{BundleError, NodeError};
-use kumo_replica::RequestError;
+use kumo_node::{BundleError, NodeError, RequestError};
 use kumo_store::StoreError;
 use kumo_view::ViewError;
 
@@ -18,7 +17,10 @@ impl From<NodeError> for ApiError {
             NodeError::View(error) => error.into(),
             NodeError::UnknownEntry(_) => Self::not_found(error),
             NodeError::Stopped => Self::new(StatusCode::SERVICE_UNAVAILABLE, "stopping", error),
-            NodeError::Failed(_) => Self::internal(error),
+            NodeError::PossiblySaved(cause) => Self::from(*cause)
+                .with_detail(Some("the write may have been saved".to_owned()))
+                .mark_possibly_saved(),
+            _ => Self::internal(error),
         }
     }
 }

@@ -17,12 +17,13 @@ use serde_json::value::RawValue;
 use tokio::sync::OwnedSemaphorePermit;
 use utoipa::ToSchema;
 
-use super::ApiState;
 use super::entry_json::{EntryWriter, HistoryItem};
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::operations::{OutcomeName, get_reason_name};
-use super::read::{Cost, Lengths};
+use super::read::Cost;
 use super::request::{Parameters, serialize_as_text};
+use super::state::ApiState;
 
 /// The most events that one step reads.
 const MAX_STEP_EVENT_COUNT: usize = 64;
@@ -143,7 +144,7 @@ impl Subscription {
         let is_own_cursor = self.cursor.process_nonce == self.state.process_nonce;
         let probe = || {
             // Reading the sequence number before the view can repeat a change, but never skip one.
-            let end_sequence = node.view().next_event_sequence();
+            let end_sequence = node.get_next_event_sequence();
             let has_news = !is_own_cursor || end_sequence != self.cursor.next_sequence;
             has_news
                 .then(|| Some((end_sequence, node.read_view(ViewKind::Latest).ok()?)))
@@ -154,9 +155,7 @@ impl Subscription {
             let limit = end_sequence
                 .saturating_sub(self.cursor.next_sequence)
                 .min(MAX_STEP_EVENT_COUNT as u64);
-            let page = node
-                .view()
-                .read_events(self.cursor.next_sequence, limit as usize);
+            let page = node.read_events(self.cursor.next_sequence, limit as usize);
             let events = match is_own_cursor && page.first_sequence == self.cursor.next_sequence {
                 true => page
                     .events
@@ -253,7 +252,7 @@ pub async fn stream_events(
         .or(parameters.page.after)
         .map(|text| text.parse())
         .transpose()?;
-    let next_sequence = state.node.view().next_event_sequence();
+    let next_sequence = state.node.get_next_event_sequence();
     let lengths = Lengths::from(&parameters.read.open_view(&state.node).await?);
     let Lengths {
         confirmed_length,

@@ -11,12 +11,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
 use super::entry_json::{EntryWriter, HistoryItem};
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::limits::MAX_PAGE_CUT_LENGTHS;
-use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
+use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, ReadQuery};
+use super::state::ApiState;
 
 /// The JSON of most history items is shorter than this.
 const TYPICAL_ITEM_BYTES: usize = 512;
@@ -50,9 +51,9 @@ fn build_page<T>(items: Vec<T>, start: u64, total_count: u64) -> Page<T> {
 
 /// Converts a failed read of history, and tells the client where this node's history starts.
 pub fn explain_history_error(node: &Node, error: ViewError) -> ApiError {
-    let index = node.history().get_first_index();
-    match (&error, node.history().read_header(index)) {
-        (ViewError::Pruned(_), Ok((checkpoint, _))) if index > 0 => {
+    let index = node.get_first_checkpoint_index();
+    match (&error, node.read_checkpoint(index)) {
+        (ViewError::Pruned(_), Ok(checkpoint)) if index > 0 => {
             let position = checkpoint.confirmed_length;
             ApiError::pruned(format!(
                 "{error}; it has history from position {position} (checkpoint {index}), and a hub has all of it"
@@ -126,7 +127,7 @@ pub async fn list_checkpoints(
             let checkpoint_count = reader.chain().checkpoint_count();
             let (mut items, mut length_count) = (Vec::new(), 0);
             for index in (start..checkpoint_count).take(limit) {
-                let (checkpoint, _) = state.node.history().read_header(index)?;
+                let checkpoint = state.node.read_checkpoint(index)?;
                 let cuts = checkpoint.compute_cuts();
                 length_count += cuts.iter().map(Vec::len).sum::<usize>();
                 let cuts = cuts

@@ -10,11 +10,11 @@ use kumo_node::InvitationError;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
 use super::names::resolve_member_name;
 use super::request::{Parameters, parse_json};
+use super::state::ApiState;
 
 /// The terms of a new invitation.
 #[derive(Deserialize, ToSchema)]

@@ -9,13 +9,13 @@ use kumo_view::ViewReader;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
 use super::names::filter_by_names;
 use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery};
 use super::search::search_list;
+use super::state::ApiState;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]

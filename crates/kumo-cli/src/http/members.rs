@@ -11,13 +11,14 @@ use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
 use super::names::resolve_member_name;
 use super::operations::{Receipt, ReceiptStatus, Wait, read_own_receipt, wait_for_saved_entry};
-use super::read::{Cost, Lengths, List, WithLengths, respond_from_view};
+use super::read::{Cost, List, WithLengths, respond_from_view};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
+use super::state::ApiState;
 
 /// A member of the database.
 #[derive(Serialize, Deserialize, ToSchema)]

@@ -1,51 +1,19 @@
 //! Prometheus metrics.
 
-use std::time::Duration;
-
 use axum::extract::State;
-use axum::http::{StatusCode, header};
+use axum::http::header;
 use kumo_view::ViewKind;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
-use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
-use super::read::Lengths;
+use super::lengths::Lengths;
+use super::request_metrics::RequestMetrics;
+use super::state::ApiState;
 use super::status::{NodeState, Status, collect_status};
 
 const MEDIA_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
-
-/// Counts and times the authenticated requests.
-pub struct RequestMetrics {
-    responses: Family<[(&'static str, u16); 1], Counter>,
-    durations: Family<[(&'static str, &'static str); 1], Histogram>,
-}
-
-impl Default for RequestMetrics {
-    fn default() -> Self {
-        Self {
-            responses: Family::default(),
-            durations: Family::new_with_constructor(|| {
-                Histogram::new(exponential_buckets(0.000_25, 4.0, 9))
-            }),
-        }
-    }
-}
-
-impl RequestMetrics {
-    pub fn record_request(&self, is_read: bool, status: StatusCode, duration: Duration) {
-        self.responses
-            .get_or_create(&[("status", status.as_u16())])
-            .inc();
-        let kind = if is_read { "read" } else { "write" };
-        self.durations
-            .get_or_create(&[("kind", kind)])
-            .observe(duration.as_secs_f64());
-    }
-}
 
 fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) -> Registry {
     let mut registry = Registry::with_prefix("kumo");
@@ -78,16 +46,7 @@ fn build_registry(status: &Status, lengths: Lengths, requests: &RequestMetrics) 
         "CPU time of the process",
         ConstCounter::new(status.usage.cpu_seconds),
     );
-    registry.register(
-        "http_responses",
-        "Responses of the API",
-        requests.responses.clone(),
-    );
-    registry.register(
-        "http_request_seconds",
-        "Duration of requests, waits included",
-        requests.durations.clone(),
-    );
+    requests.register_metrics(&mut registry);
     registry
 }
 

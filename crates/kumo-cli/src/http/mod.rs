@@ -13,6 +13,7 @@ mod events;
 mod history;
 pub mod invitations;
 mod ledger;
+mod lengths;
 pub mod limits;
 mod members;
 mod metrics;
@@ -21,60 +22,31 @@ mod openapi;
 mod operations;
 mod read;
 mod request;
+mod request_metrics;
 mod rules;
 mod search;
 mod server;
 mod shortage;
+mod state;
 pub mod status;
 mod storage;
 mod waivers;
 mod work;
 
-use std::ops::Deref;
-use std::sync::Arc;
-
 use axum::http::{Method, StatusCode, Uri};
 use axum::routing::get;
 use axum::{Json, Router, middleware};
 use kumo_node::Node;
-use tokio::sync::Semaphore;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use self::body::{BodyBudget, ResponseBudget};
 use self::error::ApiError;
-use self::metrics::RequestMetrics;
-pub use self::read::{Lengths, WithLengths};
+pub use self::lengths::Lengths;
+pub use self::operations::NDJSON_MEDIA_TYPE;
+pub use self::read::WithLengths;
 pub use self::server::serve_connections;
+use self::state::ApiState;
 pub use self::work::divide_blocking_pool;
-
-/// The media type of a body with one operation per line.
-pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
-/// Present on the response to a write that an earlier request with the same key saved.
-pub const REPLAY_HEADER: &str = "idempotent-replayed";
-
-/// What every handler shares.
-#[derive(Clone)]
-pub struct ApiState(Arc<Shared>);
-
-pub struct Shared {
-    node: Node,
-    token: String,
-    /// Distinguishes this process's event cursors from those of earlier ones.
-    process_nonce: u32,
-    request_permits: Arc<Semaphore>,
-    bodies: BodyBudget,
-    responses: ResponseBudget,
-    request_metrics: RequestMetrics,
-}
-
-impl Deref for ApiState {
-    type Target = Shared;
-
-    fn deref(&self) -> &Shared {
-        &self.0
-    }
-}
 
 fn list_routes() -> OpenApiRouter<ApiState> {
     OpenApiRouter::new()
@@ -121,15 +93,7 @@ pub fn build_openapi_document() -> serde_json::Value {
 /// Returns the API of `node`. Only the console's static files and the OpenAPI document are served
 /// without `token`.
 pub fn build_router(node: Node, token: String) -> Router {
-    let state = ApiState(Arc::new(Shared {
-        node,
-        token,
-        process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()),
-        request_permits: Arc::new(Semaphore::new(limits::MAX_CONCURRENT_REQUESTS)),
-        bodies: BodyBudget::default(),
-        responses: ResponseBudget::default(),
-        request_metrics: RequestMetrics::default(),
-    }));
+    let state = ApiState::new(node, token);
     Router::from(list_routes())
         // A key may contain slashes, which an OpenAPI path cannot express.
         .route("/v1/kv/{key}/{*rest}", get(ledger::get_value))

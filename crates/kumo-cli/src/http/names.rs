@@ -2,8 +2,7 @@
 
 use kumo_ledger::names::{NameError, clean_name, clean_operation, has_unclean_name};
 use kumo_ledger::query::Page;
-use kumo_node::Node;
-use kumo_replica::RequestError;
+use kumo_node::{Node, RequestError};
 use kumo_view::ViewKind;
 use unicode_normalization::UnicodeNormalization;
 
@@ -12,7 +11,7 @@ use super::error::{ApiError, ApiResult};
 /// Cleans the names of `operation` that the latest view does not store as they are.
 pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResult<()> {
     if has_unclean_name(operation) {
-        let reader = (node.view().read(ViewKind::Latest)).ok_or(RequestError::CatchingUp)?;
+        let reader = (node.read_stored_view(ViewKind::Latest)).ok_or(RequestError::CatchingUp)?;
         let is_member = |name: &str| reader.chain().membership().find_member(name).is_some();
         *operation =
             clean_operation(operation, &reader, &is_member).map_err(|error| match error {
@@ -27,7 +26,7 @@ pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResul
 pub fn resolve_member_name(node: &Node, name: &str) -> String {
     let name: String = name.nfc().collect();
     let is_member = || {
-        let reader = node.view().read(ViewKind::Latest);
+        let reader = node.read_stored_view(ViewKind::Latest);
         reader.is_some_and(|reader| reader.chain().membership().find_member(&name).is_some())
     };
     match clean_name(&name) {

@@ -4,27 +4,32 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderValue, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
 use kumo_ledger::reason::INSUFFICIENT_STOCK;
 use kumo_log::{EntryId, Hash, PublicKey};
-use kumo_node::{Node, NodeError, SavedEntries, WriteOptions, is_confirmed};
-use kumo_replica::{Idempotency, RequestError};
+use kumo_node::{
+    Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, is_confirmed,
+};
 use kumo_view::{Outcome, ViewError, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::limits::{
     DEFAULT_TIMEOUT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES, MAX_LINE_COUNT, MAX_NDJSON_BYTES,
 };
 use super::names::resolve_operation_names;
-use super::read::{Cost, Lengths, WithLengths, respond_from_view};
+use super::read::{Cost, WithLengths, respond_from_view};
 use super::request::{Parameters, PathParameter, ReadQuery, serialize_as_text};
-use super::rules::check_rules_version;
 use super::shortage::describe_shortage;
-use super::{ApiState, NDJSON_MEDIA_TYPE, REPLAY_HEADER};
+use super::state::ApiState;
 
+/// The media type of a body with one operation per line.
+pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
+/// Present on the response to a write that an earlier request with the same key saved.
+const REPLAY_HEADER: &str = "idempotent-replayed";
 /// A larger body is parsed off the network thread.
 const MAX_LIGHT_BODY_BYTES: usize = 64 << 10;
 /// The rejection of a larger body is explained off the network thread.
@@ -215,6 +220,22 @@ pub fn adapt_to_view(node: &Node, operation: &mut Vec<u8>) -> ApiResult<()> {
     resolve_operation_names(node, operation)
 }
 
+/// Refuses an `operation` that the database's rules would reject as malformed, because it is newer.
+fn check_rules_version(node: &Node, operation: &[u8]) -> ApiResult<()> {
+    let required_version = kumo_ledger::get_required_rules_version(operation);
+    let reader = (required_version > 1).then(|| node.read_stored_view(ViewKind::Latest));
+    match reader.flatten().map(|reader| reader.rules_version()) {
+        Some(version) if version < required_version => {
+            let message = format!(
+                "the operation needs rules version {required_version}, and the database uses version \
+                 {version}; run `kumo rules upgrade` on an admin's node"
+            );
+            Err(ApiError::new(StatusCode::CONFLICT, "old_rules", message))
+        }
+        _ => Ok(()),
+    }
+}
+
 fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
     let Some(key) = headers.get("idempotency-key") else {
         return Ok(None);
@@ -360,15 +381,16 @@ pub async fn respond_with_receipts(
     let cost = Cost::for_write(
         saved.entry_count > MAX_LIGHT_RECEIPT_COUNT || reader.is_receipt_slow(saved.first),
     );
-    let mut response = match is_ndjson {
-        true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await?,
+    let response = match is_ndjson {
+        true => respond_from_view(reader, cost, move |reader| read_receipts(reader, saved)).await,
         false => {
             respond_from_view(reader, cost, move |reader| {
                 read_own_receipt(reader, saved.first).map(Receipt::from)
             })
-            .await?
+            .await
         }
     };
+    let mut response = response.map_err(ApiError::mark_possibly_saved)?;
     if saved.is_retry {
         response
             .headers_mut()
@@ -385,7 +407,7 @@ pub async fn wait_for_saved_entry(
     id: EntryId,
     confirmation_timeout: Option<Duration>,
 ) -> ApiResult<ViewReader> {
-    let read_latest = || node.view().read(ViewKind::Latest);
+    let read_latest = || node.read_stored_view(ViewKind::Latest);
     if let Some(timeout) = confirmation_timeout {
         node.wait_until(timeout, || {
             read_latest().filter(|reader| is_confirmed(reader, id))
@@ -400,6 +422,7 @@ pub async fn wait_for_saved_entry(
         ApiError::catching_up(format!(
             "entry {id} is saved, but the view does not have it yet"
         ))
+        .mark_possibly_saved()
     })
 }
 

@@ -1,6 +1,6 @@
 //! What all reads share: waiting for a view, and reporting its lengths.
 
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use kumo_node::Node;
 use kumo_view::{ViewKind, ViewReader};
@@ -9,33 +9,11 @@ use tokio_util::sync::CancellationToken;
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::request::{ReadQuery, ViewName};
 pub use super::work::Cost;
 
-/// The lengths of the view that a response was read from.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
-pub struct Lengths {
-    /// The number of entries in the confirmed prefix.
-    pub confirmed_length: u64,
-    /// The number of entries in the view's order.
-    pub length: u64,
-}
-
-impl From<&ViewReader> for Lengths {
-    fn from(reader: &ViewReader) -> Self {
-        Self {
-            confirmed_length: reader.confirmed_length(),
-            length: reader.length(),
-        }
-    }
-}
-
 impl Lengths {
-    pub fn insert_headers(self, headers: &mut HeaderMap) {
-        headers.insert("kumo-confirmed-length", self.confirmed_length.into());
-        headers.insert("kumo-length", self.length.into());
-    }
-
     /// Returns `body` with the lengths in its headers.
     pub fn attach(self, body: impl IntoResponse) -> Response {
         let mut response = body.into_response();

@@ -1,18 +1,16 @@
 //! The version of the ledger's rules.
 
 use axum::extract::State;
-use axum::http::StatusCode;
 use kumo_chain::Change;
 use kumo_ledger::Ledger;
-use kumo_node::Node;
-use kumo_view::{Application, ViewKind};
+use kumo_view::Application;
 
-use super::ApiState;
-use super::error::{ApiError, ApiResult};
+use super::error::ApiResult;
 use super::members::apply_changes;
 use super::operations::Receipt;
 use super::read::WithLengths;
 use super::request::Parameters;
+use super::state::ApiState;
 
 /// Raises the database's rules to the newest version that this node implements.
 ///
@@ -36,20 +34,4 @@ pub fn describe_old_rules(version: u32) -> Option<String> {
              node runs this release, run `kumo rules upgrade` on an admin's node to use version {newest_version}"
         )
     })
-}
-
-/// Refuses an `operation` that the database's rules would reject as malformed, because it is newer.
-pub fn check_rules_version(node: &Node, operation: &[u8]) -> ApiResult<()> {
-    let required_version = kumo_ledger::get_required_rules_version(operation);
-    let reader = (required_version > 1).then(|| node.view().read(ViewKind::Latest));
-    match reader.flatten().map(|reader| reader.rules_version()) {
-        Some(version) if version < required_version => {
-            let message = format!(
-                "the operation needs rules version {required_version}, and the database uses version \
-                 {version}; run `kumo rules upgrade` on an admin's node"
-            );
-            Err(ApiError::new(StatusCode::CONFLICT, "old_rules", message))
-        }
-        _ => Ok(()),
-    }
 }

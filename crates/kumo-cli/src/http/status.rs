@@ -6,19 +6,19 @@ use axum::extract::State;
 use kumo_chain::{ChainState, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{DatabaseId, PublicKey};
-use kumo_node::Node;
-use kumo_replica::ConfirmerState;
+use kumo_node::{ConfirmerState, Node};
 use kumo_view::{Application, ViewKind};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
+use super::lengths::Lengths;
 use super::limits::MAX_JSON_BYTES;
-use super::read::{Lengths, WithLengths};
+use super::read::WithLengths;
 use super::request::{Parameters, ReadQuery, parse_json};
 use super::rules::describe_old_rules;
+use super::state::ApiState;
 use crate::process::ResourceUsage;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -121,15 +121,16 @@ pub struct Status {
 /// Returns the status, with the lengths of the view of `kind`; they are 0 without a view.
 pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, Lengths)> {
     let replica = node.get_status().await?;
-    let view_status = node.view().get_status();
+    let links = node.get_link_counters();
+    let view_status = node.get_view_status();
     let readable_view = node.read_view(kind).ok();
     let state = if readable_view.is_some() {
         NodeState::Ready
     } else {
         NodeState::CatchingUp
     };
-    let reader = readable_view.or_else(|| node.view().read(kind));
-    let describe_peer = |peer: kumo_replica::PeerStatus| Peer {
+    let reader = readable_view.or_else(|| node.read_stored_view(kind));
+    let describe_peer = |peer: kumo_node::PeerStatus| Peer {
         name: peer.name,
         public_key: peer.key,
         kind: format!("{:?}", peer.kind).to_lowercase(),
@@ -182,16 +183,16 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             .as_ref()
             .map_or(0, |reader| reader.count_heads(node.public_key())),
         peers: replica.peers.into_iter().map(describe_peer).collect(),
-        bytes_sent: node.transport().bytes_sent(),
-        bytes_received: node.transport().bytes_received(),
+        bytes_sent: links.bytes_sent,
+        bytes_received: links.bytes_received,
         entries_applied: view_status.entries_applied,
         usage: ResourceUsage::measure(),
         counters: replica
             .counters
             .into_iter()
             .chain([
-                ("connections", node.transport().connection_count()),
-                ("link_timeouts", node.transport().timeout_count()),
+                ("connections", links.connection_count),
+                ("link_timeouts", links.timeout_count),
             ])
             .map(|(name, value)| (name.to_owned(), value))
             .collect(),

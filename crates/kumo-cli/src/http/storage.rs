@@ -4,8 +4,8 @@ use axum::Json;
 use axum::extract::State;
 use serde_json::{Value, json};
 
-use super::ApiState;
 use super::error::ApiResult;
+use super::state::ApiState;
 
 /// Removes the reports of lost data from `problems`.
 ///

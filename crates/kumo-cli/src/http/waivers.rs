@@ -9,13 +9,13 @@ use kumo_log::LogId;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::ApiState;
 use super::error::{ApiError, ApiResult};
 use super::limits::MAX_JSON_BYTES;
 use super::members::{ChangeQuery, respond_when_confirmed};
 use super::operations::Receipt;
 use super::read::WithLengths;
 use super::request::{Parameters, parse_json};
+use super::state::ApiState;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -22,7 +22,7 @@ impl TestCluster {
         TestCluster {
             sandbox: Sandbox::new(),
             http: reqwest::blocking::ClientBuilder::from(
-                kumo_cluster::client::create_client_builder(false),
+                kumo_cluster::client::create_client_builder(),
             )
             .timeout(None)
             .build()

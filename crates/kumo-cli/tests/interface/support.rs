@@ -78,7 +78,7 @@ impl TestNode {
         Self {
             root: tempfile::tempdir().unwrap(),
             process: None,
-            client: ClientBuilder::from(kumo_cluster::client::create_client_builder(false))
+            client: ClientBuilder::from(kumo_cluster::client::create_client_builder())
                 .timeout(TIMEOUT)
                 .build()
                 .unwrap(),

@@ -43,7 +43,7 @@ impl Recorder {
     pub fn new(mut nodes: Vec<NodeAddress>) -> anyhow::Result<Recorder> {
         let is_hub = |node: &NodeAddress| node.name.starts_with("hub");
         nodes.sort_by_key(|node| (!is_hub(node), node.name.clone()));
-        let builder = crate::client::create_client_builder(false);
+        let builder = crate::client::create_client_builder();
         let http = (builder.timeout(REQUEST_TIMEOUT))
             .pool_idle_timeout(IDLE_CONNECTION_TIMEOUT)
             .build()?;

@@ -15,15 +15,17 @@ const BUSY_TRIM_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the memory that other threads free.
 const MAX_TRIM_INTERVAL: Duration = Duration::from_secs(3);
 const THREAD_RELEASE_INTERVAL: Duration = Duration::from_secs(1);
-/// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
-const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
 
 /// The allocator that a node's latency and memory figures assume. A program that embeds a node can make it
 /// its `#[global_allocator]`, and then calls [`configure_allocator`] at its start.
+#[cfg(feature = "mimalloc")]
 pub use mimalloc::MiMalloc as Allocator;
 
 /// Limits the freed memory that [`Allocator`] keeps. It affects the whole process.
+#[cfg(feature = "mimalloc")]
 pub fn configure_allocator() {
+    /// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
+    const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
     mimalloc::option_set(
         mimalloc::sys::mi_option_remap_threshold,
         REMAP_THRESHOLD_KIB,
@@ -31,7 +33,8 @@ pub fn configure_allocator() {
 }
 
 /// Gives up the calling thread's empty pages, at most once a second. A node's core thread does that before it
-/// waits; it is meant for the `on_thread_park` hook of the tokio runtime that the node runs on.
+/// waits; it is meant for the `on_thread_park` hook of the tokio runtime that the node runs on. It has no
+/// effect without the feature `mimalloc`.
 pub fn release_thread_memory() {
     thread_local!(static RELEASED_AT: Cell<Option<Instant>> = const { Cell::new(None) });
     let now = Instant::now();
@@ -40,9 +43,18 @@ pub fn release_thread_memory() {
         .is_none_or(|time| now >= time + THREAD_RELEASE_INTERVAL)
     {
         RELEASED_AT.set(Some(now));
-        mimalloc::collect(false);
+        collect_pages(false);
     }
 }
+
+/// Frees the calling thread's empty pages. With `is_forced`, free pages also return to the operating system.
+#[cfg(feature = "mimalloc")]
+pub(super) fn collect_pages(is_forced: bool) {
+    mimalloc::collect(is_forced);
+}
+
+#[cfg(not(feature = "mimalloc"))]
+pub(super) fn collect_pages(_is_forced: bool) {}
 
 /// Decides when the view thread returns the free pages of all threads to the operating system.
 pub(super) struct TrimSchedule {
@@ -78,7 +90,7 @@ impl TrimSchedule {
     pub fn trim_if_due(&mut self, now: Duration) -> Duration {
         if now >= self.deadline {
             (self.trimmed_at, self.deadline) = (now, now + MAX_TRIM_INTERVAL);
-            mimalloc::collect(true);
+            collect_pages(true);
         }
         self.deadline
     }

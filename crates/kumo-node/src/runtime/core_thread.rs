@@ -14,7 +14,7 @@ use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport};
 use super::Shared;
 use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePools;
-use super::inbox::{LocalWork, ReplySender};
+use super::inbox::{LocalWork, ReplySender, RequestFailure};
 
 /// Peer events are handled in bursts of about this long, between calls of [`Replica::advance`].
 const PEER_BURST_DURATION: Duration = Duration::from_millis(2);
@@ -41,7 +41,7 @@ impl Core {
     pub fn run(mut self) -> Replica {
         let mut local_work = Vec::new();
         loop {
-            super::release_thread_memory();
+            super::allocator::release_thread_memory();
             let timeout = self
                 .replica
                 .next_deadline()
@@ -207,7 +207,10 @@ impl Core {
                     .submit_work(|| LocalWork::Input(Input::JobFinished(job.run()))),
                 Output::Reply { id, reply } => {
                     if let Some(reply_sender) = self.reply_senders.remove(&id.0) {
-                        let _ = reply_sender.send(reply);
+                        let _ = reply_sender.send(reply.map_err(|error| RequestFailure {
+                            error,
+                            is_storage_stopped: self.replica.storage().stop_cause().is_some(),
+                        }));
                     }
                 }
                 Output::MembershipChanged(members) => self.update_members(members),

@@ -9,7 +9,13 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 /// Receives the reply to one request.
-pub(crate) type ReplySender = oneshot::Sender<Result<Reply, RequestError>>;
+pub(crate) type ReplySender = oneshot::Sender<Result<Reply, RequestFailure>>;
+
+pub(crate) struct RequestFailure {
+    pub error: RequestError,
+    /// Whether the disk may hold changes that the replica could neither sync nor undo.
+    pub is_storage_stopped: bool,
+}
 
 /// Work that originates in this process.
 pub(crate) enum LocalWork {

@@ -9,7 +9,7 @@
 //! | `kumo-view` | applies entries, at a low priority |
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
 
-mod allocator;
+pub(crate) mod allocator;
 mod bulk_queue;
 mod clock;
 mod compute_pool;
@@ -29,7 +29,6 @@ use kumo_view::ViewHandle;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-pub use self::allocator::{Allocator, configure_allocator, release_thread_memory};
 use self::clock::Clock;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;

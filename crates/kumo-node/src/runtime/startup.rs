@@ -13,7 +13,7 @@ use kumo_view::{Application, Step, StoreJob, ViewConfig, ViewStores, ViewWorker,
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::allocator::TrimSchedule;
+use super::allocator::{TrimSchedule, collect_pages};
 use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePools;
 use super::core_thread::Core;
@@ -224,7 +224,7 @@ fn start_threads(
     let run_flushes = move || {
         for job in flush_jobs {
             job.run();
-            mimalloc::collect(false);
+            collect_pages(false);
             view.wake_worker();
         }
     };
