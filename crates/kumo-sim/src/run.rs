@@ -22,6 +22,9 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 /// From this seed on, every run starts with a forked device. Of the other runs, 1 in 16 has a fork.
 pub const FIRST_FORK_SEED: u64 = 1_000_000_000;
 
+/// From this seed on, runs often damage nodes that have unconfirmed writes. Only odd ones start with a fork.
+pub const FIRST_DAMAGE_SEED: u64 = 1_000_000_000_000;
+
 /// Runs the simulation that `seed` determines.
 pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
     run_seed_with_defect(seed, None)
@@ -48,7 +51,8 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
         defect,
         ..ClusterConfig::draw(seed, random)
     };
-    let is_aimed_at_forks = seed >= FIRST_FORK_SEED;
+    let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
+    let is_aimed_at_forks = seed >= FIRST_FORK_SEED && (!is_aimed_at_damage || seed % 2 == 1);
     let is_aimed_at_hubs =
         !is_aimed_at_forks && config.confirmer_count >= 3 && random.random_bool(0.4);
     if is_aimed_at_hubs {
@@ -68,6 +72,9 @@ fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> 
     cluster.run_for(Duration::from_millis(choose(random, &[0, 2000, 2000])))?;
     if is_aimed_at_forks {
         injector.aim_at_forks(&mut cluster)?;
+    }
+    if is_aimed_at_damage {
+        injector.aim_at_damage();
     }
     for _ in 0..random.random_range(STEP_COUNTS) {
         match random.random_range(0..100) {

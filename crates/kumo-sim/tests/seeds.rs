@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use kumo_sim::{
-    Cluster, ClusterConfig, Defect, FIRST_FORK_SEED, Property, run_seed, run_seed_with_defect,
+    Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property, run_seed,
+    run_seed_with_defect,
 };
 
 /// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
@@ -43,6 +44,8 @@ const REGRESSION_SEEDS: &[u64] = &[
     1_000_003_091,
     300_033_748,
     300_064_041,
+    400_019_255,
+    400_157_360,
 ];
 const SEEDS_PER_TEST: u64 = 100;
 /// The most seeds that it may take to catch a defect.
@@ -80,6 +83,11 @@ fn the_next_fixed_seeds_keep_every_promise() {
 #[test]
 fn fixed_seeds_with_a_forked_writer_keep_every_promise() {
     check_seeds(FIRST_FORK_SEED..FIRST_FORK_SEED + SEEDS_PER_TEST / 2);
+}
+
+#[test]
+fn fixed_seeds_with_damaged_writers_keep_every_promise() {
+    check_seeds(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + SEEDS_PER_TEST / 5);
 }
 
 #[test]

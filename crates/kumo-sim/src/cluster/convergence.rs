@@ -174,8 +174,11 @@ impl Cluster {
             let graph = process.replica.storage().graph();
             let logs = graph.into_iter().flat_map(|graph| graph.iter_logs());
             logs.filter(|(_, header, _)| Some(header.writer) == process.staged_writer)
-                .filter(|(log, _, lengths)| view.get_log_length(log) == lengths.stored)
-                .map(|(.., lengths)| lengths.stored - lengths.held)
+                .map(|(log, _, lengths)| {
+                    view.get_log_length(&log)
+                        .clamp(lengths.held, lengths.stored)
+                        - lengths.held
+                })
                 .sum()
         };
         let length = process.view.read(ViewKind::Latest).map(|view| {

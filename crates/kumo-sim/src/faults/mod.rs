@@ -53,6 +53,7 @@ enum Sequence {
     Bundle,
     UnseenRemoval,
     OfflineConfirmer,
+    DamagedWriter,
 }
 
 /// Each fault with its name in the statistics and its weight.
@@ -164,6 +165,13 @@ impl FaultInjector {
         let clone = cluster.fork_node(cluster.config.hub_count)?;
         cluster.isolate_nodes(&[0, clone]);
         Ok(())
+    }
+
+    /// Makes half of the faults damage a node that has unconfirmed writes.
+    pub fn aim_at_damage(&mut self) {
+        let fault = (Fault::Sequence(Sequence::DamagedWriter), "damaged writer");
+        self.faults
+            .extend(std::iter::repeat_n(fault, self.faults.len()));
     }
 
     /// Injects one fault or, when aiming at hubs, several at one instant.
@@ -328,6 +336,7 @@ impl FaultInjector {
                 cluster.damage_newest_file(node);
                 sequences::boot_offline(cluster, &[node], random)
             }
+            Sequence::DamagedWriter => sequences::damage_offline_writer(cluster, node, random),
             Sequence::StaleHubBoot => self.boot_stale_hubs(cluster, node, random),
             Sequence::Bundle => sequences::transfer_bundle(cluster, node, random),
             Sequence::UnseenRemoval => sequences::remove_behind_lagging_peer(cluster, node, random),
@@ -345,7 +354,7 @@ impl FaultInjector {
             | Fault::Restore
             | Fault::BitFlip
             | Fault::Truncation
-            | Fault::Sequence(Sequence::DamagedOfflineBoot) => {
+            | Fault::Sequence(Sequence::DamagedOfflineBoot | Sequence::DamagedWriter) => {
                 !is_hub || self.can_lose_state(cluster, node)
             }
             Fault::Clone => {

@@ -35,6 +35,31 @@ pub(super) fn boot_offline(
     Ok(())
 }
 
+/// Has the isolated `node` write before and after damage to its history or WAL, with a clock that falls.
+pub(super) fn damage_offline_writer(
+    cluster: &mut Cluster,
+    node: NodeId,
+    random: &mut ChaCha8Rng,
+) -> Result<(), Violation> {
+    if !cluster.nodes[node].is_responsive() {
+        return Ok(());
+    }
+    cluster.isolate_nodes(&[node]);
+    write_randomly(cluster, node, random)?;
+    cluster.run_for(Duration::from_millis(300))?;
+    cluster.stop_node(node, random.random());
+    cluster.flip_bit(node, choose(random, &["history/", "wal/"]));
+    cluster.set_clock_offset(node, -1000 * cluster.now().as_millis() as i64);
+    boot_offline(cluster, &[node], random)?;
+    if random.random() {
+        cluster.heal_network();
+    }
+    if node < cluster.config.hub_count && cluster.nodes[node].is_responsive() {
+        cluster.change_membership(node, Vec::new())?;
+    }
+    Ok(())
+}
+
 /// Draws the pause between two records of a bundle.
 pub(super) fn draw_record_interval(random: &mut ChaCha8Rng) -> Duration {
     Duration::from_millis(choose(random, &RECORD_INTERVALS_MS))
