@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+pub mod bulk_inbox;
 pub mod replication;
 pub mod snapshot;
 pub mod topology;

@@ -15,13 +15,12 @@ use tokio::{
 };
 
 use crate::{
-    quic::QuicStreams,
+    quic::{BULK_STREAM, CONTROL_STREAM, QuicSession, QuicStreams},
     tls::{LINK_PROTOCOL, Session},
 };
 
-/// The index of the stream of all frames, except those of bulk messages on QUIC.
-pub(crate) const CONTROL_STREAM: usize = 0;
-pub(crate) const BULK_STREAM: usize = 1;
+/// With a shorter round trip, QUIC gains too little to wait for it.
+pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(200);
 
 /// An authenticated connection that speaks the link protocol.
 pub(crate) struct Established {
@@ -42,6 +41,19 @@ impl From<Session> for Established {
             remote_address: session.socket().remote_address,
             handshake_time: session.socket().opened_at.elapsed(),
             carrier: Carrier::Tcp(session),
+        }
+    }
+}
+
+impl From<QuicSession> for Established {
+    fn from(session: QuicSession) -> Self {
+        Self {
+            peer: session.peer,
+            protocol_version: session.protocol_version,
+            local_ip: session.local_ip,
+            remote_address: session.remote_address,
+            handshake_time: session.handshake_time,
+            carrier: Carrier::Quic(session.streams),
         }
     }
 }

@@ -5,12 +5,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use kumo_log::Hash;
-use kumo_sync::topology::SiteId;
+use kumo_sync::topology::{Address, SiteId};
 use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
-    TransportConfig, engine::Input, socket::is_remotely_usable, tls::compute_database_tag,
+    TransportConfig, socket::is_remotely_usable, task::Reporter, tls::compute_database_tag,
 };
 
 const SERVICE_TYPE: &str = "_kumo._tcp.local.";
@@ -35,19 +35,19 @@ impl Drop for Discovery {
 /// addresses still work.
 pub(crate) fn start_discovery(
     config: &TransportConfig,
-    inputs: mpsc::UnboundedSender<Input>,
+    report: Reporter<(Address, SiteId)>,
 ) -> Option<Discovery> {
     if !config.lan_discovery || config.listen.ip().is_loopback() {
         return None;
     }
-    start_daemon(config, inputs)
+    start_daemon(config, report)
         .inspect_err(|error| tracing::warn!(%error, "LAN discovery is unavailable"))
         .ok()
 }
 
 fn start_daemon(
     config: &TransportConfig,
-    inputs: mpsc::UnboundedSender<Input>,
+    report: Reporter<(Address, SiteId)>,
 ) -> mdns_sd::Result<Discovery> {
     let discovery = Discovery(ServiceDaemon::new()?);
     let (daemon, ip) = (&discovery.0, config.listen.ip());
@@ -66,7 +66,7 @@ fn start_daemon(
     daemon.register(service)?;
     let daemon = daemon.clone();
     tokio::spawn(async move {
-        let browse = || report_services(&daemon, &own_name, &tag, &inputs);
+        let browse = || report_services(&daemon, &own_name, &tag, &report);
         while timeout(BROWSE_RESTART_INTERVAL, browse()).await.is_err() {}
     });
     Ok(discovery)
@@ -77,7 +77,7 @@ async fn report_services(
     daemon: &ServiceDaemon,
     own_name: &str,
     tag: &str,
-    inputs: &mpsc::UnboundedSender<Input>,
+    report: &Reporter<(Address, SiteId)>,
 ) {
     let events = match daemon.browse(SERVICE_TYPE) {
         Ok(events) => events,
@@ -90,7 +90,7 @@ async fn report_services(
             && let Some((site, addresses)) = parse_service(&service, tag)
         {
             for address in addresses {
-                inputs.send(Input::Discovered(address.into(), site)).ok();
+                report((address.into(), site));
             }
         }
     }

@@ -12,9 +12,8 @@ use tokio::{
 };
 
 use crate::{
-    connector::HANDSHAKE_TIMEOUT,
     socket::{self, Socket},
-    tls::{ENROLMENT_PROTOCOL, Session, Tls},
+    tls::{ENROLMENT_PROTOCOL, HANDSHAKE_TIMEOUT, Session, Tls},
 };
 
 /// The longest request or response of an enrolment.

@@ -35,6 +35,13 @@ pub enum Event {
         /// Its round trip with empty queues.
         round_trip: Duration,
     },
+    /// Nothing has arrived on a link between sites for several round trips, or that has ended.
+    LinkSilenceChanged {
+        /// The link.
+        link: LinkId,
+        /// Whether it is silent. It stays open meanwhile, and queues the messages that are sent.
+        is_silent: bool,
+    },
     /// A link has ended, for any reason. Messages in flight may be lost.
     LinkDown {
         /// The link.

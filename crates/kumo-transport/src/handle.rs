@@ -1,9 +1,8 @@
 //! The public handle of a running transport.
 
 use std::{
-    collections::BTreeMap,
     io,
-    net::SocketAddr,
+    net::{SocketAddr, UdpSocket},
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -12,22 +11,23 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_log::PublicKey;
-use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};
-
+use kumo_sync::topology::{Address, Lane, LinkId, MemberSet};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::{net::TcpListener, sync::mpsc};
 
 use crate::{
     Event, TransportConfig,
     config::MAX_SITE_BYTES,
     connector::Connector,
-    engine::{Engine, Input},
+    engine::{Engine, Input, create_reporter},
     enrolment::{EnrolmentRequest, MAX_QUEUED_ENROLMENTS},
     quic::Quic,
-    socket::{self, ByteCounters},
+    socket,
+    statistics::{LinkInfo, Statistics},
     tls::{ENROLMENT_PROTOCOL, LINK_PROTOCOL, Tls},
 };
+
+const MAX_PORT_ATTEMPTS: usize = 16;
 
 /// A transport could not start.
 #[derive(Debug, thiserror::Error)]
@@ -43,23 +43,6 @@ pub enum StartError {
     /// The site's name is too long.
     #[error("site {0:?} is longer than {MAX_SITE_BYTES} bytes")]
     Site(String),
-}
-
-/// The state of one link that is up.
-#[derive(Clone, Debug)]
-pub struct LinkInfo {
-    /// The link.
-    pub link: LinkId,
-    /// The peer's key.
-    pub peer: PublicKey,
-    /// What the peer is to this node.
-    pub kind: LinkKind,
-    /// The remote end of the socket.
-    pub remote_address: SocketAddr,
-    /// Whether the link runs on QUIC, and not on TCP.
-    pub is_quic: bool,
-    /// The smallest recent round-trip time.
-    pub round_trip: Duration,
 }
 
 /// A running transport. No method blocks, and all may be called from any thread. The transport
@@ -80,14 +63,15 @@ impl Drop for Handle {
     }
 }
 
-/// What the engine publishes for the handle.
-pub(crate) struct Statistics {
-    pub listen_address: Mutex<SocketAddr>,
-    pub bytes: Arc<ByteCounters>,
-    /// Each link that is up, with its current round trip in microseconds.
-    pub links: Mutex<BTreeMap<LinkId, (LinkInfo, Arc<AtomicU64>)>>,
-    pub timeout_count: AtomicU64,
-    pub connection_count: AtomicU64,
+/// With port 0, the system selects a free TCP port, whose UDP port may be in use. A hub needs both.
+fn listen_with_free_udp_port(address: SocketAddr) -> io::Result<TcpListener> {
+    for _ in 0..MAX_PORT_ATTEMPTS {
+        let listener = socket::listen(address)?;
+        if address.port() != 0 || UdpSocket::bind(listener.local_addr()?).is_ok() {
+            return Ok(listener);
+        }
+    }
+    socket::listen(address)
 }
 
 impl Transport {
@@ -103,7 +87,7 @@ impl Transport {
             return Err(StartError::Site(config.site));
         }
         let address = config.listen;
-        let (local_address, listener) = socket::listen(address)
+        let (local_address, listener) = listen_with_free_udp_port(address)
             .and_then(|listener| Ok((listener.local_addr()?, listener)))
             .map_err(|source| StartError::Listen { address, source })?;
         let config = TransportConfig {
@@ -131,11 +115,20 @@ impl Transport {
             race: Arc::default(),
             source_ip: local_address.ip(),
             counters: statistics.bytes.clone(),
-            inputs: inputs.clone(),
+            report_connection: create_reporter(&inputs, |(session, dialed)| {
+                Input::Connected(session, dialed)
+            }),
             enrolment_requests,
         };
         let advertise = config.advertise.clone();
-        let engine = Engine::new(config, members, connector, statistics.clone(), on_event);
+        let engine = Engine::new(
+            config,
+            members,
+            connector,
+            inputs.clone(),
+            statistics.clone(),
+            on_event,
+        );
         tokio::spawn(engine.run(listener, receiver));
         Ok(Self(Arc::new(Handle {
             inputs,

@@ -18,9 +18,10 @@ mod gossip;
 mod handle;
 mod listener;
 mod quic;
-mod race;
 mod resume;
 mod socket;
+mod statistics;
+mod task;
 mod tls;
 
 pub use config::{
@@ -29,8 +30,9 @@ pub use config::{
 };
 pub use enrolment::{EnrolmentRequest, MAX_ENROLMENT_BYTES, request_enrolment};
 pub use event::{Event, Permit};
-pub use handle::{LinkInfo, StartError, Transport};
+pub use handle::{StartError, Transport};
 pub use kumo_sync::topology::{Address, Lane, LinkId, LinkKind, MemberSet};
+pub use statistics::LinkInfo;
 
 /// The largest message on either lane.
 pub const MAX_MESSAGE_BYTES: usize = 20 << 20;

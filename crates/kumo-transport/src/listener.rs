@@ -5,19 +5,22 @@ use std::{
     time::Duration,
 };
 
-use tokio::{sync::mpsc, time::sleep};
+use tokio::{net::TcpListener, time::sleep};
 
 use crate::{
-    engine::Input,
     socket::{is_assigned, is_remotely_usable, listen},
+    task::Reporter,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Sends a new listener whenever the interface of `configured` has another IP in its place, or has it again.
+/// Reports a new listener whenever the interface of `configured` has another IP in its place, or has it again.
 ///
 /// The interface's other IPs at the start are never used, since the operator did not select them.
-pub(crate) async fn follow_interface(configured: SocketAddr, inputs: mpsc::UnboundedSender<Input>) {
+pub(crate) async fn follow_interface(
+    configured: SocketAddr,
+    report: Reporter<(TcpListener, SocketAddr)>,
+) {
     let Some(interface) = find_interface(configured.ip()) else {
         return;
     };
@@ -38,7 +41,7 @@ pub(crate) async fn follow_interface(configured: SocketAddr, inputs: mpsc::Unbou
             Ok(listener) => {
                 tracing::warn!(%configured, %address, interface, "listening on the interface's new IP");
                 current = address;
-                inputs.send(Input::ListenerMoved(listener, address)).ok();
+                report((listener, address));
             }
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot listen on the interface's new IP")

@@ -28,6 +28,8 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::socket::Socket;
 
+/// The time for TCP's and TLS's handshakes together. It allows a round trip of 20 s.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The DER bytes before the key in an Ed25519 `SubjectPublicKeyInfo` (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// The DER bytes before the seed in an Ed25519 PKCS #8 key (RFC 8410).

@@ -31,7 +31,9 @@ impl MockPeer {
         let (message_sender, messages) = mpsc::channel();
         let forward_event = move |event| match event {
             Event::Message { bytes, .. } => drop(message_sender.send(bytes)),
-            Event::LinkKindChanged { .. } | Event::LinkMeasured { .. } => {}
+            Event::LinkKindChanged { .. }
+            | Event::LinkMeasured { .. }
+            | Event::LinkSilenceChanged { .. } => {}
             event => drop(sender.send(event)),
         };
         let node_key = serde_json::from_value(node.identity["public_key"].clone()).unwrap();

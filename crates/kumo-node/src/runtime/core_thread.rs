@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 
 use crossbeam_channel::Sender;
 use kumo_log::PublicKey;
-use kumo_replica::{Input, Job, Output, Replica, RequestId};
+use kumo_replica::{Input, Job, JobResult, MessageJob, Output, Replica, RequestId};
 use kumo_store::SyncJob;
-use kumo_transport::{Event, Lane, LinkId, MemberSet, Transport};
+use kumo_sync::bulk_inbox::{BulkInbox, Delivery};
+use kumo_transport::{Event, Lane, LinkId, MemberSet, Permit, Transport};
 
 use super::Shared;
-use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePools;
 use super::inbox::{LocalWork, ReplySender, RequestFailure};
 
@@ -26,7 +26,7 @@ pub(super) struct Core {
     pub sync_sender: Sender<SyncJob>,
     pub job_sender: Sender<Job>,
     pub compute_pools: ComputePools,
-    pub bulk_queues: BulkQueues,
+    pub bulk_inbox: BulkInbox<Permit, JobResult>,
     /// This node's key, if another process on this machine runs with the same one.
     pub duplicate_key: Option<PublicKey>,
     pub peers: HashMap<LinkId, (PublicKey, u8)>,
@@ -72,18 +72,7 @@ impl Core {
         let mut yields_to_local_work = false;
         let mut has_handled_event = false;
         while let Some(event) = self.shared.inbox.pop_peer_event(yields_to_local_work) {
-            match event {
-                Event::Message {
-                    link,
-                    lane: Lane::Bulk,
-                    ..
-                }
-                | Event::LinkDown { link } => {
-                    self.bulk_queues.push_event(link, event);
-                    self.handle_queued_events(link);
-                }
-                event => self.handle_peer_event(event),
-            }
+            self.handle_peer_event(event);
             has_handled_event = true;
             let now = Instant::now();
             yields_to_local_work = now - start >= reserved_duration;
@@ -100,15 +89,32 @@ impl Core {
 
     /// Handles the bulk messages of `link`, and its end, up to the first that waits for a job.
     fn handle_queued_events(&mut self, link: LinkId) {
-        while let Some((event, result)) =
-            self.bulk_queues
-                .pop_event(link, &self.replica, &mut self.compute_pools)
-        {
-            match result {
-                Some(result) => self.handle_input(Input::JobFinished(result)),
-                None => self.handle_peer_event(event),
-            }
+        while let Some((delivery, _permit)) = self.pop_delivery(link) {
+            self.handle_input(match delivery {
+                Delivery::Message(bytes) => Input::Message { link, bytes },
+                Delivery::Prepared(result) => Input::JobFinished(result),
+                Delivery::LinkDown => Input::LinkDown { link },
+            });
         }
+    }
+
+    fn pop_delivery(&mut self, link: LinkId) -> Option<(Delivery<JobResult>, Option<Permit>)> {
+        self.bulk_inbox
+            .pop_delivery(link, |sequence, bytes, is_next| {
+                let Some(job) = self.replica.prepare_message(link, bytes, is_next) else {
+                    return false;
+                };
+                let pool = match job {
+                    MessageJob::Urgent(_) => &mut self.compute_pools.urgent,
+                    MessageJob::ForView(_) => &mut self.compute_pools.view,
+                };
+                pool.submit_work(move || LocalWork::PreparedMessage {
+                    link,
+                    sequence,
+                    result: job.run(),
+                });
+                true
+            })
     }
 
     fn handle_local_work(&mut self, work: LocalWork) {
@@ -119,7 +125,7 @@ impl Core {
                 sequence,
                 result,
             } => {
-                self.bulk_queues.record_result(link, sequence, result);
+                self.bulk_inbox.record_result(link, sequence, result);
                 return self.handle_queued_events(link);
             }
             LocalWork::Request(request, reply_sender) => {
@@ -162,7 +168,17 @@ impl Core {
             }
             Event::LinkDown { link } => {
                 self.peers.remove(&link);
-                self.handle_input(Input::LinkDown { link });
+                self.bulk_inbox.push_link_down(link);
+                self.handle_queued_events(link);
+            }
+            Event::Message {
+                link,
+                lane: Lane::Bulk,
+                bytes,
+                permit,
+            } => {
+                self.bulk_inbox.push_message(link, bytes, permit);
+                self.handle_queued_events(link);
             }
             Event::Message {
                 link,
@@ -176,6 +192,7 @@ impl Core {
             Event::LinkMeasured { link, round_trip } => {
                 self.handle_input(Input::LinkMeasured { link, round_trip })
             }
+            Event::LinkSilenceChanged { .. } => {}
             Event::KeysObserved(keys) => self.handle_input(Input::KeysObserved(keys)),
             Event::BulkDrained { link, byte_count } => {
                 self.handle_input(Input::BulkDrained { link, byte_count })

@@ -10,7 +10,6 @@
 //! | `kumo-job` | the replica's background jobs, at the lowest priority |
 
 pub(crate) mod allocator;
-mod bulk_queue;
 mod clock;
 mod compute_pool;
 mod core_thread;

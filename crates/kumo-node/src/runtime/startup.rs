@@ -14,7 +14,6 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::allocator::{TrimSchedule, collect_pages};
-use super::bulk_queue::BulkQueues;
 use super::compute_pool::ComputePools;
 use super::core_thread::Core;
 use super::{
@@ -204,7 +203,7 @@ fn start_threads(
         sync_sender,
         job_sender,
         compute_pools: ComputePools::new(shared),
-        bulk_queues: BulkQueues::default(),
+        bulk_inbox: Default::default(),
         duplicate_key,
         peers: HashMap::new(),
         reply_senders: HashMap::new(),

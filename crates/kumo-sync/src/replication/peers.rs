@@ -57,6 +57,8 @@ pub struct Peer {
     pub protocol_version: u8,
     /// The measured speed of the link.
     pub estimate: LinkEstimate,
+    /// Whether the link is open and has delivered nothing for several round trips.
+    pub is_silent: bool,
     /// Its last report.
     pub status: Option<Status>,
     /// When the link opened.
@@ -127,7 +129,7 @@ impl Peer {
     fn quorum_distance(&self) -> Option<u8> {
         self.status?
             .quorum_distance
-            .filter(|_| self.access == Access::Member)
+            .filter(|_| self.access == Access::Member && !self.is_silent)
     }
 }
 
@@ -181,6 +183,7 @@ impl Peers {
             access,
             protocol_version,
             estimate: LinkEstimate::default(),
+            is_silent: false,
             status: None,
             opened_at: now,
             reported_count: 0,
@@ -327,6 +330,13 @@ impl Peers {
     pub fn handle_round_trip(&mut self, link: LinkId, round_trip: Duration) {
         if let Some(peer) = self.peers.get_mut(&link) {
             peer.estimate.record_round_trip(round_trip);
+        }
+    }
+
+    /// Records whether the peer of `link` is silent. A silent peer is no route to a majority, and the last choice as a source.
+    pub fn set_silent(&mut self, link: LinkId, is_silent: bool) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.is_silent = is_silent;
         }
     }
 

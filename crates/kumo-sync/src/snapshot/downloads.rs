@@ -319,7 +319,7 @@ impl Downloads {
             .take_if(|source| source.requested.is_empty());
         let current = download.source.as_ref().map(|source| source.link);
         let rank = |(&link, offer): (&LinkId, &Offer)| {
-            let kind = peers.get(link)?.kind;
+            let (kind, is_silent) = peers.get(link).map(|peer| (peer.kind, peer.is_silent))?;
             // A peer with an older snapshot may itself wait for these chunks from this node.
             let is_usable = offer.retry_at <= now
                 && get_count(&offer.snapshot) >= get_count(&download.snapshot)
@@ -330,6 +330,7 @@ impl Downloads {
             // A device is usually on this node's LAN, and a confirmer behind its uplink.
             is_usable.then_some((
                 (
+                    is_silent,
                     is_other,
                     is_confirmer(link),
                     kind != LinkKind::Upstream,

@@ -24,6 +24,18 @@ pub enum LinkKind {
     Lateral,
 }
 
+/// How long the peer of an open link has not been heard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Responsiveness {
+    /// No answer is late.
+    #[default]
+    Responsive,
+    /// An answer is late, so the link may be about to fail.
+    Overdue,
+    /// Nothing has arrived for several round trips. The link stays open in case its outage is short.
+    Silent,
+}
+
 /// The priority class of a message. Messages of one lane arrive in the order sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Lane {

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kumo_log::PublicKey;
 
 use super::{
-    Action, Address, Group, LinkId, LinkKind, MemberSet, Status, Topology,
+    Action, Address, Group, LinkId, LinkKind, MemberSet, Responsiveness, Status, Topology,
     dialer::Purpose,
     route::{Need, Route},
     targets::DialResult,
@@ -40,8 +40,7 @@ pub(super) struct Link {
     pub received: Option<Status>,
     /// Set once the link is up.
     pub kind: Option<LinkKind>,
-    /// Whether the peer has been silent for so long that the link is likely to fail.
-    pub is_overdue: bool,
+    pub responsiveness: Responsiveness,
     pub min_round_trip: Option<Duration>,
     /// Whether this was the upstream link while a link to a hub was much slower.
     pub replaces_uplink: bool,
@@ -73,7 +72,8 @@ impl Link {
 
     /// Whether the peer, or its first status, is so late that an equal route on another link is preferable.
     pub fn is_late(&self, now: Duration) -> bool {
-        self.is_overdue || (self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY)
+        self.responsiveness != Responsiveness::Responsive
+            || (self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY)
     }
 
     pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
@@ -117,7 +117,7 @@ impl LinkTable {
             purpose,
             received: None,
             kind: None,
-            is_overdue: false,
+            responsiveness: Responsiveness::Responsive,
             min_round_trip: None,
             replaces_uplink: false,
             has_looped: false,
@@ -282,7 +282,7 @@ impl Topology {
         let upstream = self.upstream.and_then(|link| self.links.get(link));
         let mut route = self.route.clone();
         if upstream.is_some_and(|link| link.received.is_none()) {
-            route.group = Group::Minority(PublicKey([u8::MAX; 32]));
+            route.group = Group::UNCONFIRMED;
         }
         route
     }

@@ -28,7 +28,7 @@ use std::{
 use kumo_log::PublicKey;
 
 pub use clones::CloneDetector;
-pub use link::{Address, Lane, LinkId, LinkKind, MemberSet, ObservedKeys};
+pub use link::{Address, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, Responsiveness};
 pub use link_table::{MAX_UNKNOWN_INBOUND_LINKS, UNKNOWN_LINK_LIFETIME};
 pub use route::{Group, MAX_PATH_LENGTH, SiteId, Status};
 pub use targets::AddressSource;
@@ -257,11 +257,11 @@ impl Topology {
         self.schedule_update();
     }
 
-    /// Reports whether the hub of `link` is overdue. A relay then dials other hubs, and keeps the link
-    /// unless one of them answers first: a dead hub is replaced early, and a short outage loses nothing.
-    pub fn set_overdue(&mut self, link: LinkId, is_overdue: bool) {
+    /// Reports whether the peer of `link` answers. A relay whose hub is overdue dials other hubs, and once that hub is
+    /// silent the whole site searches. The link stays unless another route appears, so a short outage loses nothing.
+    pub fn set_responsiveness(&mut self, link: LinkId, responsiveness: Responsiveness) {
         if let Some(state) = self.links.get_mut(link) {
-            state.is_overdue = is_overdue;
+            state.responsiveness = responsiveness;
             self.schedule_update();
         }
     }
@@ -334,6 +334,11 @@ impl Topology {
     fn close_link(&mut self, now: Duration, link: LinkId) {
         self.actions.push_back(Action::Close(link));
         self.handle_closed(now, link);
+    }
+
+    fn is_upstream_overdue(&self) -> bool {
+        let upstream = self.upstream.and_then(|link| self.links.get(link));
+        upstream.is_some_and(|link| link.responsiveness != Responsiveness::Responsive)
     }
 
     fn is_confirmer(&self) -> bool {
@@ -425,10 +430,14 @@ impl Topology {
             {
                 return None;
             }
-            let route = match state.get_route(&self.members) {
+            let mut route = match state.get_route(&self.members) {
                 Some(route) => Cow::Borrowed(route),
                 None => Cow::Owned(self.assume_hub_route(link)?),
             };
+            if state.responsiveness == Responsiveness::Silent && route.group < Group::UNCONFIRMED {
+                let route = route.to_mut();
+                (route.group, route.mesh) = (Group::UNCONFIRMED, Vec::new());
+            }
             let rank = route.rank_for(&self.node, is_relay)?;
             // Between equal routes, only a deliberate move to the preferred hub is worth a change.
             let is_rebalance = state.purpose == Some(Purpose::Shortcut);

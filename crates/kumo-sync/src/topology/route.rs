@@ -48,6 +48,11 @@ pub enum Group {
     Hubless(PublicKey),
 }
 
+impl Group {
+    /// The group of a route whose hub has not reported yet, or has become silent. Any hub that answers is better.
+    pub(super) const UNCONFIRMED: Self = Self::Minority(PublicKey([u8::MAX; 32]));
+}
+
 /// A node's way to the root of its group.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Route {

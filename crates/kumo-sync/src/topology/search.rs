@@ -206,11 +206,11 @@ impl Topology {
             purposes.insert(Purpose::Site, delay);
         }
         let is_uplink_confirmed = self.route.has_hub_uplink()
-            && self.upstream.is_some_and(|link| {
-                self.is_mutual(link) && self.links.get(link).is_some_and(|state| !state.is_overdue)
-            });
+            && self.upstream.is_some_and(|link| self.is_mutual(link))
+            && !self.is_upstream_overdue();
         if is_searching || (self.is_relay() && !is_uplink_confirmed && !self.is_sharing_uplink()) {
             let delay = match self.route.group {
+                _ if self.is_upstream_overdue() => HUB_DELAY,
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
                 _ if self.search.has_met_empty_peer => EMPTY_SITE_HUB_DELAY,
                 _ => HUB_DELAY,

@@ -6,7 +6,7 @@ mod network;
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use kumo_sync::topology::LinkKind;
+use kumo_sync::topology::{Group, LinkKind, Responsiveness};
 use network::Network;
 use rand::RngExt;
 
@@ -92,7 +92,7 @@ fn another_hub_replaces_an_overdue_one_before_its_link_times_out() {
         let mut network = start_settled(seed, 5, 2, 10);
         let (relay, hub) = (find_relay(&network, 5..15), find_hub(&network, 5..15));
         network.crash(hub.unwrap());
-        network.set_upstream_overdue(relay.unwrap(), true);
+        network.set_upstream_responsiveness(relay.unwrap(), Responsiveness::Overdue);
         network.run_until(2.5, |network| find_hub(network, 5..15).is_some());
         assert_eq!(find_relay(&network, 5..15), relay);
     }
@@ -103,13 +103,36 @@ fn an_overdue_uplink_that_answers_first_is_kept() {
     for seed in list_seeds(8) {
         let mut network = start_settled(seed, 5, 2, 10);
         let (relay, link_up_count) = (find_relay(&network, 5..15).unwrap(), network.link_up_count);
-        network.set_upstream_overdue(relay, true);
+        network.set_upstream_responsiveness(relay, Responsiveness::Overdue);
         network.run_for(Duration::from_secs(1));
         assert!(!network.nodes[relay].dials.is_empty());
-        network.set_upstream_overdue(relay, false);
+        network.set_upstream_responsiveness(relay, Responsiveness::Responsive);
         network.run_for(MINUTE);
         assert_eq!(network.link_up_count, link_up_count);
         assert!(network.nodes[relay].dials.is_empty());
+    }
+}
+
+#[test]
+fn a_silent_uplink_is_no_route_to_a_majority_and_is_kept_until_it_answers() {
+    for seed in list_seeds(8) {
+        let mut network = start_settled(seed, 3, 1, 6);
+        let (relay, link_up_count) = (find_relay(&network, 3..9).unwrap(), network.link_up_count);
+        let count_majority_routes = |network: &Network| {
+            let topologies = network.nodes[3..].iter().flat_map(|node| &node.topology);
+            topologies
+                .filter(|topology| topology.group() == Group::Majority)
+                .count()
+        };
+        for (responsiveness, expected_count) in
+            [(Responsiveness::Silent, 0), (Responsiveness::Responsive, 6)]
+        {
+            network.set_upstream_responsiveness(relay, responsiveness);
+            network.run_for(Duration::from_secs(1));
+            assert_eq!(count_majority_routes(&network), expected_count);
+        }
+        network.run_for(MINUTE);
+        assert_eq!(network.link_up_count, link_up_count);
     }
 }
 

@@ -8,7 +8,8 @@ use std::{
 
 use kumo_log::{Hash, PublicKey};
 use kumo_sync::topology::{
-    Action, Address, AddressSource, LinkId, LinkKind, MemberSet, SiteId, Status, Topology,
+    Action, Address, AddressSource, LinkId, LinkKind, MemberSet, Responsiveness, SiteId, Status,
+    Topology,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -224,8 +225,8 @@ impl Network {
         self.poll(index);
     }
 
-    /// Tells the running node `index` whether the peer of its upstream link is overdue.
-    pub fn set_upstream_overdue(&mut self, index: usize, is_overdue: bool) {
+    /// Tells the running node `index` whether the peer of its upstream link answers.
+    pub fn set_upstream_responsiveness(&mut self, index: usize, responsiveness: Responsiveness) {
         let Node {
             links, topology, ..
         } = &mut self.nodes[index];
@@ -233,7 +234,10 @@ impl Network {
         let (link, _) = links
             .find(|(_, (_, kind))| *kind == LinkKind::Upstream)
             .unwrap();
-        topology.as_mut().unwrap().set_overdue(*link, is_overdue);
+        topology
+            .as_mut()
+            .unwrap()
+            .set_responsiveness(*link, responsiveness);
         self.poll(index);
     }
 

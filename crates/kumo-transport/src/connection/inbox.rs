@@ -7,7 +7,7 @@ use kumo_log::codec;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    LinkError,
+    error::LinkError,
     frame::{Channel, Frame, MAX_OFFERS, Prefix, compute_digest},
 };
 use crate::{

@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use kumo_sync::topology::Responsiveness;
+
 /// The longest heartbeat interval that a peer may announce, and the one assumed until it does.
 pub(crate) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
 /// The time allowed for an answer, besides multiples of the measured delay.
@@ -17,8 +19,8 @@ const MIN_UPLINK_INTERVAL: Duration = Duration::from_secs(3);
 /// A timer that fires later than this shows that the machine is overloaded or was paused.
 const MAX_TIMER_DELAY: Duration = Duration::from_millis(100);
 /// How long a QUIC connection may be silent in the middle of a transfer, if its usual timeout is shorter. A new connection
-/// would lose the bytes in flight and several round trips. A relay dials other hubs meanwhile.
-const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(12);
+/// would lose the bytes in flight and several round trips. The link is reported as silent meanwhile.
+const OUTAGE_ALLOWANCE: Duration = Duration::from_secs(30);
 /// A transfer is in progress if this many bulk bytes have passed within this time.
 const TRANSFER_THRESHOLD: (usize, Duration) = (24 << 10, Duration::from_secs(5));
 /// With a shorter round trip, a new connection costs too little for that allowance.
@@ -190,6 +192,24 @@ impl Liveness {
             || self.get_active_ping_time().is_some_and(|time| time <= now)
     }
 
+    /// When the state after `responsiveness` begins if no byte arrives until then. A link in a site or between
+    /// hubs has no such states: it is cheap to replace, and only fails.
+    pub fn get_end_time(&self, responsiveness: Responsiveness) -> Duration {
+        match responsiveness {
+            _ if self.interval < MIN_UPLINK_INTERVAL => self.get_failure_time(),
+            Responsiveness::Responsive => self.get_overdue_time(),
+            Responsiveness::Overdue => {
+                self.get_expected_time() + MIN_TIMEOUT / 2 + 2 * self.peak_delay
+            }
+            Responsiveness::Silent => self.get_failure_time(),
+        }
+    }
+
+    pub fn get_responsiveness(&self, now: Duration) -> Responsiveness {
+        let mut states = [Responsiveness::Responsive, Responsiveness::Overdue].into_iter();
+        (states.find(|state| now < self.get_end_time(*state))).unwrap_or(Responsiveness::Silent)
+    }
+
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
         let has_allowance = self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
@@ -198,7 +218,7 @@ impl Liveness {
     }
 
     /// When the peer's silence is long enough to prepare for its failure.
-    pub fn get_overdue_time(&self) -> Duration {
+    fn get_overdue_time(&self) -> Duration {
         // One lost packet does not explain silence during a transfer, or after a message that is sent twice.
         let awaits_acknowledgment =
             self.is_quic && self.last_urgent_message_at > self.last_heard_at;

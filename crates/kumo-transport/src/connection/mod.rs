@@ -1,5 +1,6 @@
 //! The task that runs one connection: framing, priorities, flow control and failure detection.
 
+mod error;
 mod frame;
 pub(crate) mod inbox;
 mod liveness;
@@ -13,7 +14,6 @@ mod write;
 
 use std::{
     future::poll_fn,
-    io,
     pin::pin,
     sync::{
         Arc,
@@ -24,26 +24,27 @@ use std::{
 };
 
 use bytes::Bytes;
-use kumo_log::{DecodeError, PublicKey};
-use kumo_sync::topology::LinkId;
+use kumo_log::PublicKey;
+use kumo_sync::topology::{LinkId, Responsiveness};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{Instant, sleep_until},
 };
 
+pub(crate) use error::LinkError;
 pub(crate) use frame::Channel;
 pub(crate) use path_hint::SharedPathHint;
 
 use crate::{
-    carrier::{BULK_STREAM, CONTROL_STREAM, Carrier, Established},
-    engine::Input,
-    quic::QuicStreams,
-    race::MIN_LONG_ROUND_TRIP,
+    Permit,
+    carrier::{Carrier, Established, MIN_LONG_ROUND_TRIP},
+    quic::{BULK_STREAM, CONTROL_STREAM, QuicStreams},
     resume::{PartialMessage, SharedPartialMessages},
+    task::Reporter,
 };
 use frame::Frame;
 use liveness::{Liveness, MAX_HEARTBEAT_INTERVAL};
-use outbox::{MAX_QUEUED_BYTES, Outbox};
+use outbox::Outbox;
 use path_hint::PathMeter;
 use read::Reader;
 use window::Window;
@@ -51,36 +52,6 @@ use write::Writer;
 
 /// The change of the round trip from which the engine is told.
 const MIN_REPORTED_CHANGE_MICROS: u64 = 2_000;
-
-/// Why a connection ended.
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum LinkError {
-    #[error("the peer was silent for too long")]
-    Timeout,
-    #[error("the peer closed the connection")]
-    Closed,
-    #[error(transparent)]
-    Io(#[from] io::Error),
-    #[error(transparent)]
-    Decode(#[from] DecodeError),
-    #[error("protocol violation: {0}")]
-    Protocol(&'static str),
-    #[error("a message of {1} bytes is above the limit of channel {0:?}")]
-    MessageTooLarge(Channel, usize),
-    #[error("more than {MAX_QUEUED_BYTES} bytes are queued on channel {0:?}")]
-    QueueFull(Channel),
-    #[error("a message of {0} bytes exceeds the memory budget for unknown keys")]
-    UnknownKeyBudget(usize),
-}
-
-impl LinkError {
-    fn check_message_length(channel: Channel, length: usize) -> Result<(), Self> {
-        match length > channel.max_message_bytes() {
-            true => Err(Self::MessageTooLarge(channel, length)),
-            false => Ok(()),
-        }
-    }
-}
 
 /// The settings of a connection that depend on who its peer is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -105,10 +76,33 @@ pub(crate) enum Command {
     Close,
 }
 
+/// What a connection tells the engine.
+pub(crate) enum Report {
+    Message {
+        channel: Channel,
+        bytes: Bytes,
+        permit: Permit,
+    },
+    /// The round trip has changed.
+    Measured,
+    BulkDrained {
+        byte_count: usize,
+    },
+    /// The round trip of a TCP link is long, or has become so.
+    PathLengthened,
+    Responsiveness(Responsiveness),
+    /// The last report.
+    Closed {
+        peer: PublicKey,
+        error: Option<LinkError>,
+        partial_message: Option<PartialMessage>,
+    },
+}
+
 /// What all connections of a transport share.
 #[derive(Clone)]
 pub(crate) struct Resources {
-    pub inputs: mpsc::UnboundedSender<Input>,
+    pub report: Reporter<(LinkId, Report)>,
     pub partial_messages: SharedPartialMessages,
     pub path_hint: SharedPathHint,
     pub unknown_key_budget: Arc<Semaphore>,
@@ -136,8 +130,8 @@ pub(crate) struct Connection {
     signals: Vec<Frame>,
     /// Present on a link to a hub.
     path_meter: Option<PathMeter>,
-    /// Whether the engine was told that this link's hub is overdue.
-    is_overdue: bool,
+    /// What the engine was last told.
+    responsiveness: Responsiveness,
     /// Whether the peer may have QUIC, and the engine has not been told that this TCP path is long.
     may_upgrade: bool,
 }
@@ -173,7 +167,7 @@ impl Connection {
             last_ping_arrival: Duration::ZERO,
             signals: Vec::from_iter(hint.map(Frame::PathHint)),
             path_meter: settings.is_to_hub.then(PathMeter::default),
-            is_overdue: false,
+            responsiveness: Responsiveness::Responsive,
             may_upgrade: session.protocol_version >= 2,
         };
         connection.liveness.is_quic = is_quic;
@@ -181,7 +175,7 @@ impl Connection {
         connection
     }
 
-    /// Runs until the connection ends, and then reports [`Input::Closed`].
+    /// Runs until the connection ends, and then reports [`Report::Closed`].
     pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
         let error = self.exchange_frames(&mut commands).await.err();
         let inbox = &mut self.readers[self.carrier.get_bulk_index()].inbox;
@@ -189,8 +183,7 @@ impl Connection {
         if let Some(meter) = &self.path_meter {
             self.resources.path_hint.store(Instant::now(), meter.hint);
         }
-        self.report(Input::Closed {
-            link: self.link,
+        self.report(Report::Closed {
             peer: self.peer,
             error,
             partial_message,
@@ -252,9 +245,8 @@ impl Connection {
             .extend(inbox.pin_offer(message).map(Frame::Offer));
     }
 
-    fn report(&self, input: Input) {
-        // The engine is gone only during shutdown.
-        self.resources.inputs.send(input).ok();
+    fn report(&self, report: Report) {
+        (self.resources.report)((self.link, report));
     }
 
     /// Whether the peer's packets are noticed. On QUIC they are, even while no stream is read.
@@ -267,10 +259,7 @@ impl Connection {
     }
 
     fn get_deadline(&self) -> Instant {
-        let silence_time = match self.path_meter.is_some() && !self.is_overdue {
-            true => self.liveness.get_overdue_time(),
-            false => self.liveness.get_failure_time(),
-        };
+        let silence_time = self.liveness.get_end_time(self.responsiveness);
         let time = match self.is_ping_needed {
             true => silence_time,
             false => silence_time.min(self.get_ping_time()),
@@ -301,15 +290,14 @@ impl Connection {
             streams.send_keepalive();
             self.liveness.record_keepalive(now);
         }
-        self.update_overdue(now);
+        self.update_responsiveness(now);
         Ok(())
     }
 
-    fn update_overdue(&mut self, now: Duration) {
-        let is_overdue = self.path_meter.is_some() && now >= self.liveness.get_overdue_time();
-        if std::mem::replace(&mut self.is_overdue, is_overdue) != is_overdue {
-            let link = self.link;
-            self.report(Input::Overdue { link, is_overdue });
+    fn update_responsiveness(&mut self, now: Duration) {
+        let responsiveness = self.liveness.get_responsiveness(now);
+        if std::mem::replace(&mut self.responsiveness, responsiveness) != responsiveness {
+            self.report(Report::Responsiveness(responsiveness));
         }
     }
 
@@ -341,7 +329,7 @@ impl Connection {
         }
         if has_lengthened {
             self.may_upgrade = false;
-            self.report(Input::PathLengthened(self.link));
+            self.report(Report::PathLengthened);
         }
     }
 
@@ -373,7 +361,7 @@ impl Connection {
                 let micros = base.as_micros() as u64;
                 let previous_micros = self.round_trip_micros.swap(micros, Ordering::Relaxed);
                 if micros.abs_diff(previous_micros) > MIN_REPORTED_CHANGE_MICROS {
-                    self.report(Input::Measured(self.link));
+                    self.report(Report::Measured);
                 }
             }
             Frame::Offer(prefix) => self.outbox.add_offer(prefix),

@@ -5,14 +5,12 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::{
-    LinkError,
+    error::{LinkError, MAX_QUEUED_BYTES},
     frame::{Channel, Frame, MAX_OFFERS, Prefix, compute_digest},
 };
 
 /// The smallest bulk message that can be resumed on a later connection.
 const MIN_RESUMABLE_BYTES: usize = 4 << 10;
-/// The most bytes queued on one channel. A peer that falls further behind is disconnected.
-pub(super) const MAX_QUEUED_BYTES: usize = 128 << 20;
 /// The memory that a queued message is assumed to need besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 

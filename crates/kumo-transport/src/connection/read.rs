@@ -9,14 +9,13 @@ use std::{
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
-    Connection, LinkError,
+    Connection, LinkError, Report,
     frame::Frame,
     inbox::{Inbox, Item, Message},
 };
 use crate::{
     Permit,
-    carrier::{BULK_STREAM, CONTROL_STREAM},
-    engine::Input,
+    quic::{BULK_STREAM, CONTROL_STREAM},
     resume::SharedPartialMessages,
 };
 
@@ -108,7 +107,7 @@ impl Connection {
             self.liveness.record_transfer(now, consumed_count);
         }
         self.update_last_heard(now);
-        self.update_overdue(now);
+        self.update_responsiveness(now);
         Poll::Ready(Ok(()))
     }
 
@@ -122,7 +121,11 @@ impl Connection {
         };
         let share = weight * (message.bytes.len() + MESSAGE_OVERHEAD_BYTES);
         let share = share.min(RECEIVE_BUDGET_BYTES) as u32;
-        reader.blocked_message = Some((message, share));
+        let previous = reader.blocked_message.replace((message, share));
+        assert!(
+            previous.is_none(),
+            "stream {stream_index} was read while it was blocked"
+        );
         if let Ok(share) = reader.budget.clone().try_acquire_many_owned(share) {
             self.deliver_blocked_message(stream_index, share);
         }
@@ -134,8 +137,7 @@ impl Connection {
         share: OwnedSemaphorePermit,
     ) {
         if let Some((message, _)) = self.readers[stream_index].blocked_message.take() {
-            self.report(Input::Message {
-                link: self.link,
+            self.report(Report::Message {
                 channel: message.channel,
                 bytes: message.bytes,
                 permit: Permit {

@@ -8,11 +8,8 @@ use std::{
 
 use tokio::time::timeout;
 
-use super::{Channel, Connection, LinkError, frame::Frame};
-use crate::{
-    carrier::{BULK_STREAM, CONTROL_STREAM},
-    engine::Input,
-};
+use super::{Channel, Connection, LinkError, Report, frame::Frame};
+use crate::quic::{BULK_STREAM, CONTROL_STREAM};
 
 /// How long a closing link may take to deliver its queued control messages.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -78,8 +75,7 @@ impl Connection {
         self.liveness.record_message();
         let completed = (self.outbox).write_frame(channel, batch_end - batch.len(), batch);
         if let (Channel::Bulk, Some(byte_count)) = (channel, completed) {
-            let link = self.link;
-            self.report(Input::BulkDrained { link, byte_count });
+            self.report(Report::BulkDrained { byte_count });
         }
     }
 

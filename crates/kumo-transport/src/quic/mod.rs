@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_log::{Hash, Keypair};
+use kumo_log::{Hash, Keypair, PublicKey};
 use noq::{
     AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Connecting, Endpoint, EndpointConfig,
     Incoming, ServerConfig, Side, TokioRuntime, TransportConfig,
@@ -28,10 +28,9 @@ use ring::hmac;
 use rustls::pki_types::CertificateDer;
 use tokio::time::Instant;
 
-pub(crate) use streams::QuicStreams;
+pub(crate) use streams::{BULK_STREAM, CONTROL_STREAM, QuicStreams};
 
 use crate::{
-    carrier::{Carrier, Established},
     socket::{ByteCounters, select_source_ip},
     tls::{LINK_PROTOCOL, Tls, find_protocol_version, identify_peer},
 };
@@ -45,6 +44,16 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
 const ACKNOWLEDGMENT_THRESHOLD: (u8, Duration) = (15, Duration::from_millis(80));
 const CONNECTION_ID_BYTES: usize = 4;
 const DATAGRAM_BUFFER_BYTES: usize = 32 << 10;
+
+/// An authenticated QUIC connection.
+pub(crate) struct QuicSession {
+    pub streams: Box<QuicStreams>,
+    pub peer: PublicKey,
+    pub protocol_version: u8,
+    pub local_ip: Option<IpAddr>,
+    pub remote_address: SocketAddr,
+    pub handshake_time: Duration,
+}
 
 /// Performs the QUIC handshakes of one node.
 #[derive(Clone)]
@@ -93,7 +102,7 @@ impl Quic {
     }
 
     /// Connects from a new socket, on `source` if that IP can reach `remote`. The caller sets the timeout.
-    pub async fn connect(&self, remote: SocketAddr, source: IpAddr) -> io::Result<Established> {
+    pub async fn connect(&self, remote: SocketAddr, source: IpAddr) -> io::Result<QuicSession> {
         let source = select_source_ip(source, remote).unwrap_or(match remote {
             SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
             SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
@@ -110,7 +119,7 @@ impl Quic {
         endpoint: &Endpoint,
         local_ip: IpAddr,
         remote: SocketAddr,
-    ) -> io::Result<Established> {
+    ) -> io::Result<QuicSession> {
         let (path, mut config) = (SharedPath::new(), self.client.clone());
         config.transport_config(create_transport_config(&path));
         // An IP address as the name makes rustls omit the server name extension.
@@ -118,7 +127,7 @@ impl Quic {
         finish_handshake(connecting.map_err(io::Error::other)?, Some(local_ip), path).await
     }
 
-    pub async fn accept(&self, incoming: Incoming) -> io::Result<Established> {
+    pub async fn accept(&self, incoming: Incoming) -> io::Result<QuicSession> {
         let (path, mut config) = (SharedPath::new(), self.server.clone());
         config.transport_config(create_transport_config(&path));
         let local_ip = incoming.local_ip();
@@ -157,7 +166,7 @@ async fn finish_handshake(
     connecting: Connecting,
     local_ip: Option<IpAddr>,
     path: SharedPath,
-) -> io::Result<Established> {
+) -> io::Result<QuicSession> {
     let (started_at, remote_address) = (Instant::now(), connecting.remote_address());
     let connection = connecting.await?;
     let protocol = (connection.handshake_data())
@@ -165,13 +174,13 @@ async fn finish_handshake(
     let protocol_version = protocol.and_then(|name| find_protocol_version(&name, LINK_PROTOCOL));
     let keys =
         (connection.peer_identity()).and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
-    Ok(Established {
+    Ok(QuicSession {
         peer: identify_peer(keys.as_deref().map(Vec::as_slice))?,
         protocol_version: protocol_version
             .ok_or_else(|| io::Error::other("the peer named no link protocol"))?,
         local_ip,
         remote_address,
         handshake_time: started_at.elapsed(),
-        carrier: Carrier::Quic(Box::new(QuicStreams::open(connection, path).await?)),
+        streams: Box::new(QuicStreams::open(connection, path).await?),
     })
 }

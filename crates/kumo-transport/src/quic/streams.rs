@@ -17,10 +17,11 @@ use super::{
     path::SharedPath,
     rate::MAX_WINDOW_BYTES,
 };
-use crate::{
-    carrier::{BULK_STREAM, CONTROL_STREAM},
-    connector::TaskGuard,
-};
+use crate::task::TaskGuard;
+
+/// The index of the stream of all frames, except those of bulk messages on QUIC.
+pub(crate) const CONTROL_STREAM: usize = 0;
+pub(crate) const BULK_STREAM: usize = 1;
 
 /// The most copies that wait to be sent, or to be read. Further ones are dropped.
 const MAX_QUEUED_COPIES: usize = 32;
@@ -185,6 +186,10 @@ impl QuicStreams {
 
     /// Buffers the part of `segment` that is new.
     fn buffer_segment(&mut self, Segment { offset, mut bytes }: Segment) {
+        assert!(
+            offset <= self.buffered_offset,
+            "offset {offset} leaves a gap in the control stream"
+        );
         bytes.advance((self.buffered_offset - offset).min(bytes.len() as u64) as usize);
         self.buffered_offset += bytes.len() as u64;
         self.buffers[CONTROL_STREAM] = bytes;

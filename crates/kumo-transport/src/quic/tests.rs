@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use kumo_log::DatabaseId;
-use kumo_sync::topology::LinkId;
+use kumo_sync::topology::{
+    LinkId,
+    Responsiveness::{self, Overdue, Responsive, Silent},
+};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -13,10 +16,7 @@ use super::{
     simulation::{HUB_ADDRESS, Network, Shape},
     *,
 };
-use crate::{
-    connection::{Channel, Command, Connection, Resources, Settings},
-    engine::Input,
-};
+use crate::connection::{Channel, Command, Connection, Report, Resources, Settings};
 
 const SECOND: Duration = Duration::from_secs(1);
 const MESSAGE_BYTES: usize = 50_000;
@@ -24,13 +24,13 @@ const MESSAGE_BYTES: usize = 50_000;
 /// One end of a link.
 struct End {
     commands: mpsc::UnboundedSender<Command>,
-    inputs: mpsc::UnboundedReceiver<Input>,
+    reports: mpsc::UnboundedReceiver<Report>,
 }
 
 impl End {
-    fn start(session: Established, is_to_hub: bool) -> Self {
+    fn start(session: QuicSession, is_to_hub: bool) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
-        let (sender, inputs) = mpsc::unbounded_channel();
+        let (sender, reports) = mpsc::unbounded_channel();
         let settings = Settings {
             heartbeat_interval: Duration::from_millis(if is_to_hub { 3_000 } else { 3_500 }),
             is_mesh: false,
@@ -38,14 +38,20 @@ impl End {
             is_unknown_key: false,
         };
         let resources = Resources {
-            inputs: sender,
+            report: Arc::new(move |(_, report)| drop(sender.send(report))),
             partial_messages: Arc::default(),
             path_hint: Default::default(),
             unknown_key_budget: Arc::new(Semaphore::new(0)),
         };
-        let connection = Connection::new(LinkId(0), session, settings, resources, Arc::default());
+        let connection = Connection::new(
+            LinkId(0),
+            session.into(),
+            settings,
+            resources,
+            Arc::default(),
+        );
         tokio::spawn(connection.run(receiver));
-        Self { commands, inputs }
+        Self { commands, reports }
     }
 
     fn send_message(&self, channel: Channel, message: impl Into<Bytes>) {
@@ -63,9 +69,20 @@ impl End {
 
     async fn receive_message(&mut self) -> (Channel, Bytes) {
         loop {
-            match self.inputs.recv().await.unwrap() {
-                Input::Message { channel, bytes, .. } => return (channel, bytes),
-                Input::Closed { error, .. } => panic!("the link ended: {error:?}"),
+            match self.reports.recv().await.unwrap() {
+                Report::Message { channel, bytes, .. } => return (channel, bytes),
+                Report::Closed { error, .. } => panic!("the link ended: {error:?}"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns the next state of the link, or `None` at its end.
+    async fn wait_for_responsiveness(&mut self) -> Option<Responsiveness> {
+        loop {
+            match self.reports.recv().await.unwrap() {
+                Report::Responsiveness(responsiveness) => return Some(responsiveness),
+                Report::Closed { .. } => return None,
                 _ => {}
             }
         }
@@ -294,25 +311,35 @@ async fn transfer_adapts_when_the_device_moves_to_another_link() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn dead_hub_is_overdue_within_two_seconds_and_its_link_ends() {
+async fn dead_hub_is_overdue_and_silent_within_seconds_and_its_link_ends() {
     let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
     device.send_bulk(2_000_000);
     hub.send_bulk(5_000_000);
     device.receive_bulk(2_000_000).await;
     network.0.lock().shape.loss = 1.0;
-    let (failed_at, mut overdue_time) = (Instant::now() + SECOND * 3 / 10, None);
-    loop {
-        match device.inputs.recv().await.unwrap() {
-            Input::Overdue { .. } => overdue_time = Some(failed_at.elapsed()),
-            Input::Closed { .. } => break,
-            _ => {}
+    let failed_at = Instant::now() + SECOND * 3 / 10;
+    for (expected, max_seconds) in [(Some(Overdue), 2), (Some(Silent), 4), (None, 32)] {
+        assert_eq!(device.wait_for_responsiveness().await, expected);
+        println!("{expected:?} after {:?}", failed_at.elapsed());
+        assert!(failed_at.elapsed() < max_seconds * SECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_ends_report_an_outage_and_its_end() {
+    let (network, [mut device, mut hub]) = connect_link(Shape::FIELD).await;
+    device.send_bulk(2_000_000);
+    hub.receive_bulk(200_000).await;
+    network.0.lock().shape.loss = 1.0;
+    sleep(25 * SECOND).await;
+    network.0.lock().shape.loss = 0.0;
+    let ended_at = Instant::now();
+    for end in [&mut device, &mut hub] {
+        for expected in [Overdue, Silent, Responsive] {
+            assert_eq!(end.wait_for_responsiveness().await, Some(expected));
         }
     }
-    println!(
-        "overdue after {overdue_time:?}, closed after {:?}",
-        failed_at.elapsed()
-    );
-    assert!(overdue_time.unwrap() < 2 * SECOND && failed_at.elapsed() < 20 * SECOND);
+    assert!(ended_at.elapsed() < SECOND);
 }
 
 #[tokio::test(start_paused = true)]

@@ -200,6 +200,7 @@ impl EntryExchange {
             let mut ready_at = *due_at;
             match self.requests.get(log).filter(|request| request.end > start) {
                 Some(request) if request.link == link => start = request.end,
+                Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
                     let other = self.sessions.get(&request.link);
                     ready_at = ready_at.max(other.map_or(now, |s| s.progress_at + STALL_TIMEOUT));

@@ -1,5 +1,7 @@
 //! Opens authenticated connections in both directions, within limits on their number and time.
 
+mod race;
+
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
@@ -12,22 +14,20 @@ use kumo_sync::topology::Address;
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
-    task::{AbortHandle, JoinSet},
+    task::JoinSet,
     time::{sleep, timeout},
 };
 
 use crate::{
     carrier::Established,
-    engine::Input,
     enrolment::{EnrolmentRequest, serve_enrolment},
     quic::Quic,
-    race::RaceState,
     socket::{self, ByteCounters, Socket},
-    tls::Tls,
+    task::{Reporter, TaskGuard},
+    tls::{HANDSHAKE_TIMEOUT, Tls},
 };
+use race::RaceState;
 
-/// The time for TCP's and TLS's handshakes together. It allows a round trip of 20 s.
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(45);
 /// The most inbound handshakes in progress, for TCP and for QUIC each. A new one replaces the oldest.
 const MAX_INBOUND_HANDSHAKES: usize = 256;
 /// With more QUIC handshakes in progress, a client must first prove that it receives at its address.
@@ -36,15 +36,6 @@ const MAX_UNVALIDATED_HANDSHAKES: usize = 64;
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The pause after a failed `accept`, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-
-/// Aborts a task when it is dropped.
-pub(crate) struct TaskGuard(pub AbortHandle);
-
-impl Drop for TaskGuard {
-    fn drop(&mut self) {
-        self.0.abort();
-    }
-}
 
 /// The inbound handshakes in progress, newest first.
 #[derive(Default)]
@@ -72,12 +63,13 @@ pub(crate) struct Connector {
     pub race: Arc<RaceState>,
     pub source_ip: IpAddr,
     pub counters: Arc<ByteCounters>,
-    pub inputs: mpsc::UnboundedSender<Input>,
+    /// Takes each connection that is not the result of a dial, with its address if it is outbound.
+    pub report_connection: Reporter<(Established, Option<Address>)>,
     pub enrolment_requests: mpsc::Sender<EnrolmentRequest>,
 }
 
 impl Connector {
-    /// Reports [`Input::Accepted`] for each inbound connection that completes its handshake.
+    /// Reports each inbound connection that completes its handshake.
     pub async fn accept_connections(self, listener: TcpListener) {
         let mut handshakes = Handshakes::default();
         loop {
@@ -102,7 +94,7 @@ impl Connector {
                     tracing::debug!(%error, "enrolment connection failed");
                 }
             }
-            Ok(session) => drop(self.inputs.send(Input::Accepted(session.into()))),
+            Ok(session) => (self.report_connection)((session.into(), None)),
             Err(error) => tracing::debug!(%error, "inbound handshake failed"),
         }
     }
@@ -133,7 +125,7 @@ impl Connector {
 
     async fn accept_quic_connection(self, incoming: noq::Incoming) {
         match async { timeout(HANDSHAKE_TIMEOUT, self.quic.accept(incoming)).await? }.await {
-            Ok(established) => drop(self.inputs.send(Input::Accepted(established))),
+            Ok(session) => (self.report_connection)((session.into(), None)),
             Err(error) => tracing::debug!(%error, "inbound QUIC handshake failed"),
         }
     }

@@ -19,18 +19,16 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use super::Connector;
 use crate::{
-    carrier::Established,
-    connector::{Connector, HANDSHAKE_TIMEOUT},
-    engine::Input,
+    carrier::{Established, MIN_LONG_ROUND_TRIP},
+    tls::HANDSHAKE_TIMEOUT,
 };
 
 /// How long after TCP the first QUIC handshake starts.
 const QUIC_DELAY: Duration = Duration::from_millis(40);
 /// The timeout of the QUIC handshake that starts before the hub has answered over TCP.
 const EARLY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A TLS handshake that takes less shows a path on which QUIC gains too little to wait for it.
-pub(crate) const MIN_LONG_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// How long a finished TCP connection waits for a QUIC handshake that started in the same round trip.
 const QUIC_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The most outbound QUIC handshakes in progress. Their packets have 1,200 bytes, so one to every hub
@@ -68,10 +66,10 @@ impl Connector {
         };
         let mut quic = pin!(async {
             let established = tokio::select! {
-                            Some(established) = self.try_quic_early(address), if is_urgent => established,
-            Some(established) = self.try_quic_after(answer) => established,
-                            else => pending().await,
-                        };
+                Some(early) = self.try_quic_early(address), if is_urgent => early,
+                Some(late) = self.try_quic_after(answer) => late,
+                else => pending().await,
+            };
             self.race.is_udp_blocked.store(false, Ordering::Relaxed);
             established
         });
@@ -94,7 +92,7 @@ impl Connector {
     /// an answer, that link stays.
     pub async fn upgrade_link(self, address: Address, remote: SocketAddr) {
         if let Ok(Some(established)) = timeout(HANDSHAKE_TIMEOUT / 4, self.try_quic(remote)).await {
-            self.inputs.send(Input::Upgraded(established, address)).ok();
+            (self.report_connection)((established, Some(address)));
         }
     }
 
@@ -115,7 +113,9 @@ impl Connector {
 
     async fn try_quic(&self, remote: SocketAddr) -> Option<Established> {
         let _permit = self.race.handshakes.acquire().await.ok()?;
-        let result = Box::pin(self.quic.connect(remote, self.source_ip)).await;
+        let result = Box::pin(self.quic.connect(remote, self.source_ip))
+            .await
+            .map(Established::from);
         (result.inspect_err(|error| tracing::debug!(%remote, %error, "QUIC dial failed"))).ok()
     }
 }

@@ -1,0 +1,147 @@
+//! Carries out what the topology decides.
+
+use std::{io, time::Duration};
+
+use kumo_log::{PublicKey, codec};
+use kumo_sync::topology::{Action, Address, LinkId, LinkKind};
+
+use super::Engine;
+use crate::{
+    Event, LinkInfo,
+    carrier::Established,
+    connection::{Channel, Command},
+    connector::DialOptions,
+};
+
+impl Engine {
+    pub(super) fn perform_due_actions(&mut self) {
+        let now = self.get_time();
+        while let Some(action) = self.topology.poll_action(now) {
+            self.perform_action(action);
+        }
+        self.report_observed_keys(now);
+        for (link, message) in self.gossip.handle_timeout(now, self.topology.members()) {
+            self.send_command(link, Command::Send(Channel::Gossip, message));
+        }
+    }
+
+    fn perform_action(&mut self, action: Action) {
+        match action {
+            Action::Dial { address, is_urgent } => {
+                let tries_quic = self.may_use_quic(&address);
+                let options = DialOptions {
+                    is_urgent,
+                    tries_quic,
+                };
+                self.dials.start(&self.connector, address, options);
+            }
+            Action::CancelDial(address) => self.dials.cancel(&address),
+            Action::SendStatus(link, status) => {
+                let mut message = codec::encode(&status);
+                message.extend(
+                    self.take_process_report(link)
+                        .iter()
+                        .flat_map(codec::encode),
+                );
+                self.send_command(link, Command::Send(Channel::Status, message.into()));
+            }
+            Action::Close(link) => drop(self.links.remove(&link)),
+            Action::LinkUp { link, peer, kind } => self.report_link_up(link, peer, kind),
+            Action::LinkKindChanged(link, kind) => {
+                tracing::debug!(link = link.0, ?kind, "link kind changed");
+                self.set_kind(link, kind);
+                (self.on_event)(Event::LinkKindChanged { link, kind });
+            }
+            Action::LinkDown(link) => {
+                tracing::debug!(link = link.0, "link down");
+                let info = self.statistics.links.lock().remove(&link);
+                assert!(info.is_some(), "{link:?} is down and was never up");
+                self.gossip.update_link(self.get_time(), link, None, false);
+                (self.on_event)(Event::LinkDown { link });
+            }
+        }
+    }
+
+    fn report_link_up(&mut self, link: LinkId, peer: PublicKey, kind: LinkKind) {
+        tracing::debug!(link = link.0, ?peer, ?kind, "link up");
+        let state = &self.links[&link];
+        assert_eq!(
+            state.peer, peer,
+            "{link:?} was authenticated with another key"
+        );
+        assert!(state.kind.is_none(), "{link:?} is already up");
+        let protocol_version = state.protocol_version;
+        self.set_kind(link, kind);
+        self.offer_partial_messages(link);
+        (self.on_event)(Event::LinkUp {
+            link,
+            peer,
+            kind,
+            protocol_version,
+        });
+        self.report_round_trip(link);
+    }
+
+    fn set_kind(&mut self, link: LinkId, kind: LinkKind) {
+        let state = self
+            .links
+            .get_mut(&link)
+            .expect("the topology reports only open links");
+        state.kind = Some(kind);
+        if kind == LinkKind::Upstream && self.topology.members().confirmers.contains(&state.peer) {
+            let transport = if state.is_quic { "QUIC" } else { "TCP" };
+            tracing::info!(link = link.0, hub = ?state.peer, transport, "uplink established");
+        }
+        let info = LinkInfo {
+            link,
+            peer: state.peer,
+            kind,
+            remote_address: state.remote_address,
+            is_quic: state.is_quic,
+            round_trip: Duration::ZERO,
+        };
+        let round_trip_micros = state.round_trip_micros.clone();
+        self.statistics
+            .links
+            .lock()
+            .insert(link, (info, round_trip_micros));
+        self.refresh_link(link);
+        let site = self.topology.get_peer_site(link);
+        for (other, state) in &self.links {
+            if kind == LinkKind::Downstream
+                && state.is_quic
+                && *other != link
+                && self.topology.get_peer_site(*other) == site
+            {
+                self.send_command(*other, Command::EndOutageAllowance);
+            }
+        }
+    }
+
+    fn may_use_quic(&self, address: &Address) -> bool {
+        self.config.quic && !self.is_confirmer() && self.topology.is_remote_hub(address)
+    }
+
+    pub(super) fn start_upgrade(&self, link: LinkId) {
+        if let Some(state) = self.links.get(&link)
+            && let Some(address) = &state.dialed
+            && self.may_use_quic(address)
+        {
+            tokio::spawn(
+                self.connector
+                    .clone()
+                    .upgrade_link(address.clone(), state.remote_address),
+            );
+        }
+    }
+
+    pub(super) fn handle_dial_result(&mut self, address: Address, result: io::Result<Established>) {
+        match result {
+            Ok(session) => self.add_link(session, Some(address)),
+            Err(error) => {
+                tracing::debug!(%address, %error, "dial failed");
+                self.topology.handle_dial_failed(self.get_time(), &address);
+            }
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! Starts, configures and ends the connections.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use kumo_log::PublicKey;
+use kumo_sync::topology::{Address, LinkId};
+use tokio::sync::mpsc;
+
+use super::{Engine, Link};
+use crate::{
+    carrier::Established,
+    connection::{Command, Connection, Settings},
+};
+
+/// The heartbeat interval within a site and between hubs.
+const LOCAL_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(1_250);
+/// The heartbeat interval on an uplink. A ping, its pong and their IP headers are about 210 bytes.
+const UPLINK_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(3);
+/// How much longer the accepting end waits, so that on an idle link it only answers.
+const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
+
+impl Engine {
+    pub(super) fn add_link(&mut self, session: Established, dialed: Option<Address>) {
+        let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
+        self.next_link.0 += 1;
+        self.statistics
+            .connection_count
+            .fetch_add(1, Ordering::Relaxed);
+        if let Some(ip) = session.local_ip {
+            self.detect_own_address(ip.to_canonical());
+        }
+        self.topology
+            .handle_connected(self.get_time(), link, peer, dialed.clone());
+        let (commands, receiver) = mpsc::unbounded_channel();
+        let state = Link {
+            commands,
+            peer,
+            protocol_version: session.protocol_version,
+            is_quic: session.carrier.as_quic().is_some(),
+            is_outbound,
+            dialed,
+            has_sent_status: false,
+            is_silent: false,
+            remote_address: session.remote_address,
+            round_trip_micros: Arc::default(),
+            settings: self.compute_settings(link, peer, is_outbound),
+            kind: None,
+        };
+        let (resources, round_trip) = (self.resources.clone(), state.round_trip_micros.clone());
+        let connection = Connection::new(link, session, state.settings, resources, round_trip);
+        tokio::spawn(connection.run(receiver));
+        self.links.insert(link, state);
+        self.report_round_trip(link);
+    }
+
+    pub(super) fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.topology.handle_closed(self.get_time(), link);
+    }
+
+    pub(super) fn send_command(&self, link: LinkId, command: Command) {
+        if let Some(link) = self.links.get(&link) {
+            // A connection that has ended reports that itself.
+            link.commands.send(command).ok();
+        }
+    }
+
+    pub(super) fn is_up(&self, link: LinkId) -> bool {
+        self.links
+            .get(&link)
+            .is_some_and(|link| link.kind.is_some())
+    }
+
+    fn compute_settings(&self, link: LinkId, peer: PublicKey, is_outbound: bool) -> Settings {
+        let members = self.topology.members();
+        let is_mesh = members.confirmers.contains(&peer) && self.is_confirmer();
+        let interval = match is_mesh || self.topology.get_peer_site(link) == Some(self.site) {
+            true => LOCAL_HEARTBEAT_INTERVAL,
+            false => UPLINK_HEARTBEAT_INTERVAL,
+        };
+        Settings {
+            heartbeat_interval: interval + ACCEPTOR_HEARTBEAT_DELAY * u32::from(!is_outbound),
+            is_mesh,
+            is_to_hub: is_outbound && !is_mesh && members.confirmers.contains(&peer),
+            is_unknown_key: !is_outbound && !members.members.contains(&peer),
+        }
+    }
+
+    /// Updates everything that depends on what is known about the peer of `link`.
+    pub(super) fn refresh_link(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(&link) else {
+            return;
+        };
+        let settings = self.compute_settings(link, state.peer, state.is_outbound);
+        if settings.is_mesh && state.is_quic && state.is_outbound {
+            // This node has become a hub. It dials again over TCP, which reports a crashed peer at once.
+            return self.send_command(link, Command::Close);
+        }
+        let site = state.kind.and(self.topology.get_peer_site(link));
+        self.gossip
+            .update_link(self.get_time(), link, site, settings.is_mesh);
+        if let Some(state) = self
+            .links
+            .get_mut(&link)
+            .filter(|state| state.settings != settings)
+        {
+            state.settings = settings;
+            self.send_command(link, Command::Configure(settings));
+        }
+    }
+}

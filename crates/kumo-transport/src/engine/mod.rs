@@ -1,0 +1,237 @@
+//! The task that joins the topology, the connections and the transport's user.
+
+mod actions;
+mod keys;
+mod links;
+mod listening;
+mod reports;
+
+use std::{
+    collections::BTreeMap,
+    net::{IpAddr, SocketAddr},
+    pin::pin,
+    sync::{Arc, atomic::AtomicU64},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kumo_log::PublicKey;
+use kumo_sync::topology::{
+    Address, AddressSource, CloneDetector, Lane, LinkId, LinkKind, MemberSet, ObservedKeys, SiteId,
+    Topology,
+};
+use tokio::{
+    net::TcpListener,
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep_until},
+};
+
+use crate::{
+    Event, MAX_MESSAGE_BYTES, TransportConfig,
+    carrier::Established,
+    connection::{Channel, Command, Report, Resources, Settings, SharedPathHint},
+    connector::{Connector, Dials},
+    gossip::Gossip,
+    is_hub_site,
+    statistics::Statistics,
+    task::Reporter,
+};
+
+/// The bytes of large messages from all inbound unknown keys that are in memory at once.
+const UNKNOWN_KEY_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
+
+/// A request from the handle, or a report from another task.
+pub(crate) enum Input {
+    Send {
+        link: LinkId,
+        lane: Lane,
+        message: Bytes,
+    },
+    CloseLink(LinkId),
+    SetMembers(MemberSet),
+    Shutdown,
+    /// A connection that is not the result of a dial, with its address if it is outbound.
+    Connected(Established, Option<Address>),
+    Discovered(Address, SiteId),
+    ListenerMoved(TcpListener, SocketAddr),
+    Report(LinkId, Report),
+}
+
+/// Returns a reporter that converts each report and sends it to `inputs`.
+pub(crate) fn create_reporter<T: 'static>(
+    inputs: &mpsc::UnboundedSender<Input>,
+    convert: fn(T) -> Input,
+) -> Reporter<T> {
+    let inputs = inputs.clone();
+    // The engine is gone only during shutdown.
+    Arc::new(move |report| drop(inputs.send(convert(report))))
+}
+
+/// The engine's end of one connection.
+struct Link {
+    commands: mpsc::UnboundedSender<Command>,
+    peer: PublicKey,
+    protocol_version: u8,
+    is_quic: bool,
+    dialed: Option<Address>,
+    is_outbound: bool,
+    has_sent_status: bool,
+    is_silent: bool,
+    remote_address: SocketAddr,
+    round_trip_micros: Arc<AtomicU64>,
+    settings: Settings,
+    /// Set while the link is up.
+    kind: Option<LinkKind>,
+}
+
+pub(crate) struct Engine {
+    config: TransportConfig,
+    site: SiteId,
+    started_at: Instant,
+    topology: Topology,
+    gossip: Gossip,
+    process_nonce: [u8; 8],
+    clones: CloneDetector,
+    reported_keys: ObservedKeys,
+    connector: Connector,
+    inputs: mpsc::UnboundedSender<Input>,
+    dials: Dials,
+    resources: Resources,
+    links: BTreeMap<LinkId, Link>,
+    next_link: LinkId,
+    /// The IP in this node's address, if it is taken from its connections.
+    detected_ip: Option<IpAddr>,
+    statistics: Arc<Statistics>,
+    on_event: Box<dyn FnMut(Event) + Send>,
+}
+
+impl Engine {
+    pub fn new(
+        mut config: TransportConfig,
+        members: MemberSet,
+        connector: Connector,
+        inputs: mpsc::UnboundedSender<Input>,
+        statistics: Arc<Statistics>,
+        on_event: Box<dyn FnMut(Event) + Send>,
+    ) -> Self {
+        let site = SiteId::from_name(&config.site);
+        let mut topology = Topology::new(config.keypair.public_key(), site, members);
+        for hint in std::mem::take(&mut config.peers) {
+            let source = AddressSource::Configured {
+                site: hint.site.as_deref().map(SiteId::from_name),
+                is_hub: hint.site.is_none_or(|site| is_hub_site(&site)),
+            };
+            topology.add_address(&hint.address, source);
+        }
+        if config.configured_peers_only {
+            topology.restrict_addresses();
+        }
+        let mut engine = Self {
+            site,
+            started_at: Instant::now(),
+            gossip: Gossip::open(&config, &mut topology),
+            topology,
+            dials: Dials::default(),
+            process_nonce: rand::random(),
+            clones: CloneDetector::default(),
+            reported_keys: ObservedKeys::default(),
+            resources: Resources {
+                report: create_reporter(&inputs, |(link, report)| Input::Report(link, report)),
+                partial_messages: Arc::default(),
+                path_hint: SharedPathHint::default(),
+                unknown_key_budget: Arc::new(Semaphore::new(UNKNOWN_KEY_BUDGET_BYTES)),
+            },
+            connector,
+            inputs,
+            links: BTreeMap::new(),
+            next_link: LinkId(0),
+            detected_ip: None,
+            statistics,
+            on_event,
+            config,
+        };
+        engine.set_listen_address(engine.config.listen);
+        engine
+    }
+
+    pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
+        let mut tasks = self.start_listener_tasks(listener);
+        let _follower = self.start_interface_follower();
+        let mut timer = pin!(sleep_until(self.started_at));
+        loop {
+            self.update_quic_acceptor(&mut tasks);
+            self.perform_due_actions();
+            let deadlines = [
+                self.topology.next_deadline(),
+                self.gossip.next_deadline(),
+                self.clones.next_deadline(),
+            ];
+            let deadline = deadlines.into_iter().flatten().min();
+            let deadline = deadline.map(|time| self.started_at + time);
+            if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+                timer.as_mut().reset(deadline);
+            }
+            tokio::select! {
+                biased;
+                Some((address, result)) = self.dials.wait_for_result() => {
+                    self.handle_dial_result(address, result);
+                }
+                input = inputs.recv() => match input {
+                    None | Some(Input::Shutdown) => break,
+                    Some(Input::ListenerMoved(listener, address)) => {
+                        drop(tasks);
+                        self.set_listen_address(address);
+                        tasks = self.start_listener_tasks(listener);
+                    }
+                    Some(input) => self.handle_input(input),
+                },
+                () = &mut timer, if deadline.is_some() => {}
+            }
+        }
+        self.statistics.links.lock().clear();
+    }
+
+    fn get_time(&self) -> Duration {
+        self.started_at.elapsed()
+    }
+
+    fn is_confirmer(&self) -> bool {
+        let own_key = self.config.keypair.public_key();
+        self.topology.members().confirmers.contains(&own_key)
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        match input {
+            Input::Send {
+                link,
+                lane,
+                message,
+            } => {
+                let channel = match lane {
+                    Lane::Control => Channel::Control,
+                    Lane::Bulk => Channel::Bulk,
+                };
+                self.send_command(link, Command::Send(channel, message));
+            }
+            Input::CloseLink(link) => {
+                self.send_command(link, Command::Close);
+                self.remove_link(link);
+            }
+            Input::SetMembers(members) if members != *self.topology.members() => {
+                self.topology.set_members(members);
+                self.gossip
+                    .update_members(self.get_time(), &mut self.topology);
+                for link in self.links.keys().copied().collect::<Vec<_>>() {
+                    self.refresh_link(link);
+                }
+            }
+            Input::Discovered(address, site) => {
+                self.topology
+                    .add_address(&address, AddressSource::Discovered { site });
+            }
+            Input::Connected(session, dialed) => self.add_link(session, dialed),
+            Input::Report(link, report) => self.handle_report(link, report),
+            Input::SetMembers(_) | Input::ListenerMoved(..) | Input::Shutdown => {}
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Handles what the connections report.
+
+use std::{sync::atomic::Ordering, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::{DecodeError, PublicKey, codec};
+use kumo_sync::topology::{Lane, LinkId, LinkKind, Responsiveness};
+
+use super::{Engine, Link};
+use crate::{
+    Event, Permit,
+    connection::{Channel, Command, LinkError, Report},
+    resume::PartialMessage,
+};
+
+impl Engine {
+    pub(super) fn handle_report(&mut self, link: LinkId, report: Report) {
+        match report {
+            Report::Message {
+                channel,
+                bytes,
+                permit,
+            } => {
+                if let Err(error) = self.handle_message(link, channel, bytes, permit) {
+                    tracing::debug!(link = link.0, %error, "closing a link");
+                    self.remove_link(link);
+                }
+            }
+            Report::Measured => self.report_round_trip(link),
+            Report::BulkDrained { byte_count } => {
+                if self.is_up(link) {
+                    (self.on_event)(Event::BulkDrained { link, byte_count });
+                }
+            }
+            Report::PathLengthened => self.start_upgrade(link),
+            Report::Responsiveness(value) => self.handle_responsiveness(link, value),
+            Report::Closed {
+                peer,
+                error,
+                partial_message,
+            } => {
+                if let Some(error) = error {
+                    self.log_link_error(link, peer, &error);
+                }
+                self.remove_link(link);
+                if let Some(message) = partial_message {
+                    self.keep_partial_message(peer, message);
+                }
+            }
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        link: LinkId,
+        channel: Channel,
+        bytes: Bytes,
+        permit: Permit,
+    ) -> Result<(), DecodeError> {
+        let lane = match channel {
+            Channel::Status => {
+                let (status, rest) = codec::decode_prefix("link status", &bytes)?;
+                if !rest.is_empty() {
+                    self.handle_process_report(link, codec::decode("process report", rest)?);
+                }
+                self.topology.handle_status(self.get_time(), link, status);
+                self.refresh_link(link);
+                return Ok(());
+            }
+            Channel::Gossip => {
+                let now = self.get_time();
+                return self
+                    .gossip
+                    .handle_message(now, link, &bytes, &mut self.topology);
+            }
+            _ if !self.is_up(link) => return Err(DecodeError::Invalid("message before link up")),
+            Channel::Control => Lane::Control,
+            Channel::Bulk => Lane::Bulk,
+        };
+        (self.on_event)(Event::Message {
+            link,
+            lane,
+            bytes,
+            permit,
+        });
+        Ok(())
+    }
+
+    pub(super) fn report_round_trip(&mut self, link: LinkId) {
+        let Some(state) = self.links.get(&link) else {
+            return;
+        };
+        let round_trip = Duration::from_micros(state.round_trip_micros.load(Ordering::Relaxed));
+        let now = self.get_time();
+        self.topology.set_round_trip(now, link, round_trip);
+        if self.is_up(link) {
+            (self.on_event)(Event::LinkMeasured { link, round_trip });
+        }
+    }
+
+    fn handle_responsiveness(&mut self, link: LinkId, responsiveness: Responsiveness) {
+        tracing::debug!(link = link.0, ?responsiveness, "responsiveness changed");
+        self.topology.set_responsiveness(link, responsiveness);
+        let is_silent = responsiveness == Responsiveness::Silent;
+        if let Some(state) = self.links.get_mut(&link)
+            && state.kind.is_some()
+            && std::mem::replace(&mut state.is_silent, is_silent) != is_silent
+        {
+            (self.on_event)(Event::LinkSilenceChanged { link, is_silent });
+        }
+    }
+
+    fn log_link_error(&self, link: LinkId, peer: PublicKey, error: &LinkError) {
+        if matches!(error, LinkError::Timeout) {
+            self.statistics
+                .timeout_count
+                .fetch_add(1, Ordering::Relaxed);
+        }
+        if self.is_up(link) && self.topology.is_mutual(link) && !matches!(error, LinkError::Closed)
+        {
+            tracing::info!(link = link.0, ?peer, %error, "link failed");
+        } else {
+            tracing::debug!(link = link.0, ?peer, %error, "connection ended");
+        }
+    }
+
+    fn keep_partial_message(&mut self, peer: PublicKey, message: PartialMessage) {
+        if !self.topology.members().members.contains(&peer) {
+            return;
+        }
+        self.resources
+            .partial_messages
+            .lock()
+            .insert(self.get_time(), message);
+        // The link that replaces the ended one may be up already.
+        for (link, state) in &self.links {
+            if state
+                .kind
+                .is_some_and(|kind| state.peer == peer || kind == LinkKind::Upstream)
+            {
+                self.offer_partial_messages(*link);
+            }
+        }
+    }
+
+    pub(super) fn offer_partial_messages(&self, link: LinkId) {
+        let is_member = |link: &Link| self.topology.members().members.contains(&link.peer);
+        if self.links.get(&link).is_some_and(is_member) {
+            let messages = self
+                .resources
+                .partial_messages
+                .lock()
+                .list_messages(self.get_time());
+            for message in messages {
+                let length = message.bytes.len();
+                tracing::debug!(link = link.0, length, "offering a partial message");
+                self.send_command(link, Command::Offer(message));
+            }
+        }
+    }
+}
