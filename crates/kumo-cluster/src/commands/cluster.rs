@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use serde_json::json;
 
 use super::control::{self, ControlRequest};
+use super::power_loss::PowerLoss;
 use crate::emulator::LinkArgs;
 use crate::launcher::{
     ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs, execute_as_child,
@@ -42,6 +43,15 @@ pub enum ClusterCommand {
     Pause(NodeArgs),
     /// Continues paused nodes with SIGCONT.
     Resume(NodeArgs),
+    /// Stops the node that has a role without closing its connections, and restarts it as after a reboot.
+    PowerLoss {
+        /// The cluster.
+        #[command(flatten)]
+        cluster: DirectoryArgs,
+        /// The node and the time.
+        #[command(flatten)]
+        fault: PowerLoss,
+    },
     /// Shifts the wall clock that a node stamps on its entries.
     Clock(ClockArgs),
     /// Executes a command that is killed when its parent dies. Used by the launcher.
@@ -177,6 +187,7 @@ impl ClusterCommand {
             }
             Self::Pause(NodeArgs { cluster, names }) => (cluster, Request::Pause(names)),
             Self::Resume(NodeArgs { cluster, names }) => (cluster, Request::Resume(names)),
+            Self::PowerLoss { cluster, fault } => (cluster, Request::PowerLoss(fault)),
             Self::Clock(ClockArgs {
                 cluster,
                 name,

@@ -15,6 +15,7 @@ use serde_json::json;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
+use super::power_loss::PowerLoss;
 use crate::launcher::{Cluster, ClusterConfig, Placement, read_json, write_json};
 use crate::output::print_result;
 use crate::tasks::{run_until_signal, run_with_timeout};
@@ -33,6 +34,7 @@ pub(super) enum ControlRequest {
     Pause(Vec<String>),
     Resume(Vec<String>),
     Clock { name: String, offset_seconds: i64 },
+    PowerLoss(PowerLoss),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -185,6 +187,10 @@ impl Launcher {
                     }
                 }
                 let result = cluster.start_nodes(nodes).await;
+                self.write_cluster_file().and(result)
+            }
+            ControlRequest::PowerLoss(fault) => {
+                let result = fault.inject(cluster).await;
                 self.write_cluster_file().and(result)
             }
             ControlRequest::Pause(names) => set_paused(&names, true),

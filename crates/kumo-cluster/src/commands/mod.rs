@@ -3,6 +3,7 @@
 mod cluster;
 mod control;
 mod demo;
+mod power_loss;
 
 pub use cluster::ClusterCommand;
 pub use demo::DemoArguments;

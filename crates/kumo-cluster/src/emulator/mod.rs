@@ -203,6 +203,7 @@ struct Conditions {
     shaping_start: Option<Instant>,
 }
 
+#[derive(Clone)]
 struct Uplink {
     up: Arc<Bottleneck>,
     down: Arc<Bottleneck>,
@@ -253,6 +254,13 @@ impl Network {
             let down = Bottleneck::new(shape, shape.down_rate, 2 * index + 1);
             Some((node.site.clone(), Uplink { up, down }))
         };
+        let mut uplinks: BTreeMap<_, _> =
+            nodes.iter().enumerate().filter_map(create_uplink).collect();
+        for node in &nodes {
+            if let Some(shared) = uplinks.get(profile.get_location(&node.site)).cloned() {
+                uplinks.insert(node.site.clone(), shared);
+            }
+        }
         let local_nodes = nodes.iter().enumerate().filter(|(_, node)| node.is_local);
         let side_indexes = vec![0; nodes.len()];
         let connection_limit = compute_connection_limit(nodes.len());
@@ -265,7 +273,7 @@ impl Network {
             flow_permits: Arc::new(Semaphore::new(nodes.len().max(MIN_FLOW_LIMIT))),
             private_link_count: AtomicUsize::new(0),
             profile,
-            uplinks: nodes.iter().enumerate().filter_map(create_uplink).collect(),
+            uplinks,
             counters: nodes.iter().map(|_| NodeCounters::default()).collect(),
             disconnections: watch::Sender::new(side_indexes.clone()),
             conditions: watch::Sender::new(Conditions {
@@ -296,7 +304,9 @@ impl Network {
         };
         let bottlenecks = match (self.uplinks.get(source_site), self.uplinks.get(target_site)) {
             (None, None) => create_private(self.profile.hub_link),
-            _ if source_site == target_site => create_private(self.profile.site_link),
+            _ if self.profile.is_same_lan(source_site, target_site) => {
+                create_private(self.profile.site_link)
+            }
             (from, to) => {
                 let up = from.map(|uplink| uplink.up.clone());
                 up.into_iter()

@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 
+use crate::names::SiteKind;
+
+const FIRST_CAMP: &str = "camp-00";
 /// The largest value of a key in a [`LinkOverride`].
 const MAX_OVERRIDE_VALUE: f64 = 1e9;
 const MAX_LOSS_PERCENT: f64 = 50.0;
@@ -41,6 +44,19 @@ impl LinkShape {
         }
     }
 
+    /// Returns the time from `start`, which counts from the start of shaping, until the link has been online for `duration`.
+    pub fn add_outages(&self, start: Duration, duration: Duration) -> Duration {
+        if self.offline_duration.is_zero() || self.online_duration.is_zero() {
+            return duration;
+        }
+        let [start, duration, online, offline] =
+            [start, duration, self.online_duration, self.offline_duration]
+                .map(|time| time.as_secs_f64());
+        let phase = start % (online + offline);
+        let total = phase.min(online) + duration;
+        Duration::from_secs_f64((total + (total / online).floor() * offline - phase).max(0.0))
+    }
+
     /// Returns the rest of the current outage at `elapsed` after the start of shaping, if any.
     pub(super) fn compute_remaining_outage(&self, elapsed: Duration) -> Option<Duration> {
         if self.offline_duration.is_zero() {
@@ -69,6 +85,23 @@ pub struct LinkProfile {
     pub site_link: LinkShape,
     /// Whether the links carry the nodes' IP packets; see [`LinkArgs::enter_namespace`].
     pub uses_tunnel: bool,
+    /// Whether the trucks are on the LAN of the first camp, and behind its uplink.
+    pub is_truck_in_camp: bool,
+}
+
+impl LinkProfile {
+    /// Returns the site whose LAN and uplink the nodes of `site` use.
+    pub(super) fn get_location<'a>(&self, site: &'a str) -> &'a str {
+        match self.is_truck_in_camp && SiteKind::classify(site) == SiteKind::Truck {
+            true => FIRST_CAMP,
+            false => site,
+        }
+    }
+
+    /// Whether the nodes of the sites `first` and `second` are on one LAN.
+    pub fn is_same_lan(&self, first: &str, second: &str) -> bool {
+        self.get_location(first) == self.get_location(second)
+    }
 }
 
 /// The name of a [`LinkProfile`].
@@ -108,6 +141,9 @@ pub struct LinkArgs {
     // the APIs from other programs and costs CPU time. See journal/packet-links.md.
     #[arg(long)]
     pub packets: bool,
+    /// Puts the trucks on the LAN of camp-00, behind its uplink.
+    #[arg(long)]
+    pub truck_in_camp: bool,
 }
 
 impl LinkArgs {
@@ -138,6 +174,7 @@ impl LinkArgs {
             hub_link: apply(self.hub_link, hub_link),
             site_link: apply(self.site_link, site_link),
             uses_tunnel: self.packets,
+            is_truck_in_camp: self.truck_in_camp,
         }
     }
 }
@@ -266,5 +303,21 @@ mod tests {
                 .map(|rest| rest.as_secs())
         });
         assert_eq!(outages, [None, None, Some(2), Some(1), None, Some(2)]);
+    }
+
+    #[test]
+    fn outages_are_added_from_the_phase_at_the_start() {
+        let seconds = Duration::from_secs;
+        let shape = LinkShape {
+            online_duration: seconds(4),
+            offline_duration: seconds(8),
+            ..LinkShape::default()
+        };
+        for (start, duration, expected) in [(1, 2, 2), (1, 5, 13), (17, 9, 32)] {
+            assert_eq!(
+                shape.add_outages(seconds(start), seconds(duration)),
+                seconds(expected)
+            );
+        }
     }
 }

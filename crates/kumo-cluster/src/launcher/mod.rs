@@ -19,6 +19,7 @@ mod plan;
 mod process;
 mod program;
 mod startup;
+mod victim;
 
 use std::ffi::OsString;
 use std::fs;
@@ -42,6 +43,7 @@ pub use plan::ClusterPlan;
 use process::Processes;
 pub use process::execute_as_child;
 pub use program::ProgramArgs;
+pub use victim::Victim;
 
 use crate::client::{NodeClient, Peer, Status, create_connection_pool};
 use crate::emulator::{Emulator, Endpoint, LinkProfile};
@@ -127,7 +129,7 @@ impl Cluster {
                 &http,
             )
         };
-        let addresses = placement.assign_addresses(&plan, &subnet, links.uses_tunnel)?;
+        let addresses = placement.assign_addresses(&plan, &subnet, &links)?;
         let nodes: Vec<Node> = addresses.into_iter().enumerate().map(create_node).collect();
         let endpoints = nodes
             .iter()
@@ -152,7 +154,7 @@ impl Cluster {
             subnet,
             directory,
         };
-        cluster.write_files(stored.is_none())?;
+        cluster.write_files(stored.is_none(), &links)?;
         Ok(Arc::new(cluster))
     }
 
@@ -168,7 +170,7 @@ impl Cluster {
         Cluster::create(config)
     }
 
-    fn write_files(&self, is_new: bool) -> anyhow::Result<()> {
+    fn write_files(&self, is_new: bool, links: &LinkProfile) -> anyhow::Result<()> {
         self.write_plan()?;
         let format_hint = |node: &Node| Some(format!("{}={}\n", node.site, node.addresses.dial?));
         let peers_path = self.directory.get_peers_path();
@@ -181,7 +183,14 @@ impl Cluster {
         )
         .with_context(|| format!("cannot write {}", peers_path.display()))?;
         let mut local_nodes = self.nodes.iter().filter(|node| node.is_local());
-        local_nodes.try_for_each(|node| node.prepare_directory(&self.genesis, &peers_path, is_new))
+        local_nodes.try_for_each(|node| {
+            // These addresses replace the LAN discovery.
+            let neighbors = (self.nodes.iter()).filter(|other| {
+                other.site != node.site && links.is_same_lan(&other.site, &node.site)
+            });
+            let peers = neighbors.filter_map(|other| Some(other.addresses.dial?.to_string()));
+            node.prepare_directory(&self.genesis, &peers_path, peers.collect(), is_new)
+        })
     }
 
     fn write_plan(&self) -> anyhow::Result<()> {
@@ -339,7 +348,12 @@ impl Cluster {
         if self.get_pid(index).is_some() {
             return Ok(false);
         }
-        node.prepare_directory(&self.genesis, &self.directory.get_peers_path(), false)?;
+        node.prepare_directory(
+            &self.genesis,
+            &self.directory.get_peers_path(),
+            Vec::new(),
+            false,
+        )?;
         let offset_seconds = node.clock_offset.get_seconds();
         let arguments: [OsString; 4] = [
             "serve".into(),

@@ -80,6 +80,7 @@ impl Node {
         &self,
         genesis: &Genesis,
         peers_path: &Path,
+        peers: Vec<String>,
         is_new_key: bool,
     ) -> anyhow::Result<()> {
         let directory = DataDirectory::new(&self.data_directory);
@@ -88,6 +89,7 @@ impl Node {
             api: Some(self.addresses.api),
             advertise: self.addresses.dial.map(|address| address.to_string()),
             site: Some(self.site.clone()),
+            peers,
             peers_file: Some(peers_path.to_owned()),
             discovery: Some(false),
             configured_peers_only: self.addresses.is_confined.then_some(true),

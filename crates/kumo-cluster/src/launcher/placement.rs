@@ -6,7 +6,8 @@ use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use anyhow::{Context, ensure};
 
 use super::ClusterPlan;
-use crate::names::SiteKind;
+use crate::emulator::LinkProfile;
+use crate::names::{SiteKind, format_truck_name};
 use crate::subnet::Subnet;
 
 /// The hosts of a cluster that spans machines. Every host and the benchmark need equal values.
@@ -70,8 +71,9 @@ impl Placement {
         &self,
         plan: &ClusterPlan,
         subnet: &Subnet,
-        uses_tunnel: bool,
+        links: &LinkProfile,
     ) -> anyhow::Result<Vec<Addresses>> {
+        let uses_tunnel = links.uses_tunnel;
         ensure!(
             !uses_tunnel || matches!(self, Placement::Local),
             "--packets cannot reach other hosts; omit it and shape the real network"
@@ -122,8 +124,10 @@ impl Placement {
                 )
             })?;
             next_address.set_port(next_port);
-            // A truck reaches the camps through the hubs only, which also spares its emulator their sockets.
-            let is_hidden = own_host.is_none() && node >= plan.confirmer_count;
+            // A truck reaches other LANs through the hubs only, which also spares its emulator their sockets.
+            let is_hidden = own_host.is_none()
+                && node >= plan.confirmer_count
+                && !links.is_same_lan(&plan.format_site(node), &format_truck_name(0));
             *addresses = Addresses {
                 listen,
                 api: SocketAddr::new(listen.ip(), listen.port() + 1),
@@ -183,8 +187,11 @@ mod tests {
             hosts: hosts.clone(),
             own_host,
         });
-        let shares = [first, second, Placement::Trucks(hosts)]
-            .map(|placement| placement.assign_addresses(&plan, &subnet, false).unwrap());
+        let shares = [first, second, Placement::Trucks(hosts)].map(|placement| {
+            placement
+                .assign_addresses(&plan, &subnet, &LinkProfile::default())
+                .unwrap()
+        });
         for node in 0..plan.get_node_count() {
             assert_eq!(
                 shares.iter().filter(|share| share[node].is_local).count(),

@@ -11,21 +11,10 @@ use super::Benchmark;
 use super::observer::Progress;
 use super::setup::Setup;
 use crate::bench::probe::write_with_retry;
-use crate::launcher::ClusterPlan;
+use crate::launcher::{ClusterPlan, Victim};
 use crate::output::print_step;
 
 const PAUSE_PROBE: &str = r#"{"type":"kv.put","key":"bench/pause-probe","value":true}"#;
-
-/// The role of the node to kill.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub(super) enum Victim {
-    /// The hub that proposes checkpoints.
-    Leader,
-    /// The device that carries the uplink traffic of a camp.
-    CampRelay,
-    /// The device that carries the uplink traffic of a truck.
-    TruckRelay,
-}
 
 #[derive(Debug, clap::Args)]
 pub(super) struct FaultArgs {
@@ -47,8 +36,8 @@ impl FaultArgs {
     pub(super) fn check_plan(&self, plan: &ClusterPlan) -> anyhow::Result<()> {
         let confirmer_count = plan.confirmer_count;
         ensure!(
-            self.kill != Some(Victim::Leader) || confirmer_count >= 3,
-            "--confirmers is {confirmer_count}; --kill leader needs at least 3"
+            !matches!(self.kill, Some(Victim::Leader | Victim::TruckHub)) || confirmer_count >= 3,
+            "--confirmers is {confirmer_count}; --kill of a hub needs at least 3"
         );
         Ok(())
     }
@@ -82,12 +71,13 @@ impl Benchmark {
         let Some(victim) = args.kill else {
             return Ok(None);
         };
-        let uplink_bytes = self.read_uplink_bytes();
         let min_count = setup.backlog_count * u64::from(args.kill_at_percent) / 100;
         progress
             .wait_for(|progress| progress.get_backlog_count() >= min_count)
             .await?;
-        let node = self.select_victim(victim, &uplink_bytes).await?;
+        let node = cluster.find_victim(victim).await?;
+        let node =
+            node.with_context(|| format!("--kill is {victim:?}, and no node has that role"))?;
         if args.silent {
             cluster.get_emulator().set_partition(&[vec![node]]);
         }
@@ -122,27 +112,5 @@ impl Benchmark {
             confirmation_pause_seconds,
             restarted_node_seconds: 0.0,
         }))
-    }
-
-    fn read_uplink_bytes(&self) -> Vec<u64> {
-        self.cluster
-            .list_nodes()
-            .map(|node| self.cluster.get_emulator().get_node_uplink_bytes(node))
-            .collect()
-    }
-
-    /// A relay is recognized by its uplink traffic since `initial_bytes`.
-    async fn select_victim(&self, victim: Victim, initial_bytes: &[u64]) -> anyhow::Result<usize> {
-        let devices = match victim {
-            Victim::Leader => return self.cluster.wait_for_leader(0).await,
-            Victim::CampRelay => &self.fleet,
-            Victim::TruckRelay => &self.truck,
-        };
-        let bytes = self.read_uplink_bytes();
-        let relay = devices
-            .iter()
-            .copied()
-            .max_by_key(|&node| bytes[node] - initial_bytes[node]);
-        relay.context("--kill camp-relay needs a device that stays online")
     }
 }

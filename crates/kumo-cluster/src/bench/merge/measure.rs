@@ -41,6 +41,8 @@ pub(super) struct Measurement {
     pub(super) heal_time: Instant,
     /// When each node served the merged view.
     pub(super) completion_times: Vec<Instant>,
+    /// When each device of a truck first served the work that it had missed.
+    pub(super) catch_up_times: Vec<Instant>,
     /// When some fleet devices held the whole backlog.
     pub(super) arrival_times: Vec<Instant>,
     /// The CPU time of this process, which includes the link emulator.
@@ -69,6 +71,12 @@ impl Benchmark {
         let wait_for_arrivals = cluster.map_clients(sampled_devices, |client| {
             wait_for_arrival(client, setup.backlog_count, progress.clone())
         });
+        let missed_length = setup.confirmed_length;
+        let wait_for_catch_ups =
+            cluster.map_clients(self.truck.iter().copied(), |client| async move {
+                client.wait_for_confirmed_length(missed_length).await?;
+                Ok(Instant::now())
+            });
         let warmup_start = Instant::now();
         let probes = self.start_probes().await?;
         sleep(Duration::from_secs(self.args.warmup_seconds.into())).await;
@@ -87,10 +95,11 @@ impl Benchmark {
             tokio::try_join!(
                 wait_for_peers,
                 wait_for_arrivals,
+                wait_for_catch_ups,
                 self.inject_fault(setup, heal_time, progress.clone())
             )
         };
-        let (completion_times, arrival_times, fault) = tokio::select! {
+        let (completion_times, arrival_times, catch_up_times, fault) = tokio::select! {
             result = observer.supervise(merge) => result?,
             never = self.record_link_samples(&mut link_samples) => match never {},
         };
@@ -113,6 +122,7 @@ impl Benchmark {
             heal_time,
             completion_times,
             arrival_times,
+            catch_up_times,
             harness_cpu_seconds,
             before,
             after,

@@ -31,6 +31,8 @@ pub(super) struct MergeReport {
     fleet_seconds_p50: f64,
     fleet_seconds_p99: f64,
     truck_seconds_max: f64,
+    /// Until every device of a truck serves the work that it had missed.
+    truck_catch_up_seconds: f64,
     hub_seconds_max: f64,
     longest_confirmation_pause_seconds: f64,
     checkpoint_count: usize,
@@ -86,7 +88,7 @@ struct TruckLink {
     truck_upload_bytes: u64,
     upload_bytes_per_operation: f64,
     truck_download_bytes: u64,
-    /// The transmission time of those bytes in the slower direction, if the link has a rate.
+    /// The transmission time of those bytes in the slower direction, with outages, if the link has a rate.
     truck_link_floor_seconds: Option<f64>,
 }
 
@@ -219,6 +221,8 @@ impl Benchmark {
             fleet_seconds_p50: fleet_seconds.get_percentile(50),
             fleet_seconds_p99: fleet_seconds.get_percentile(99),
             truck_seconds_max: truck_seconds.get_max(),
+            truck_catch_up_seconds: (measurement.catch_up_times.iter().max())
+                .map_or(0.0, |time| measurement.compute_seconds(*time)),
             hub_seconds_max: hub_seconds.get_max(),
             longest_confirmation_pause_seconds: measurement
                 .progress
@@ -315,7 +319,12 @@ impl Benchmark {
             truck_upload_bytes: upload_bytes,
             upload_bytes_per_operation: upload_bytes as f64 / setup.backlog_count.max(1) as f64,
             truck_download_bytes: download_bytes,
-            truck_link_floor_seconds: seconds.reduce(f64::max),
+            truck_link_floor_seconds: seconds.reduce(f64::max).map(|seconds| {
+                let start = measurement.heal_time - measurement.warmup_start;
+                shape
+                    .add_outages(start, std::time::Duration::from_secs_f64(seconds))
+                    .as_secs_f64()
+            }),
         }
     }
 }
