@@ -3,8 +3,15 @@
 use std::time::Duration;
 
 use kumo_log::{Payload, codec};
+use kumo_sync::replication::Peers;
 
-use crate::{Replica, writes::OwnLog};
+use crate::{
+    confirmation::ConfirmerRole,
+    environment::Environment,
+    local_writer::{LocalWriter, OwnLog},
+    readiness::Readiness,
+    storage::ChainStorage,
+};
 
 /// How long a confirmer must have had no majority before it anchors.
 const OUTAGE_DELAY: Duration = Duration::from_secs(2);
@@ -34,31 +41,34 @@ impl Anchoring {
             anchored_count: 0,
         }
     }
-}
 
-impl Replica {
-    pub(crate) fn advance_anchoring(&mut self) {
-        let Some(graph) = self.storage.graph() else {
-            return;
-        };
-        let (now, counts) = (self.now(), graph.counts());
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        writer: &mut LocalWriter,
+        readiness: &Readiness,
+        env: &mut Environment,
+    ) {
+        let graph = storage.graph();
+        let (now, counts) = (env.now(), graph.counts());
         let member_count = graph.chain().membership().member_count() as u32;
         let anchored_count = counts.held - counts.unanchored;
-        if std::mem::replace(&mut self.anchoring.anchored_count, anchored_count) != anchored_count {
-            self.anchoring.waiting_since = None;
+        if std::mem::replace(&mut self.anchored_count, anchored_count) != anchored_count {
+            self.waiting_since = None;
         }
-        if self.is_confirming() || !self.confirmation.is_confirmer() {
-            self.anchoring.quorum_seen_at = now;
+        if role.is_confirming || !role.is_confirmer {
+            self.quorum_seen_at = now;
         }
         // A confirmer that is behind would anchor work that may be confirmed already.
-        let is_behind = !self.readiness.has_view();
-        if counts.unanchored == 0 || self.anchoring.quorum_seen_at == now || is_behind {
-            self.anchoring.waiting_since = None;
+        let is_behind = !readiness.has_view();
+        if counts.unanchored == 0 || self.quorum_seen_at == now || is_behind {
+            self.waiting_since = None;
             return;
         }
-        let is_earlier = |key| key < self.key && self.is_confirmer_key(&key);
-        let rank = self
-            .peers
+        let is_earlier = |key| key < env.key() && storage.is_confirmer(&key);
+        let rank = peers
             .iter()
             .filter(|(_, peer)| is_earlier(peer.key))
             .count() as u32;
@@ -66,27 +76,31 @@ impl Replica {
             BULK_ENTRY_COUNT.. => MIN_INTERVAL,
             _ => (MIN_INTERVAL + INTERVAL_PER_MEMBER * member_count).min(MAX_INTERVAL),
         };
-        let waiting_since = *self.anchoring.waiting_since.get_or_insert(now);
-        let first_at = (waiting_since + interval).max(self.anchoring.quorum_seen_at + OUTAGE_DELAY);
-        if self.is_due(first_at + RANK_DELAY * rank) {
-            self.anchoring.waiting_since = Some(now);
-            self.write_anchor();
-            self.wake_at(now + interval);
+        let waiting_since = *self.waiting_since.get_or_insert(now);
+        let first_at = (waiting_since + interval).max(self.quorum_seen_at + OUTAGE_DELAY);
+        if env.is_due(first_at + RANK_DELAY * rank) {
+            self.waiting_since = Some(now);
+            write_anchor(storage, writer, env);
+            env.wake_at(now + interval);
         }
     }
+}
 
-    fn write_anchor(&mut self) {
-        let own_log = self.get_appendable_writer(OwnLog::Control).head().log;
-        let Some((anchor, heads)) = self
-            .storage
-            .graph()
-            .and_then(|graph| graph.build_anchor(own_log))
-        else {
-            return;
-        };
-        match self.write_control_entry(&heads, Payload::Anchor(&codec::encode(&anchor))) {
-            Ok(_) => self.counters.anchor_count += 1,
-            Err(error) => tracing::warn!("cannot write an anchor: {error}"),
-        }
+fn write_anchor(storage: &mut ChainStorage, writer: &mut LocalWriter, env: &mut Environment) {
+    let own_log = writer
+        .get_appendable_writer(storage, env, OwnLog::Control)
+        .head()
+        .log;
+    let Some((anchor, heads)) = storage.graph().build_anchor(own_log) else {
+        return;
+    };
+    match writer.write_control_entry(
+        storage,
+        env,
+        &heads,
+        Payload::Anchor(&codec::encode(&anchor)),
+    ) {
+        Ok(_) => env.counters_mut().anchor_count += 1,
+        Err(error) => tracing::warn!("cannot write an anchor: {error}"),
     }
 }

@@ -12,9 +12,15 @@ use kumo_log::{
     codec,
 };
 use kumo_store::Storage;
-use kumo_sync::{replication::Message, topology::LinkId};
+use kumo_sync::{
+    replication::{Message, Peers},
+    topology::LinkId,
+};
 
-use crate::{Replica, records::RecordKind};
+use crate::{
+    confirmation::ConfirmerRole, environment::Environment, event::Event, local_writer::LocalWriter,
+    records::RecordKind, storage::ChainStorage,
+};
 
 /// The most forked logs of one writer whose evidence is kept. One is enough to remove the writer, and
 /// the others release the entries that depend on them.
@@ -73,6 +79,67 @@ impl Forks {
             },
         );
     }
+
+    /// Keeps `runs`, which are verified and contradict the stored or the confirmed branch of their log.
+    pub fn record_fork(
+        &mut self,
+        storage: &mut ChainStorage,
+        env: &mut Environment,
+        runs: Vec<Run>,
+    ) {
+        let chain = storage.chain();
+        let runs = select_evidence(&runs, |log| chain.get_log_length(log));
+        let Some(last) = runs.last() else { return };
+        let (log, proof) = (
+            last.slice.log,
+            ForkProof {
+                header: last.header,
+                losing_branch: last.signed_head(),
+            },
+        );
+        let of_writer = self
+            .iter_proofs()
+            .filter(|open| open.header.writer == proof.header.writer);
+        let is_over_quota = of_writer.count() >= MAX_OPEN_FORKS_PER_WRITER;
+        let evidence = Batch::encode(runs).bytes().clone();
+        let known = self.open.get(&log);
+        if known.map_or(is_over_quota, |fork| {
+            fork.proof_entry.is_some() || fork.evidence == evidence
+        }) {
+            return;
+        }
+        tracing::warn!(%log, writer = %proof.header.writer, "a writer signed two branches of its log");
+        let key = RecordKind::ForkEvidence.build_key(&log.0);
+        if let Err(error) = storage.put_record(&key, codec::encode(&(&proof, &evidence))) {
+            tracing::warn!("cannot store fork evidence: {error}");
+        }
+        self.insert(proof, evidence);
+        env.emit_event(Event::ForkRecorded(log));
+    }
+
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &mut LocalWriter,
+        env: &mut Environment,
+    ) {
+        let chain = storage.chain();
+        self.open
+            .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
+        for (log, mut fork) in std::mem::take(&mut self.open) {
+            fork.proof_entry = fork
+                .proof_entry
+                .filter(|id| is_proof_pending(role, storage, *id));
+            if fork.proof_entry.is_none() && env.is_due(fork.report_at) {
+                fork.report_at = env.now() + REPORT_INTERVAL;
+                env.wake_at(fork.report_at);
+                report_fork(role, storage, peers, writer, env, &mut fork);
+            }
+            self.open.insert(log, fork);
+        }
+    }
 }
 
 /// The part of a losing branch that is kept: the first batch that reaches the confirmed length of the log,
@@ -89,95 +156,38 @@ fn select_evidence(runs: &[Run], get_confirmed_length: impl Fn(&LogId) -> u64) -
     evidence
 }
 
-impl Replica {
-    /// Keeps `runs`, which are verified and contradict the stored or the confirmed branch of their log.
-    pub(crate) fn record_fork(&mut self, runs: Vec<Run>) {
-        let chain = self.storage.chain();
-        let runs = select_evidence(&runs, |log| {
-            chain.map_or(0, |chain| chain.get_log_length(log))
-        });
-        let Some(last) = runs.last() else { return };
-        let (log, proof) = (
-            last.slice.log,
-            ForkProof {
-                header: last.header,
-                losing_branch: last.signed_head(),
-            },
-        );
-        let of_writer = self
-            .forks
-            .iter_proofs()
-            .filter(|open| open.header.writer == proof.header.writer);
-        let is_over_quota = of_writer.count() >= MAX_OPEN_FORKS_PER_WRITER;
-        let evidence = Batch::encode(runs).bytes().clone();
-        let known = self.forks.open.get(&log);
-        if known.map_or(is_over_quota, |fork| {
-            fork.proof_entry.is_some() || fork.evidence == evidence
-        }) {
-            return;
-        }
-        tracing::warn!(%log, writer = %proof.header.writer, "a writer signed two branches of its log");
-        let key = RecordKind::ForkEvidence.build_key(&log.0);
-        if let Err(error) = self
-            .storage
-            .put_record(&key, codec::encode(&(&proof, &evidence)))
-        {
-            tracing::warn!("cannot store fork evidence: {error}");
-        }
-        self.forks.insert(proof, evidence);
-    }
+/// Whether the own proof in the entry `id` can still close its log. It cannot once it is staged behind
+/// an anchor of the losing branch, or was confirmed while this node was no confirmer.
+fn is_proof_pending(role: ConfirmerRole, storage: &ChainStorage, id: EntryId) -> bool {
+    let lengths = storage.graph().get_lengths(&id.log);
+    role.is_confirmer && (lengths.confirmed..lengths.held).contains(&id.index)
+}
 
-    pub(crate) fn advance_forks(&mut self) {
-        let Some(chain) = self.storage.chain().filter(|_| !self.forks.open.is_empty()) else {
-            return;
-        };
-        self.forks
-            .open
-            .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));
-        for (log, mut fork) in std::mem::take(&mut self.forks.open) {
-            fork.proof_entry = fork.proof_entry.filter(|id| self.is_proof_pending(*id));
-            if fork.proof_entry.is_none() && self.is_due(fork.report_at) {
-                fork.report_at = self.now() + REPORT_INTERVAL;
-                self.wake_at(fork.report_at);
-                self.report_fork(&mut fork);
-            }
-            self.forks.open.insert(log, fork);
-        }
+fn report_fork(
+    role: ConfirmerRole,
+    storage: &mut ChainStorage,
+    peers: &mut Peers,
+    writer: &mut LocalWriter,
+    env: &mut Environment,
+    fork: &mut Fork,
+) {
+    if role.is_confirmer {
+        let body = codec::encode(&fork.proof);
+        fork.proof_entry = writer
+            .write_control_entry(storage, env, &[], Payload::ForkProof(&body))
+            .ok();
+        return;
     }
-
-    /// Whether the own proof in the entry `id` can still close its log. It cannot once it is staged behind
-    /// an anchor of the losing branch, or was confirmed while this node was no confirmer.
-    fn is_proof_pending(&self, id: EntryId) -> bool {
-        let lengths = self.storage.graph().map(|graph| graph.get_lengths(&id.log));
-        self.confirmation.is_confirmer()
-            && lengths.is_some_and(|lengths| (lengths.confirmed..lengths.held).contains(&id.index))
+    // No confirmer can compare a branch that ends below the confirmed length.
+    let head = fork.proof.losing_branch.head;
+    if head.length < storage.chain().get_log_length(&head.log) {
+        return;
     }
-
-    fn report_fork(&mut self, fork: &mut Fork) {
-        if self.confirmation.is_confirmer() {
-            let body = codec::encode(&fork.proof);
-            fork.proof_entry = self
-                .write_control_entry(&[], Payload::ForkProof(&body))
-                .ok();
-            return;
-        }
-        // No confirmer can compare a branch that ends below the confirmed length.
-        let head = fork.proof.losing_branch.head;
-        if self
-            .storage
-            .chain()
-            .is_some_and(|chain| head.length < chain.get_log_length(&head.log))
-        {
-            return;
-        }
-        let upward = self
-            .peers
-            .iter()
-            .filter(|(link, peer)| self.peers.is_upward(*link) && peer.has_bulk_capacity());
-        for link in upward.map(|(link, _)| link).collect::<Vec<LinkId>>() {
-            self.peers
-                .send(link, &Message::Batch(fork.evidence.clone()));
-        }
+    let upward = peers
+        .iter()
+        .filter(|(link, peer)| peers.is_upward(*link) && peer.has_bulk_capacity());
+    for link in upward.map(|(link, _)| link).collect::<Vec<LinkId>>() {
+        peers.send(link, &Message::Batch(fork.evidence.clone()));
     }
 }
 

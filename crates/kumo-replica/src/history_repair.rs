@@ -7,11 +7,16 @@ use std::{ops::Range, time::Duration};
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{Access, CheckpointItem, Message},
+    replication::{Access, CheckpointItem, Message, Peers},
     topology::LinkId,
 };
+use kumo_view::ViewHandle;
 
-use crate::{Replica, checkpoint_intake::IntakeError};
+use crate::{
+    confirmation::ConfirmerRole, environment::Environment,
+    replication::checkpoint_intake::IntakeError, snapshots::catalog::Catalog,
+    storage::ChainStorage,
+};
 
 /// The pack bytes from which a reply takes no further checkpoint. Each reply becomes one file.
 const REPLY_BYTES: usize = 2 << 20;
@@ -44,66 +49,74 @@ pub(crate) struct HistoryRepair {
     attempt_count: usize,
 }
 
-impl Replica {
-    /// The last checkpoints that this node should have and cannot read.
-    pub(crate) fn find_missing_history(&self) -> Option<Range<u64>> {
-        self.storage
-            .history()
-            .find_missing_range(self.get_first_required_index())
-    }
-
+impl HistoryRepair {
     /// Whether no peer offers the end of `indexes`, or two requests per peer had no success.
-    pub(crate) fn is_history_unobtainable(&self, indexes: &Range<u64>) -> bool {
-        self.choose_history_source(indexes).is_none()
-            || self.history_repair.attempt_count > 2 * self.peers.iter().count()
+    pub fn is_history_unobtainable(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        indexes: &Range<u64>,
+    ) -> bool {
+        self.choose_history_source(storage, peers, indexes)
+            .is_none()
+            || self.attempt_count > 2 * peers.iter().count()
     }
 
-    pub(crate) fn advance_history_repair(&mut self) {
-        let repair = &self.history_repair;
-        let is_source_closed = repair
-            .source
-            .is_some_and(|link| self.peers.get(link).is_none());
-        if !(repair.is_awaiting_reply && is_source_closed || self.is_due(repair.request_at)) {
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &mut Environment,
+    ) {
+        let is_source_closed = self.source.is_some_and(|link| peers.get(link).is_none());
+        if !(self.is_awaiting_reply && is_source_closed || env.is_due(self.request_at)) {
             return;
         }
-        let unverified_indexes = Some(self.scrub_history());
-        let request = self
-            .find_missing_history()
-            .filter(|_| !self.peers.is_download_paused())
-            .and_then(|indexes| Some((self.choose_history_source(&indexes)?, indexes)));
+        let unverified_indexes = Some(self.scrub_history(storage, env));
+        let request = catalog
+            .find_missing_history(storage, view, env)
+            .filter(|_| !peers.is_download_paused())
+            .and_then(|indexes| {
+                Some((
+                    self.choose_history_source(storage, peers, &indexes)?,
+                    indexes,
+                ))
+            });
         let delay = if request.is_some() {
             REPLY_TIMEOUT
         } else {
             CHECK_INTERVAL
         };
-        self.history_repair = HistoryRepair {
+        *self = Self {
             unverified_indexes,
-            blocking_since: self.abandon_blocking_checkpoint(),
+            blocking_since: self
+                .abandon_blocking_checkpoint(role, storage, peers, view, catalog, env),
             source: request.as_ref().map(|(link, _)| *link),
             is_awaiting_reply: request.is_some(),
             is_source_useful: false,
             attempt_count: match request {
-                Some(_) if !self.history_repair.is_source_useful => {
-                    self.history_repair.attempt_count + 1
-                }
+                Some(_) if !self.is_source_useful => self.attempt_count + 1,
                 _ => 0,
             },
-            request_at: self.now() + delay,
+            request_at: env.now() + delay,
         };
-        self.wake_at(self.history_repair.request_at);
+        env.wake_at(self.request_at);
         if let Some((link, indexes)) = request {
-            self.peers.send(link, &Message::HistoryRequest(indexes));
+            peers.send(link, &Message::HistoryRequest(indexes));
         }
     }
 
     /// Reads the newest unverified checkpoints of a confirmer, so that it finds damage while other copies
     /// exist. Returns the indexes that remain. The first call reads nothing, which keeps the start fast.
-    fn scrub_history(&self) -> Range<u64> {
-        let history = self.storage.history();
-        let Some(mut indexes) = self.history_repair.unverified_indexes.clone() else {
+    fn scrub_history(&self, storage: &ChainStorage, env: &Environment) -> Range<u64> {
+        let history = storage.history();
+        let Some(mut indexes) = self.unverified_indexes.clone() else {
             return 0..history.checkpoint_count();
         };
-        if !self.is_confirmer_key(&self.key) {
+        if !storage.is_confirmer(&env.key()) {
             return indexes;
         }
         let mut byte_count = 0;
@@ -122,89 +135,77 @@ impl Replica {
     /// An election waits for the longest certified chain. If this confirmer alone has its end and
     /// cannot read it, it restarts without it, as `recovering`. The majority that accepted those
     /// checkpoints then certifies them again. Returns since when that has been the case.
-    fn abandon_blocking_checkpoint(&mut self) -> Option<Duration> {
+    fn abandon_blocking_checkpoint(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &Environment,
+    ) -> Option<Duration> {
         let (missing, confirmers) = (
-            self.find_missing_history()?,
-            self.storage.chain()?.confirmers(),
+            catalog.find_missing_history(storage, view, env)?,
+            storage.chain().confirmers(),
         );
-        let peer_count = self
-            .peers
+        let peer_count = peers
             .iter()
             .map(|(_, peer)| peer.checkpoint_count())
             .max()?;
         let linked = confirmers
             .keys
             .iter()
-            .filter(|key| self.peers.find_link(key).is_some());
-        if !self.confirmation.is_confirmer()
-            || peer_count >= missing.end
-            || linked.count() < confirmers.majority()
+            .filter(|key| peers.find_link(key).is_some());
+        if !role.is_confirmer || peer_count >= missing.end || linked.count() < confirmers.majority()
         {
             return None;
         }
-        let since = self.history_repair.blocking_since.unwrap_or(self.now());
+        let since = self.blocking_since.unwrap_or(env.now());
         // A range that a snapshot skipped is missing too, but the snapshot replaces it.
         let index = missing.start.max(peer_count);
         let is_damaged = || {
             matches!(
-                self.storage.history().read_record(index),
+                storage.history().read_record(index),
                 Err(StoreError::Damaged { .. })
             )
         };
-        if self.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
-            let error = self.storage.abandon_history(index);
+        if env.now() >= since + BLOCKING_TIMEOUT && is_damaged() {
+            let error = storage.abandon_history(index);
             tracing::error!("{error}");
         }
         Some(since)
     }
 
-    /// Replies with the readable end of `indexes`, which is empty if the link is busy.
-    pub(crate) fn handle_history_request(&mut self, link: LinkId, indexes: Range<u64>) {
-        let has_capacity = self
-            .peers
-            .get(link)
-            .is_some_and(|peer| peer.has_bulk_capacity());
-        let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
-        for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
-            if !has_capacity || byte_count >= REPLY_BYTES {
-                break;
-            }
-            let Ok(record) = self.storage.history().read_record(index) else {
-                break;
-            };
-            let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
-            has_certificate |= record.certificate.is_some();
-            byte_count += record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len();
-            items.push(CheckpointItem {
-                checkpoint: record.checkpoint,
-                pack: record.pack,
-                is_partial: false,
-                certificate: record.certificate.filter(|_| is_needed),
-            });
-        }
-        items.reverse();
-        self.peers.send(link, &Message::History(items));
-    }
-
-    pub(crate) fn handle_history(&mut self, link: LinkId, items: Vec<CheckpointItem>) {
-        let Some((missing, last)) = self.find_missing_history().zip(items.last()) else {
-            return self.finish_history_request(link, false);
+    pub fn handle_history(
+        &mut self,
+        storage: &mut ChainStorage,
+        view: &ViewHandle,
+        catalog: &Catalog,
+        env: &Environment,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        let Some((missing, last)) = catalog
+            .find_missing_history(storage, view, env)
+            .zip(items.last())
+        else {
+            return self.finish_history_request(env, link, false);
         };
         let is_requested = last.checkpoint.index.checked_add(1) == Some(missing.end)
             && items.len() as u64 <= missing.end - missing.start;
-        match is_requested.then(|| self.store_history(items)) {
-            Some(Ok(())) => return self.finish_history_request(link, true),
+        match is_requested.then(|| store_history(storage, env, items)) {
+            Some(Ok(())) => return self.finish_history_request(env, link, true),
             Some(Err(error)) => tracing::warn!("cannot use refetched checkpoints: {error}"),
             None => {}
         }
-        self.finish_history_request(link, false);
+        self.finish_history_request(env, link, false);
     }
 
-    fn finish_history_request(&mut self, link: LinkId, is_useful: bool) {
-        let (now, repair) = (self.now(), &mut self.history_repair);
-        if repair.source == Some(link) {
-            (repair.is_awaiting_reply, repair.is_source_useful) = (false, is_useful);
-            repair.request_at = now
+    fn finish_history_request(&mut self, env: &Environment, link: LinkId, is_useful: bool) {
+        let now = env.now();
+        if self.source == Some(link) {
+            (self.is_awaiting_reply, self.is_source_useful) = (false, is_useful);
+            self.request_at = now
                 + if is_useful {
                     REQUEST_INTERVAL
                 } else {
@@ -214,17 +215,21 @@ impl Replica {
     }
 
     /// Takes turns among the members that may have the end of `indexes`, first those that advertise it.
-    fn choose_history_source(&self, indexes: &Range<u64>) -> Option<LinkId> {
-        let suppliers = self.peers.iter().filter(|(_, peer)| {
+    fn choose_history_source(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        indexes: &Range<u64>,
+    ) -> Option<LinkId> {
+        let suppliers = peers.iter().filter(|(_, peer)| {
             let is_advertised = peer
                 .status
                 .is_some_and(|status| status.first_checkpoint_index < indexes.end);
             // A former confirmer keeps what precedes its own snapshot jump, and does not advertise it.
-            let was_confirmer = self.storage.chain().is_some_and(|chain| {
-                chain
-                    .membership()
-                    .has_ever_had_role(&peer.key, Role::Confirmer)
-            });
+            let was_confirmer = storage
+                .chain()
+                .membership()
+                .has_ever_had_role(&peer.key, Role::Confirmer);
             peer.access == Access::Member && (is_advertised || was_confirmer)
         });
         let mut links: Vec<_> = suppliers.map(|(link, _)| link).collect();
@@ -233,9 +238,9 @@ impl Replica {
             is_source_useful,
             attempt_count,
             ..
-        } = self.history_repair;
+        } = *self;
         let is_preferred = |link: &LinkId| {
-            let status = self.peers.get(*link).and_then(|peer| peer.status);
+            let status = peers.get(*link).and_then(|peer| peer.status);
             status.is_some_and(|status| {
                 status.first_checkpoint_index < indexes.end
                     && indexes.end <= status.checkpoint_count
@@ -248,23 +253,59 @@ impl Replica {
             |link: &&LinkId| Some(**link) > source || is_source_useful && Some(**link) == source;
         links.iter().find(is_next).or(links.first()).copied()
     }
+}
 
-    fn store_history(&mut self, items: Vec<CheckpointItem>) -> Result<(), IntakeError> {
-        let chain = self.storage.chain().ok_or(StoreError::NoGenesis)?;
-        items
-            .iter()
-            .try_for_each(|item| verify_past_certificate(chain, item))?;
-        let to_record = |item: CheckpointItem| HistoryRecord {
-            checkpoint: item.checkpoint,
-            pack: item.pack,
-            certificate: item.certificate,
-            audit_signatures: Vec::new(),
+/// Replies with the readable end of `indexes`, which is empty if the link is busy.
+pub(crate) fn handle_history_request(
+    storage: &ChainStorage,
+    peers: &mut Peers,
+    link: LinkId,
+    indexes: Range<u64>,
+) {
+    let has_capacity = peers.get(link).is_some_and(|peer| peer.has_bulk_capacity());
+    let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
+    for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
+        if !has_capacity || byte_count >= REPLY_BYTES {
+            break;
+        }
+        let Ok(record) = storage.history().read_record(index) else {
+            break;
         };
-        let records: Vec<_> = items.into_iter().map(to_record).collect();
-        let result = self.storage.backfill_history(&records);
-        self.download_backoff.record_download(self.now(), &result);
-        Ok(result?)
+        let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
+        has_certificate |= record.certificate.is_some();
+        byte_count += record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len();
+        items.push(CheckpointItem {
+            checkpoint: record.checkpoint,
+            pack: record.pack,
+            is_partial: false,
+            certificate: record.certificate.filter(|_| is_needed),
+        });
     }
+    items.reverse();
+    peers.send(link, &Message::History(items));
+}
+
+fn store_history(
+    storage: &mut ChainStorage,
+    env: &Environment,
+    items: Vec<CheckpointItem>,
+) -> Result<(), IntakeError> {
+    let chain = storage.chain();
+    items
+        .iter()
+        .try_for_each(|item| verify_past_certificate(chain, item))?;
+    let to_record = |item: CheckpointItem| HistoryRecord {
+        checkpoint: item.checkpoint,
+        pack: item.pack,
+        certificate: item.certificate,
+        audit_signatures: Vec::new(),
+    };
+    let records: Vec<_> = items.into_iter().map(to_record).collect();
+    let result = storage.backfill_history(&records);
+    storage
+        .download_backoff_mut()
+        .record_download(env.now(), &result);
+    Ok(result?)
 }
 
 /// Checks the certificate that this node will pass on with `item`. A checkpoint that may end an

@@ -1,4 +1,4 @@
-//! What a driver gives to a [`Replica`] and gets from it.
+//! What a driver gives to a [`Replica`](crate::Replica) and gets from it.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -9,7 +9,7 @@ use kumo_store::{StoreError, SyncJob, SyncResult};
 use kumo_sync::topology::{Lane, LinkId, LinkKind, MemberSet, ObservedKeys};
 use kumo_view::{Reason, ViewError};
 
-use crate::{ChangeOptions, ExportCursor, Replica, Status};
+use crate::{ChangeOptions, ExportCursor, Job, JobResult, Status};
 
 /// The identity of a replica.
 #[derive(Clone, Debug)]
@@ -135,42 +135,6 @@ pub enum Output {
     MembershipChanged(MemberSet),
     /// Says whether reads may be served, first at open and then after each change.
     Readable(bool),
-}
-
-/// Long work that needs no access to the replica until it is done.
-pub struct Job(Box<dyn FnOnce() -> JobResult + Send>);
-
-impl Job {
-    /// Creates a job that runs `work`, and whose result passes the value to `finish`.
-    pub(crate) fn new<T: Send + 'static>(
-        work: impl FnOnce() -> T + Send + 'static,
-        finish: impl FnOnce(&mut Replica, T) + Send + 'static,
-    ) -> Self {
-        Self(Box::new(move || {
-            let value = work();
-            JobResult(Box::new(move |replica| finish(replica, value)))
-        }))
-    }
-
-    /// Does the work.
-    pub fn run(self) -> JobResult {
-        (self.0)()
-    }
-}
-
-/// The result of a [`Job`], for [`Input::JobFinished`].
-pub struct JobResult(pub(crate) Box<dyn FnOnce(&mut Replica) + Send>);
-
-impl std::fmt::Debug for Job {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("Job")
-    }
-}
-
-impl std::fmt::Debug for JobResult {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str("JobResult")
-    }
 }
 
 /// Chosen by the driver to match a reply with its request.

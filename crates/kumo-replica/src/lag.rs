@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use kumo_sync::{
-    replication::{Access, Message, Peer},
+    replication::{Access, Message, Peer, Peers},
     topology::LinkKind,
 };
 
-use crate::Replica;
+use crate::{environment::Environment, storage::ChainStorage};
 
 /// How long a reported checkpoint may take to arrive before the status names the lag.
 const LAG_REPORT_DELAY: Duration = Duration::from_secs(5);
@@ -42,51 +42,39 @@ impl CheckpointLag {
     fn get_report_time(&self) -> Option<Duration> {
         Some(self.pending_count?.1 + LAG_REPORT_DELAY)
     }
-}
-
-impl Replica {
-    /// The greatest number of checkpoints here, on a linked peer, or on that peer's route.
-    pub(crate) fn get_known_checkpoint_count(&self) -> u64 {
-        (self.peers.iter())
-            .map(|(_, peer)| peer.get_known_checkpoint_count())
-            .fold(self.get_checkpoint_count(), u64::max)
-    }
 
     /// A subscriber learns of checkpoints by receiving them, so it is told their count while its link is
     /// congested or this node lags.
-    pub(crate) fn advance_lag(&mut self) {
-        let (now, own_count) = (self.now(), self.get_checkpoint_count());
-        self.lag
-            .record_counts(now, own_count, self.get_known_checkpoint_count());
-        let is_lagging = self
-            .lag
-            .get_report_time()
-            .is_some_and(|time| self.is_due(time));
-        let recipients = self.peers.iter().filter(|(link, peer)| {
+    pub fn advance(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &mut Environment) {
+        let (now, own_count) = (env.now(), storage.checkpoint_count());
+        self.record_counts(now, own_count, get_known_checkpoint_count(storage, peers));
+        let is_lagging = self.get_report_time().is_some_and(|time| env.is_due(time));
+        let recipients = peers.iter().filter(|(link, peer)| {
             (is_lagging || !peer.has_bulk_capacity())
                 && peer.kind == LinkKind::Downstream
-                && self.peers.route() != Some(*link)
+                && peers.route() != Some(*link)
                 && peer.access == Access::Member
                 && peer.protocol_version >= 2
         });
         let links = Vec::from_iter(recipients.map(|(link, _)| link));
         if !links.is_empty() {
-            self.lag
-                .count_report_at
+            self.count_report_at
                 .get_or_insert(now + COUNT_REPORT_INTERVAL);
         }
-        if self
-            .lag
-            .count_report_at
-            .is_some_and(|time| self.is_due(time))
-        {
-            self.lag.count_report_at = None;
-            let route = self.peers.route().and_then(|link| self.peers.get(link));
+        if self.count_report_at.is_some_and(|time| env.is_due(time)) {
+            self.count_report_at = None;
+            let route = peers.route().and_then(|link| peers.get(link));
             let count = own_count.max(route.map_or(0, Peer::get_known_checkpoint_count));
             for link in links {
-                self.peers
-                    .send(link, &Message::UpstreamCheckpointCount(count));
+                peers.send(link, &Message::UpstreamCheckpointCount(count));
             }
         }
     }
+}
+
+/// The greatest number of checkpoints here, on a linked peer, or on that peer's route.
+pub(crate) fn get_known_checkpoint_count(storage: &ChainStorage, peers: &Peers) -> u64 {
+    (peers.iter())
+        .map(|(_, peer)| peer.get_known_checkpoint_count())
+        .fold(storage.checkpoint_count(), u64::max)
 }

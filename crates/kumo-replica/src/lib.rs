@@ -9,60 +9,53 @@
 
 #![deny(clippy::disallowed_methods)]
 
-mod admission;
 mod anchors;
-mod bundle;
 mod change_guards;
-mod checkpoint_intake;
-mod checkpoint_limits;
-mod checkpoint_supply;
-mod coded_fanout;
-mod coded_intake;
 mod confirmation;
 mod download_backoff;
-mod durability;
-mod entry_intake;
-mod fork_search;
+mod environment;
+mod event;
 mod forks;
-mod healing;
+mod group_commit;
 mod history_repair;
-mod host;
 mod interface;
+mod jobs;
 mod lag;
 mod links;
-mod local_logs;
+mod local_writer;
+mod maintenance;
 mod marker;
 mod member_updates;
 mod membership;
-mod message_jobs;
 mod missing_logs;
 mod own_ends;
-mod pack_jobs;
 mod quorum_report;
-mod quotas;
 mod readiness;
 mod records;
 mod recovery;
 mod removed_upload;
 mod replica;
+mod replication;
 mod snapshots;
 mod startup;
 mod status;
+mod step;
+mod storage;
 #[cfg(test)]
 mod test_support;
-mod writes;
 
-pub use bundle::{ExportCursor, encode_batch_record};
 pub use change_guards::ChangeOptions;
 pub use interface::{
-    Idempotency, Input, Job, JobResult, OpenError, Output, ReplicaConfig, Reply, Request,
-    RequestError, RequestId, Time,
+    Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
+    Time,
 };
+pub use jobs::{Job, JobResult};
 pub use kumo_sync::snapshot::ReplayLimits;
+pub use local_writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use member_updates::collect_members;
-pub use message_jobs::MessageJob;
 pub use missing_logs::BlockedWriter;
 pub use replica::Replica;
+pub use replication::bundle::{ExportCursor, encode_batch_record};
+pub use replication::message_jobs::MessageJob;
 pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};
-pub use writes::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};

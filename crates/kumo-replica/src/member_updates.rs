@@ -18,12 +18,15 @@ use std::{
 use kumo_chain::{ChainState, ConfirmerSet, verify_epoch_proofs};
 use kumo_log::PublicKey;
 use kumo_sync::{
-    replication::Access,
+    replication::{Access, Peers},
     snapshot::{MemberUpdate, SharedSnapshot, SnapshotMessage, send_message},
     topology::{LinkId, MemberSet},
 };
 
-use crate::{Output, Replica};
+use crate::{
+    Output, environment::Environment, event::Event, readiness::Readiness,
+    snapshots::SnapshotManager, storage::ChainStorage,
+};
 
 /// After an update, the devices of a site have this long to choose their relay before any downloads a
 /// snapshot from the sender.
@@ -69,6 +72,8 @@ pub(crate) struct MemberUpdates {
     sent_counts: BTreeMap<LinkId, u64>,
     /// When each link delivered its first update that added a member.
     receipt_times: BTreeMap<LinkId, Duration>,
+    /// The last recorded chain's `last_effect_count`.
+    effect_count: Option<u64>,
 }
 
 impl MemberUpdates {
@@ -79,17 +84,16 @@ impl MemberUpdates {
     }
 
     /// The version of the members that [`Self::get_access`] uses.
-    pub fn get_version(&self, chain: Option<&ChainState>) -> MembershipVersion {
+    pub fn get_version(&self, chain: &ChainState) -> MembershipVersion {
         // The chain may pass an update with no membership change, which is what would discard it.
-        let chain_count = chain.map_or(0, ChainState::checkpoint_count);
+        let chain_count = chain.checkpoint_count();
         let received = self
             .received
             .as_ref()
             .filter(|(update, _)| update.checkpoint_count > chain_count);
-        let (epoch, checkpoint_count) = match (received, chain) {
-            (Some((update, confirmers)), _) => (confirmers.epoch, update.checkpoint_count),
-            (None, Some(chain)) => (chain.confirmers().epoch, chain.checkpoint_count()),
-            (None, None) => return MembershipVersion::default(),
+        let (epoch, checkpoint_count) = match received {
+            Some((update, confirmers)) => (confirmers.epoch, update.checkpoint_count),
+            None => (chain.confirmers().epoch, chain_count),
         };
         MembershipVersion {
             epoch,
@@ -111,51 +115,53 @@ impl MemberUpdates {
             _ => Access::of(chain.map(ChainState::membership), key),
         }
     }
-}
 
-/// The current members of `chain`, as the transport needs them.
-pub fn collect_members(chain: &ChainState) -> MemberSet {
-    MemberSet {
-        members: (chain.membership().members().map(|member| member.key)).collect(),
-        confirmers: chain.confirmers().keys.iter().copied().collect(),
-        is_bootstrapping: false,
-        is_disk_full: false,
+    /// Returns whether the members of `chain` may differ from those at the previous call.
+    pub fn record_chain(&mut self, chain: &ChainState) -> bool {
+        self.effect_count.replace(chain.last_effect_count()) != Some(chain.last_effect_count())
     }
-}
 
-impl Replica {
     /// Applies the members of the chain, or those of a newer update, to the links and the transport.
-    pub(crate) fn report_members(&mut self) {
-        let Some(chain) = self.storage.chain() else {
-            return;
-        };
-        let updates = &mut self.member_updates;
-        updates.received.take_if(|(update, confirmers)| {
+    pub fn report_members(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        readiness: &Readiness,
+        env: &mut Environment,
+    ) {
+        let chain = storage.chain();
+
+        self.received.take_if(|(update, confirmers)| {
             update.checkpoint_count <= chain.checkpoint_count()
                 || confirmers.epoch < chain.confirmers().epoch
         });
         let mut set = collect_members(chain);
-        if let Some((update, confirmers)) = &updates.received {
-            set.is_bootstrapping = !set.members.contains(&self.key);
+        if let Some((update, confirmers)) = &self.received {
+            set.is_bootstrapping = !set.members.contains(&env.key());
             set.members.extend(&update.added);
             set.members.retain(|key| !update.removed.contains(key));
             set.confirmers = confirmers.keys.iter().copied().collect();
         }
-        set.is_disk_full = self.download_backoff.is_persistent();
-        set.is_bootstrapping |= !self.readiness.has_view()
-            && set.members.contains(&self.key)
-            && !set.confirmers.contains(&self.key);
-        self.peers
-            .update_access(|key| updates.get_access(Some(chain), key));
-        self.outputs.push_back(Output::MembershipChanged(set));
+        set.is_disk_full = storage.is_disk_full();
+        set.is_bootstrapping |= !readiness.has_view()
+            && set.members.contains(&env.key())
+            && !set.confirmers.contains(&env.key());
+        peers.update_access(|key| self.get_access(Some(chain), key));
+        env.push_output(Output::MembershipChanged(set));
     }
 
-    pub(crate) fn send_member_updates(&mut self) {
-        if !self.is_confirmer_key(&self.key) {
+    pub fn send_member_updates(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        snapshots: &SnapshotManager,
+        env: &mut Environment,
+    ) {
+        if !storage.is_confirmer(&env.key()) {
             return;
         }
-        let (now, mut pending) = (self.now(), Vec::new());
-        for (link, peer) in self.peers.iter() {
+        let (now, mut pending) = (env.now(), Vec::new());
+        for (link, peer) in peers.iter() {
             if peer.access == Access::Member
                 && peer.status.is_some_and(|status| !status.needs_genesis)
             {
@@ -164,40 +170,54 @@ impl Replica {
                     update_at: now,
                     full_update_at: now + FULL_UPDATE_DELAY,
                 };
-                let is_required = self.is_update_required(link, &peer.key);
-                let recipient = self.member_updates.recipients.entry(link);
+                let is_required = self.is_update_required(storage, snapshots, link, &peer.key);
+                let recipient = self.recipients.entry(link);
                 let recipient = recipient.or_insert_with(|| Some(create_recipient())).take();
                 let recipient = recipient.or_else(|| is_required.then(create_recipient));
                 pending.extend(recipient.map(|recipient| (link, recipient)));
             }
         }
         for (link, recipient) in pending {
-            let recipient = match self.is_due(recipient.update_at) {
-                true => self.send_member_update(link, recipient),
+            let recipient = match env.is_due(recipient.update_at) {
+                true => self.send_member_update(storage, peers, snapshots, env, link, recipient),
                 false => Some(recipient),
             };
-            self.member_updates.recipients.insert(link, recipient);
+            self.recipients.insert(link, recipient);
         }
     }
 
     /// Whether the device on `link` was told to download a snapshot that is newer than its last update.
-    fn is_update_required(&self, link: LinkId, key: &PublicKey) -> bool {
-        let sent_count = self.member_updates.sent_counts.get(&link).unwrap_or(&0);
-        self.snapshots.get_recommended_count(link) > *sent_count && !self.is_confirmer_key(key)
+    fn is_update_required(
+        &self,
+        storage: &ChainStorage,
+        snapshots: &SnapshotManager,
+        link: LinkId,
+        key: &PublicKey,
+    ) -> bool {
+        let sent_count = self.sent_counts.get(&link).unwrap_or(&0);
+        snapshots.get_recommended_count(link) > *sent_count && !storage.is_confirmer(key)
     }
 
     /// Sends what is due on `link`. Returns `recipient` if more may follow.
-    fn send_member_update(&mut self, link: LinkId, mut recipient: Recipient) -> Option<Recipient> {
-        let (chain, peer) = (self.storage.chain()?, self.peers.get(link)?);
-        let is_required = self.is_update_required(link, &peer.key);
+    fn send_member_update(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        snapshots: &SnapshotManager,
+        env: &mut Environment,
+        link: LinkId,
+        mut recipient: Recipient,
+    ) -> Option<Recipient> {
+        let (chain, peer) = (storage.chain(), peers.get(link)?);
+        let is_required = self.is_update_required(storage, snapshots, link, &peer.key);
         let has_members = peer.checkpoint_count() >= chain.last_effect_count();
-        if (has_members && !is_required) || self.is_confirmer_key(&peer.key) {
+        if (has_members && !is_required) || storage.is_confirmer(&peer.key) {
             return None;
         }
-        let (membership, is_full) = (chain.membership(), self.now() >= recipient.full_update_at);
+        let (membership, is_full) = (chain.membership(), env.now() >= recipient.full_update_at);
         let mut keys: BTreeSet<_> = match is_full {
             true => membership.all_members().map(|member| member.key).collect(),
-            false => self.peers.iter().map(|(_, peer)| peer.key).collect(),
+            false => peers.iter().map(|(_, peer)| peer.key).collect(),
         };
         keys.extend(&chain.confirmers().keys);
         keys.extend(
@@ -226,41 +246,38 @@ impl Replica {
             };
         }
         if is_due {
-            let snapshot_count = self.snapshots.get_newest_count();
+            let snapshot_count = snapshots.catalog().get_newest_count();
             let checkpoint_count =
                 snapshot_count.clamp(chain.last_effect_count(), chain.checkpoint_count());
-            (self.member_updates.sent_counts).insert(link, checkpoint_count);
+            self.sent_counts.insert(link, checkpoint_count);
             let update = MemberUpdate {
                 checkpoint_count,
-                epoch_proofs: self.collect_epoch_proofs(chain)?,
+                epoch_proofs: snapshots.catalog().collect_epoch_proofs(storage, chain)?,
                 added,
                 removed,
             };
-            send_message(&mut self.peers, link, SnapshotMessage::Members(update));
+            send_message(peers, link, SnapshotMessage::Members(update));
         }
-        recipient.update_at = self.now() + UPDATE_INTERVAL;
-        self.wake_at(recipient.update_at);
+        recipient.update_at = env.now() + UPDATE_INTERVAL;
+        env.wake_at(recipient.update_at);
         (!is_full).then_some(recipient)
     }
 
     /// Adopts `update` if `sender` is a confirmer of the epoch that it proves, and no later epoch is known.
-    pub(crate) fn handle_member_update(
+    pub fn handle_member_update(
         &mut self,
+        storage: &ChainStorage,
+        env: &mut Environment,
         link: LinkId,
         sender: PublicKey,
         mut update: MemberUpdate,
     ) {
-        let Some(chain) = self.storage.chain() else {
-            return;
-        };
-        let updates = &mut self.member_updates;
+        let chain = storage.chain();
+
         if !update.added.is_empty() {
-            updates
-                .receipt_times
-                .entry(link)
-                .or_insert(self.time.monotonic);
+            self.receipt_times.entry(link).or_insert(env.now());
         }
-        let known = match &updates.received {
+        let known = match &self.received {
             Some((_, confirmers)) => (confirmers.epoch, chain.checkpoint_count() + 1),
             None => (chain.confirmers().epoch, chain.checkpoint_count() + 1),
         };
@@ -268,15 +285,15 @@ impl Replica {
             return;
         }
         match verify_epoch_proofs(chain.genesis(), chain.database(), &update.epoch_proofs) {
-            Err(error) => self.close_link(link, &error),
+            Err(error) => env.close_link(link, &error),
             Ok(confirmers) if confirmers.find_index(&sender).is_none() => {
-                self.close_link(link, &"the sender of a member update is not a confirmer");
+                env.close_link(link, &"the sender of a member update is not a confirmer");
             }
             // Only its own chain makes a node a confirmer.
-            Ok(confirmers) if confirmers.find_index(&self.key).is_some() => {}
+            Ok(confirmers) if confirmers.find_index(&env.key()).is_some() => {}
             Ok(confirmers) => {
                 // A former confirmer's key may be stolen, so what an earlier epoch said is dropped.
-                let earlier = updates.received.take();
+                let earlier = self.received.take();
                 if let Some((mut earlier, _)) = earlier.filter(|(earlier, set)| {
                     set.epoch == confirmers.epoch
                         && earlier.added.len() + earlier.removed.len() < MAX_UPDATED_KEYS
@@ -291,9 +308,19 @@ impl Replica {
                         .added
                         .extend(earlier.added.difference(&update.removed));
                 }
-                updates.received = Some((update, confirmers));
-                self.report_members();
+                self.received = Some((update, confirmers));
+                env.emit_event(Event::MembersChanged);
             }
         }
+    }
+}
+
+/// The current members of `chain`, as the transport needs them.
+pub fn collect_members(chain: &ChainState) -> MemberSet {
+    MemberSet {
+        members: (chain.membership().members().map(|member| member.key)).collect(),
+        confirmers: chain.confirmers().keys.iter().copied().collect(),
+        is_bootstrapping: false,
+        is_disk_full: false,
     }
 }

@@ -11,17 +11,23 @@ use std::{
 };
 
 use kumo_chain::{Change, MAX_CHANGES, Member, Membership, Role, Roles};
-use kumo_confirm::{PROBE_LIFETIME, ProbeId};
 use kumo_log::{EntryId, Payload, PublicKey, codec};
 use kumo_sync::{
-    replication::{Access, Probe, ProbeReply},
+    replication::{Peers, Probe, ProbeReply, ProbeRouter},
     topology::LinkId,
 };
+use kumo_view::ViewHandle;
 use rand::RngExt;
 
 use crate::{
-    ChangeOptions, Replica, Reply, RequestError, RequestId, change_guards::omit_redundant_changes,
-    writes::OwnLog,
+    ChangeOptions, Reply, RequestError, RequestId,
+    change_guards::omit_redundant_changes,
+    environment::Environment,
+    event::Event,
+    group_commit::Waiter,
+    local_writer::{LocalWriter, OwnLog},
+    readiness::Readiness,
+    storage::ChainStorage,
 };
 
 /// How long a request waits for a majority and for new confirmers.
@@ -29,14 +35,21 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 /// The time between two attempts of a request that was answered as pending.
 const PENDING_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// The most requests in progress here, and the most probes that are run for other nodes.
+/// The most requests in progress.
 const MAX_REQUESTS: usize = 1024;
 
+/// See [`Request::ChangeMembership`](crate::Request::ChangeMembership).
+pub(crate) struct ChangeRequest {
+    pub id: RequestId,
+    pub changes: Vec<Change>,
+    pub options: ChangeOptions,
+}
+
 #[derive(Debug, Default)]
-pub(crate) struct MembershipRequests {
+pub(crate) struct MembershipChanges {
+    probes: ProbeRouter,
     requests: BTreeMap<RequestId, PendingChange>,
-    /// The probes that this confirmer runs, with what they answer and when they expire.
-    majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
+
     appended_changes: Vec<AppendedChange>,
 }
 
@@ -115,36 +128,45 @@ impl PendingChange {
     }
 }
 
-impl Replica {
+impl MembershipChanges {
     /// The storage sequence at which the membership change `id` was appended, while its reply waits for the view.
     pub fn find_change_sequence(&self, id: RequestId) -> Option<u64> {
-        let mut changes = self.membership_requests.appended_changes.iter();
+        let mut changes = self.appended_changes.iter();
         changes.find_map(|change| (change.request == id).then_some(change.sequence))
     }
 
-    pub(crate) fn start_membership_request(
+    pub fn start_request(
         &mut self,
-        id: RequestId,
-        changes: Vec<Change>,
-        options: ChangeOptions,
+        storage: &ChainStorage,
+        readiness: &Readiness,
+        env: &Environment,
+        request: ChangeRequest,
     ) -> Result<(), RequestError> {
+        let ChangeRequest {
+            id,
+            changes,
+            options,
+        } = request;
         if !(1..=MAX_CHANGES).contains(&changes.len()) {
             return Err(RequestError::ItemCount(changes.len()));
         }
-        if self.membership_requests.requests.len() >= MAX_REQUESTS {
+        if self.requests.len() >= MAX_REQUESTS {
             return Err(RequestError::Overloaded);
         }
-        self.find_new_confirmers(&changes, options)?;
+        if !readiness.has_view() {
+            return Err(RequestError::CatchingUp);
+        }
+        find_new_confirmers(storage, env, &changes, options)?;
         // The retry of a pending request replaces it, and is pending too.
-        let requests = &mut self.membership_requests.requests;
+        let requests = &mut self.requests;
         let mut earlier = requests.values().filter(|other| other.changes == changes);
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
         let request = PendingChange {
             changes,
             options,
-            expires_at: self.now() + REQUEST_TIMEOUT,
-            probe_at: self.now(),
+            expires_at: env.now() + REQUEST_TIMEOUT,
+            probe_at: env.now(),
             probes: Vec::new(),
             has_majority: false,
             required_count: None,
@@ -153,66 +175,66 @@ impl Replica {
             connected_confirmers: BTreeSet::new(),
             ready_confirmers: BTreeSet::new(),
         };
-        self.membership_requests.requests.insert(id, request);
+        self.requests.insert(id, request);
         Ok(())
     }
 
-    pub(crate) fn advance_membership_requests(&mut self) {
-        let now = self.now();
-        self.membership_requests
-            .majority_probes
-            .retain(|_, (_, expires_at)| now < *expires_at);
-        for id in self
-            .membership_requests
-            .requests
-            .keys()
-            .copied()
-            .collect::<Vec<_>>()
-        {
-            let Some(mut request) = self.membership_requests.requests.remove(&id) else {
+    pub fn advance(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        writer: &mut LocalWriter,
+        env: &mut Environment,
+    ) {
+        for id in self.requests.keys().copied().collect::<Vec<_>>() {
+            let Some(mut request) = self.requests.remove(&id) else {
                 continue;
             };
             let probed_count = request.probes.len();
-            match self.advance_request(&mut request) {
+            match advance_request(storage, writer, env, &mut request) {
                 Ok(None) => {
                     let new_probes = request
                         .probes
                         .get(probed_count..)
                         .unwrap_or_default()
                         .to_vec();
-                    self.membership_requests.requests.insert(id, request);
+                    self.requests.insert(id, request);
                     new_probes
                         .into_iter()
-                        .for_each(|probe| self.handle_probe(None, probe));
+                        .for_each(|probe| self.handle_probe(peers, env, None, probe));
                 }
                 Ok(Some(_)) if request.is_answered => {}
                 Ok(Some(entry)) => {
                     let appended = AppendedChange {
                         request: id,
                         entry,
-                        sequence: self.storage.sequence(),
+                        sequence: storage.sequence(),
                     };
-                    self.membership_requests.appended_changes.push(appended);
+                    self.appended_changes.push(appended);
                 }
-                Err(error) => self.handle_failed_attempt(id, request, error),
+                Err(error) => self.handle_failed_attempt(env, id, request, error),
             }
         }
-        self.answer_appended_changes();
+        self.answer_appended_changes(storage, view, env);
     }
 
     /// Answers each appended change once the view has it, since a later write follows only that view.
     /// A staged entry is in no view, so it is answered at once.
-    fn answer_appended_changes(&mut self) {
-        for appended in std::mem::take(&mut self.membership_requests.appended_changes) {
+    fn answer_appended_changes(
+        &mut self,
+        storage: &ChainStorage,
+        view: &ViewHandle,
+        env: &mut Environment,
+    ) {
+        for appended in std::mem::take(&mut self.appended_changes) {
             let (id, first) = (appended.request, appended.entry);
-            let graph = self.storage.graph();
-            let is_held =
-                graph.is_some_and(|graph| graph.get_held_length(&first.log) > first.index);
-            let is_in_view = self.view.get_published_log_length(&first.log) > Some(first.index);
-            let accepts_writes = self.storage.stop_cause().is_none()
-                && self.view.get_status().unsupported_rules_version.is_none();
+            let is_held = storage.graph().get_held_length(&first.log) > first.index;
+            let is_in_view = view.get_published_log_length(&first.log) > Some(first.index);
+            let accepts_writes = storage.stop_cause().is_none()
+                && view.get_status().unsupported_rules_version.is_none();
             if is_held && !is_in_view && accepts_writes {
-                self.membership_requests.appended_changes.push(appended);
+                self.appended_changes.push(appended);
                 continue;
             }
             let reply = Reply::Written {
@@ -220,13 +242,14 @@ impl Replica {
                 entry_count: 1,
                 is_retry: false,
             };
-            self.reply_when_durable(id, reply);
+            env.defer_until_durable(storage, Waiter::Reply(id, Ok(reply)));
         }
     }
 
     /// Refuses `request`, unless it has added readers and can still succeed.
     fn handle_failed_attempt(
         &mut self,
+        env: &mut Environment,
         id: RequestId,
         mut request: PendingChange,
         error: RequestError,
@@ -238,9 +261,9 @@ impl Replica {
         let was_answered = std::mem::replace(&mut request.is_answered, true);
         let answer = match request.enrolment.clone().filter(|_| is_transient) {
             Some(Enrolment { name, entry, .. }) => {
-                request.schedule_retry(self.now());
-                self.wake_at(request.probe_at);
-                self.membership_requests.requests.insert(id, request);
+                request.schedule_retry(env.now());
+                env.wake_at(request.probe_at);
+                self.requests.insert(id, request);
                 RequestError::PromotionPending {
                     name,
                     enrolment: entry,
@@ -252,64 +275,39 @@ impl Replica {
             None => error,
         };
         if !was_answered {
-            self.reply(id, Err(answer));
+            env.send_reply(id, Err(answer));
         }
     }
 
-    /// Forwards a probe from the link `origin`, or from this node, and answers it if it is for this node.
-    pub(crate) fn handle_probe(&mut self, origin: Option<LinkId>, probe: Probe) {
-        if !self
-            .probes
-            .forward(self.time.monotonic, &mut self.peers, origin, probe)
-        {
+    /// Forwards a probe from the link `origin`, or from this node, and reports it if it is for this node.
+    pub fn handle_probe(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        origin: Option<LinkId>,
+        probe: Probe,
+    ) {
+        if self.probes.forward(env.now(), peers, origin, probe) {
+            env.emit_event(Event::ProbeArrived(probe));
+        }
+    }
+
+    pub fn handle_probe_reply(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        reply: ProbeReply,
+    ) {
+        if !self.probes.return_reply(peers, reply) || !reply.verify(&env.database()) {
             return;
         }
-        let (now, key) = (self.now(), self.key);
-        let has_room = self.membership_requests.majority_probes.len() < MAX_REQUESTS;
-        let mut is_ready = false;
-        self.with_confirmer(|confirmer, host| {
-            if probe.candidate == Some(key) {
-                confirmer.request_recovery();
-                is_ready = confirmer.is_current() && host.0.readiness.is_readable();
-            } else if probe.candidate.is_none()
-                && has_room
-                && let Some(id) = confirmer.start_probe(now)
-            {
-                host.0
-                    .membership_requests
-                    .majority_probes
-                    .insert(id, (probe, now + PROBE_LIFETIME));
-            }
-        });
-        // The probe reaches no non-member, so the peers of such a candidate report that it is connected.
-        let is_connected = probe.candidate.is_some_and(|key| {
-            self.observed_keys.non_members.contains(&key)
-                || (self.peers.iter())
-                    .any(|(_, peer)| peer.key == key && peer.access != Access::Member)
-        });
-        if is_ready || is_connected {
-            self.answer_probe(probe);
-        }
-        self.wake_at(now);
-    }
-
-    pub(crate) fn finish_majority_probe(&mut self, id: ProbeId) {
-        if let Some((probe, _)) = self.membership_requests.majority_probes.remove(&id) {
-            self.answer_probe(probe);
-        }
-    }
-
-    pub(crate) fn handle_probe_reply(&mut self, reply: ProbeReply) {
-        if !self.probes.return_reply(&mut self.peers, reply) || !reply.verify(&self.config.database)
-        {
-            return;
-        }
-        let is_from_confirmer = self.is_confirmer_key(&reply.signer);
-        let sources = (self.peers.iter())
-            .filter(|(link, peer)| self.peers.is_upward(*link) || self.is_confirmer_key(&peer.key));
+        let is_from_confirmer = storage.is_confirmer(&reply.signer);
+        let sources = (peers.iter())
+            .filter(|(link, peer)| peers.is_upward(*link) || storage.is_confirmer(&peer.key));
         let reported_count = sources.map(|(_, peer)| peer.checkpoint_count()).max();
-        let checkpoint_count = self.get_checkpoint_count();
-        let mut requests = self.membership_requests.requests.values_mut();
+        let checkpoint_count = storage.checkpoint_count();
+        let mut requests = self.requests.values_mut();
         let Some(request) = requests.find(|request| request.probes.contains(&reply.probe)) else {
             return;
         };
@@ -329,135 +327,160 @@ impl Replica {
             }
             _ => return,
         }
-        request.probe_at = self.time.monotonic;
-        self.wake_at(self.now());
+        request.probe_at = env.now();
+        env.wake_now();
     }
 
-    fn answer_probe(&mut self, probe: Probe) {
-        self.handle_probe_reply(ProbeReply::sign(
-            &self.config.keypair,
-            &self.config.database,
-            probe,
-        ));
-    }
-
-    /// Takes the request's next step. Returns the membership entry once it is appended.
-    fn advance_request(
+    pub fn answer_probe(
         &mut self,
-        request: &mut PendingChange,
-    ) -> Result<Option<EntryId>, RequestError> {
-        if let Some((enrolment, chain)) = request.enrolment.as_ref().zip(self.storage.chain())
-            && enrolment.is_superseded(chain.membership(), &request.changes)
-        {
-            return Err(RequestError::Superseded);
-        }
-        let is_expired = self.is_due(request.expires_at);
-        if !is_expired && !self.is_due(request.probe_at) {
-            return Ok(None);
-        }
-        let (membership, mut awaited) =
-            self.find_new_confirmers(&request.changes, request.options)?;
-        awaited.retain(|member| !request.ready_confirmers.contains(&member.key));
-        let is_enrolled = |member: &Member| {
-            request.enrolment.is_some() || !membership.get_roles(&member.key).is_empty()
-        };
-        // Readers are added only once nothing else can refuse the request.
-        let blocking = (awaited.iter()).find(|member| {
-            is_enrolled(member) || !request.connected_confirmers.contains(&member.key)
-        });
-        let is_lagging = request.required_count > Some(self.get_checkpoint_count());
-        let candidates: Vec<_> = match (request.has_majority, blocking) {
-            (false, _) if is_expired && is_lagging => {
-                let admin = membership.get_member(&self.key);
-                let name = admin.map(|admin| admin.name.clone()).unwrap_or_default();
-                return Err(RequestError::NotCaughtUp { name });
-            }
-            (false, _) if is_expired => return Err(RequestError::NoQuorum),
-            (false, _) => vec![None],
-            (true, None) if awaited.is_empty() => {
-                let changes = omit_redundant_changes(&membership, &request.changes);
-                return self.write_membership_entry(&changes).map(Some);
-            }
-            (true, Some(member)) if is_expired => {
-                let name = member.name.clone();
-                return Err(match is_enrolled(member) {
-                    true => RequestError::NotCaughtUp { name },
-                    false => RequestError::NotConnected { name },
-                });
-            }
-            (true, _) => {
-                if blocking.is_none() {
-                    request.enrolment = Some(self.enrol_candidates(membership, &awaited)?);
-                }
-                awaited.iter().map(|member| Some(member.key)).collect()
-            }
-        };
-        let probes = candidates.into_iter().map(|candidate| Probe {
-            nonce: self.random.random(),
-            candidate,
-        });
-        request.probes.extend(probes);
-        request.probe_at = self.now() + PROBE_INTERVAL;
-        self.wake_at(request.probe_at);
-        Ok(None)
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        probe: Probe,
+    ) {
+        self.handle_probe_reply(
+            storage,
+            peers,
+            env,
+            ProbeReply::sign(env.keypair(), &env.database(), probe),
+        );
     }
+}
 
-    /// Checks that this node may make `changes`, and returns the members and those that become confirmers.
-    fn find_new_confirmers(
-        &self,
-        changes: &[Change],
-        options: ChangeOptions,
-    ) -> Result<(Membership, Vec<Member>), RequestError> {
-        let chain = self.storage.chain().filter(|_| self.readiness.has_view());
-        let chain = chain.ok_or(RequestError::CatchingUp)?;
-        if !self.get_own_roles().contains(Role::Admin) {
-            return Err(RequestError::NotAdmin);
-        }
-        let next = chain
-            .membership()
-            .apply(changes, chain.checkpoint_count() + 1)?;
-        options.check_changes(chain.membership(), changes)?;
-        let confirmers = next
-            .members()
-            .filter(|member| member.roles.contains(Role::Confirmer));
-        let new_confirmers = confirmers.filter(|member| !self.is_confirmer_key(&member.key));
-        Ok((
-            chain.membership().clone(),
-            new_confirmers.cloned().collect(),
-        ))
+/// Takes the request's next step. Returns the membership entry once it is appended.
+fn advance_request(
+    storage: &mut ChainStorage,
+    writer: &mut LocalWriter,
+    env: &mut Environment,
+    request: &mut PendingChange,
+) -> Result<Option<EntryId>, RequestError> {
+    if let Some(enrolment) = &request.enrolment
+        && enrolment.is_superseded(storage.chain().membership(), &request.changes)
+    {
+        return Err(RequestError::Superseded);
     }
+    let is_expired = env.is_due(request.expires_at);
+    if !is_expired && !env.is_due(request.probe_at) {
+        return Ok(None);
+    }
+    let (membership, mut awaited) =
+        find_new_confirmers(storage, env, &request.changes, request.options)?;
+    awaited.retain(|member| !request.ready_confirmers.contains(&member.key));
+    let is_enrolled = |member: &Member| {
+        request.enrolment.is_some() || !membership.get_roles(&member.key).is_empty()
+    };
+    // Readers are added only once nothing else can refuse the request.
+    let blocking = (awaited.iter())
+        .find(|member| is_enrolled(member) || !request.connected_confirmers.contains(&member.key));
+    let is_lagging = request.required_count > Some(storage.checkpoint_count());
+    let candidates: Vec<_> = match (request.has_majority, blocking) {
+        (false, _) if is_expired && is_lagging => {
+            let admin = membership.get_member(&env.key());
+            let name = admin.map(|admin| admin.name.clone()).unwrap_or_default();
+            return Err(RequestError::NotCaughtUp { name });
+        }
+        (false, _) if is_expired => return Err(RequestError::NoQuorum),
+        (false, _) => vec![None],
+        (true, None) if awaited.is_empty() => {
+            let changes = omit_redundant_changes(&membership, &request.changes);
+            return write_membership_entry(storage, writer, env, &changes).map(Some);
+        }
+        (true, Some(member)) if is_expired => {
+            let name = member.name.clone();
+            return Err(match is_enrolled(member) {
+                true => RequestError::NotCaughtUp { name },
+                false => RequestError::NotConnected { name },
+            });
+        }
+        (true, _) => {
+            if blocking.is_none() {
+                request.enrolment = Some(enrol_candidates(
+                    storage, writer, env, membership, &awaited,
+                )?);
+            }
+            awaited.iter().map(|member| Some(member.key)).collect()
+        }
+    };
+    let probes = candidates.into_iter().map(|candidate| Probe {
+        nonce: env.random().random(),
+        candidate,
+    });
+    request.probes.extend(probes);
+    request.probe_at = env.now() + PROBE_INTERVAL;
+    env.wake_at(request.probe_at);
+    Ok(None)
+}
 
-    /// Adds `candidates`, which are not in `membership`, as readers, since only a member can catch up.
-    fn enrol_candidates(
-        &mut self,
-        membership: Membership,
-        candidates: &[Member],
-    ) -> Result<Enrolment, RequestError> {
-        let roles = Roles::from([Role::Reader]);
-        let build_change = |member: &Member| {
-            Change::Put(Member {
-                roles,
-                ..member.clone()
-            })
-        };
-        let changes: Vec<_> = candidates.iter().map(build_change).collect();
-        let next = membership.apply(&changes, self.get_checkpoint_count() + 1)?;
-        Ok(Enrolment {
-            entry: self.write_membership_entry(&changes)?,
-            name: candidates[0].name.clone(),
-            memberships: [membership, next],
+/// Checks that this node may make `changes`, and returns the members and those that become confirmers.
+fn find_new_confirmers(
+    storage: &ChainStorage,
+    env: &Environment,
+    changes: &[Change],
+    options: ChangeOptions,
+) -> Result<(Membership, Vec<Member>), RequestError> {
+    let chain = storage.chain();
+    if !storage.get_roles(&env.key()).contains(Role::Admin) {
+        return Err(RequestError::NotAdmin);
+    }
+    let next = chain
+        .membership()
+        .apply(changes, chain.checkpoint_count() + 1)?;
+    options.check_changes(chain.membership(), changes)?;
+    let confirmers = next
+        .members()
+        .filter(|member| member.roles.contains(Role::Confirmer));
+    let new_confirmers = confirmers.filter(|member| !storage.is_confirmer(&member.key));
+    Ok((
+        chain.membership().clone(),
+        new_confirmers.cloned().collect(),
+    ))
+}
+
+/// Adds `candidates`, which are not in `membership`, as readers, since only a member can catch up.
+fn enrol_candidates(
+    storage: &mut ChainStorage,
+    writer: &mut LocalWriter,
+    env: &mut Environment,
+    membership: Membership,
+    candidates: &[Member],
+) -> Result<Enrolment, RequestError> {
+    let roles = Roles::from([Role::Reader]);
+    let build_change = |member: &Member| {
+        Change::Put(Member {
+            roles,
+            ..member.clone()
         })
-    }
+    };
+    let changes: Vec<_> = candidates.iter().map(build_change).collect();
+    let next = membership.apply(&changes, storage.checkpoint_count() + 1)?;
+    Ok(Enrolment {
+        entry: write_membership_entry(storage, writer, env, &changes)?,
+        name: candidates[0].name.clone(),
+        memberships: [membership, next],
+    })
+}
 
-    /// Appends an entry that depends on every held entry, and on the own ends that are not held.
-    fn write_membership_entry(&mut self, changes: &[Change]) -> Result<EntryId, RequestError> {
-        let own_log = self.get_appendable_writer(OwnLog::Control).head().log;
-        let graph = self.storage.graph().ok_or(RequestError::CatchingUp)?;
-        let mut heads = graph.snapshot().compute_heads(Some(own_log));
-        let ends = self.own_ends.staged_writes.iter_ends();
-        heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
-        heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
-        heads.dedup_by_key(|head| head.log);
-        self.write_control_entry(&heads, Payload::Membership(&codec::encode(changes)))
-    }
+/// Appends an entry that depends on every held entry, and on the own ends that are not held.
+fn write_membership_entry(
+    storage: &mut ChainStorage,
+    writer: &mut LocalWriter,
+    env: &mut Environment,
+    changes: &[Change],
+) -> Result<EntryId, RequestError> {
+    let own_log = writer
+        .get_appendable_writer(storage, env, OwnLog::Control)
+        .head()
+        .log;
+    let graph = storage.graph();
+    let mut heads = graph.snapshot().compute_heads(Some(own_log));
+    let ends = writer.own_ends().iter_ends();
+    heads.extend(ends.filter(|end| !graph.tail().is_held(*end)));
+    heads.sort_unstable_by_key(|head| (head.log, Reverse(head.length)));
+    heads.dedup_by_key(|head| head.log);
+    writer.write_control_entry(
+        storage,
+        env,
+        &heads,
+        Payload::Membership(&codec::encode(changes)),
+    )
 }

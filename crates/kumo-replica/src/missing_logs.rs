@@ -8,8 +8,12 @@ use std::{
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey, codec};
 use kumo_order::build_waiver_heads;
+use kumo_sync::replication::{EntryExchange, Peers};
 
-use crate::{Replica, Reply, RequestError, records::RecordKind};
+use crate::{
+    Reply, RequestError, confirmation::ConfirmerRole, environment::Environment, forks::Forks,
+    local_writer::LocalWriter, records::RecordKind, storage::ChainStorage,
+};
 
 /// The time between two scans doubles from the first to the second while the staged count is constant.
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
@@ -62,6 +66,19 @@ pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<Strin
     ))
 }
 
+/// The ways in which the wait for an entry can still end.
+pub(crate) struct EntrySources<'a> {
+    pub exchange: &'a EntryExchange,
+    pub forks: &'a Forks,
+}
+
+impl EntrySources<'_> {
+    fn is_expected(&self, id: EntryId) -> bool {
+        // A fork proof releases what waits for a discarded branch.
+        self.exchange.is_offered(id) || self.forks.is_forked(&id.log)
+    }
+}
+
 /// How long each missing entry has been waited for.
 #[derive(Debug)]
 pub(crate) struct MissingLogs {
@@ -107,7 +124,8 @@ impl MissingLogs {
         self.scan_interval = MAX_SCAN_INTERVAL.min(2 * interval);
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
-        (self.confirming_waits).retain(|id, _| self.first_missed_at.contains_key(id));
+        self.confirming_waits
+            .retain(|id, _| self.first_missed_at.contains_key(id));
         if is_confirming && !missing.is_empty() {
             self.unrecorded_wait += interval;
             for id in self.first_missed_at.keys() {
@@ -139,101 +157,62 @@ impl MissingLogs {
             codec::encode(&self.confirming_waits)
         })
     }
-}
 
-impl Replica {
-    /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
     pub fn set_waiver_timeout(&mut self, timeout: Duration) {
-        self.missing_logs.waiver_timeout = timeout;
+        self.waiver_timeout = timeout;
     }
 
-    pub(crate) fn advance_missing_logs(&mut self) {
-        let staged_count = self
-            .storage
-            .graph()
-            .map_or(0, |graph| graph.counts().staged);
-        let scan_at = self.missing_logs.schedule_scan(staged_count);
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        writer: &mut LocalWriter,
+        sources: &EntrySources<'_>,
+        env: &mut Environment,
+    ) {
+        let staged_count = storage.graph().counts().staged;
+        let scan_at = self.schedule_scan(staged_count);
         if staged_count == 0 {
-            return self.missing_logs.first_missed_at.clear();
+            return self.first_missed_at.clear();
         }
-        if !self.is_due(scan_at) {
+        if !env.is_due(scan_at) {
             return;
         }
-        let (now, missing) = (self.now(), self.find_missing_entries());
-        let is_confirming = self.is_confirming();
-        self.missing_logs.record_scan(now, &missing, is_confirming);
-        self.wake_at(now + self.missing_logs.scan_interval);
+        let (now, missing) = (env.now(), find_missing_entries(storage, sources));
+        let is_confirming = role.is_confirming;
+        self.record_scan(now, &missing, is_confirming);
+        env.wake_at(now + self.scan_interval);
         let key = RecordKind::MissingEntryWaits.build_key(&[]);
-        if let Some(record) = self.missing_logs.take_record()
-            && let Err(error) = self.storage.put_record(&key, record)
+        if let Some(record) = self.take_record()
+            && let Err(error) = storage.put_record(&key, record)
         {
             tracing::debug!("cannot store the waits for missing entries: {error}");
         }
-        if self.confirmation.get_leader() == Some(self.key) && self.can_apply_waivers() {
-            let logs = self.missing_logs.take_expired_logs();
+        if role.is_leader && can_apply_waivers(storage, peers, env) {
+            let logs = self.take_expired_logs();
             if !logs.is_empty() {
-                let result = self.write_control_entry(&build_waiver_heads(&logs), Payload::Empty);
+                let result = writer.write_control_entry(
+                    storage,
+                    env,
+                    &build_waiver_heads(&logs),
+                    Payload::Empty,
+                );
                 tracing::warn!(?logs, ?result, "waiving logs after the waiver timeout");
             }
         }
     }
 
-    /// Saves an admin's waiver of `logs`. The reply is valid once storage is synced.
-    pub(crate) fn write_waiver(&mut self, logs: &BTreeSet<LogId>) -> Result<Reply, RequestError> {
-        if !(1..=MAX_HEADS).contains(&logs.len()) {
-            return Err(RequestError::ItemCount(logs.len()));
-        }
-        if !self.get_own_roles().contains(Role::Admin) {
-            return Err(RequestError::NotAdmin);
-        }
-        if self.peers.local_status().quorum_distance.is_none() {
-            return Err(RequestError::NoQuorum);
-        }
-        let mut logs = logs.clone();
-        // Only a confirmer is sent the staged entries, and linked to the other confirmers.
-        if self.confirmation.is_confirmer() {
-            let missing = self.find_missing_entries();
-            let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
-            // Another node also lists the logs that are staged here, since it is not sent them.
-            if let Some(graph) = self.storage.graph().filter(|_| !logs.is_disjoint(&missing)) {
-                logs.retain(|log| {
-                    missing.contains(log)
-                        || graph.get_held_length(log) == graph.get_stored_length(log)
-                });
-            }
-            if let Some(log) = logs.difference(&missing).next() {
-                return Err(RequestError::LogNotMissing(*log));
-            }
-            if !self.can_apply_waivers() {
-                return Err(RequestError::WaiverUnsupported);
-            }
-        }
-        Ok(Reply::Written {
-            first: self.write_control_entry(&build_waiver_heads(&logs), Payload::Empty)?,
-            entry_count: 1,
-            is_retry: false,
-        })
-    }
-
-    /// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
-    /// confirmer would refuse it.
-    pub(crate) fn can_apply_waivers(&self) -> bool {
-        let peers = self.peers.iter().map(|(_, peer)| peer);
-        let versions: BTreeMap<_, _> = peers
-            .filter(|peer| self.is_confirmer_key(&peer.key))
-            .map(|peer| (peer.key, peer.protocol_version))
-            .chain([(self.key, WAIVER_PROTOCOL_VERSION)])
-            .collect();
-        let majority = (self.storage.chain()).map(|chain| chain.confirmers().majority());
-        majority.is_some_and(|majority| versions.len() >= majority)
-            && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
-    }
-
     /// The dependencies of an own entry were stored here, so their absence is reported at once.
-    pub(crate) fn list_blocked_writers(&self) -> Vec<BlockedWriter> {
+    pub fn list_blocked_writers(
+        &self,
+        storage: &ChainStorage,
+        sources: &EntrySources<'_>,
+        env: &Environment,
+    ) -> Vec<BlockedWriter> {
         let describe_writer = |(writer, mut ids): (PublicKey, BTreeSet<EntryId>)| {
-            ids.retain(|id| writer == self.key || self.missing_logs.is_reportable(self.now(), id));
-            let graph = self.storage.graph().filter(|_| !ids.is_empty())?;
+            ids.retain(|id| writer == env.key() || self.is_reportable(env.now(), id));
+            let graph = (!ids.is_empty()).then(|| storage.graph())?;
             let logs = (graph.iter_logs()).filter(|(_, header, _)| header.writer == writer);
             Some(BlockedWriter {
                 name: graph.chain().membership().get_member(&writer)?.name.clone(),
@@ -241,24 +220,85 @@ impl Replica {
                 missing_logs: ids.iter().map(|id| id.log).collect(),
             })
         };
-        let missing = self.find_missing_entries();
+        let missing = find_missing_entries(storage, sources);
         missing.into_iter().filter_map(describe_writer).collect()
     }
+}
 
-    fn find_missing_entries(&self) -> MissingEntries {
-        let mut missing = MissingEntries::new();
-        let graph = self.storage.graph();
-        for (writer, id) in graph.iter().flat_map(|graph| graph.iter_missing_entries()) {
-            // A fork proof releases what waits for a discarded branch.
-            if !self.exchange.is_offered(id) && !self.forks.is_forked(&id.log) {
-                let ids = missing.entry(writer).or_default();
-                if ids.len() < MAX_LOGS_PER_WRITER {
-                    ids.insert(id);
-                }
+/// Saves an admin's waiver of `logs`. The reply is valid once storage is synced.
+pub(crate) fn write_waiver(
+    role: ConfirmerRole,
+    storage: &mut ChainStorage,
+    peers: &Peers,
+    writer: &mut LocalWriter,
+    sources: &EntrySources<'_>,
+    env: &mut Environment,
+    logs: &BTreeSet<LogId>,
+) -> Result<Reply, RequestError> {
+    if !(1..=MAX_HEADS).contains(&logs.len()) {
+        return Err(RequestError::ItemCount(logs.len()));
+    }
+    if !storage.get_roles(&env.key()).contains(Role::Admin) {
+        return Err(RequestError::NotAdmin);
+    }
+    if peers.local_status().quorum_distance.is_none() {
+        return Err(RequestError::NoQuorum);
+    }
+    let mut logs = logs.clone();
+    // Only a confirmer is sent the staged entries, and linked to the other confirmers.
+    if role.is_confirmer {
+        let missing = find_missing_entries(storage, sources);
+        let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
+        // Another node also lists the logs that are staged here, since it is not sent them.
+        if !logs.is_disjoint(&missing) {
+            let graph = storage.graph();
+            logs.retain(|log| {
+                missing.contains(log) || graph.get_held_length(log) == graph.get_stored_length(log)
+            });
+        }
+        if let Some(log) = logs.difference(&missing).next() {
+            return Err(RequestError::LogNotMissing(*log));
+        }
+        if !can_apply_waivers(storage, peers, env) {
+            return Err(RequestError::WaiverUnsupported);
+        }
+    }
+    Ok(Reply::Written {
+        first: writer.write_control_entry(
+            storage,
+            env,
+            &build_waiver_heads(&logs),
+            Payload::Empty,
+        )?,
+        entry_count: 1,
+        is_retry: false,
+    })
+}
+
+/// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
+/// confirmer would refuse it.
+pub(crate) fn can_apply_waivers(storage: &ChainStorage, peers: &Peers, env: &Environment) -> bool {
+    let peers = peers.iter().map(|(_, peer)| peer);
+    let versions: BTreeMap<_, _> = peers
+        .filter(|peer| storage.is_confirmer(&peer.key))
+        .map(|peer| (peer.key, peer.protocol_version))
+        .chain([(env.key(), WAIVER_PROTOCOL_VERSION)])
+        .collect();
+    versions.len() >= storage.chain().confirmers().majority()
+        && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
+}
+
+fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {
+    let mut missing = MissingEntries::new();
+    for (writer, id) in storage.graph().iter_missing_entries() {
+        if !sources.is_expected(id) {
+            let ids = missing.entry(writer).or_default();
+            if ids.len() < MAX_LOGS_PER_WRITER {
+                ids.insert(id);
             }
         }
-        missing
     }
+    missing
 }
 
 #[cfg(test)]

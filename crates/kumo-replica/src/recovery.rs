@@ -10,13 +10,16 @@ use kumo_chain::{MAX_CONFIRMERS, Role};
 use kumo_confirm::{DiskState, WaitReason};
 use kumo_log::{Domain, PublicKey, Signature, codec};
 use kumo_sync::{
-    replication::{Access, Message},
+    replication::{Access, Message, Peers},
     topology::LinkId,
 };
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Replica, RequestError, quorum_report::QuorumReport};
+use crate::{
+    RequestError, confirmation::ConfirmationDriver, environment::Environment, event::Event,
+    quorum_report::QuorumReport, readiness::Readiness, storage::ChainStorage,
+};
 
 /// The least time between two updates of the reports on a node's links.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -108,6 +111,220 @@ impl RecoveryRelay {
         }
         is_new
     }
+
+    /// Keeps a report until its signer can be checked.
+    pub fn handle_before_genesis(&mut self, link: LinkId, bytes: Bytes) {
+        match codec::decode::<SignedMessage>("recovery message", &bytes) {
+            Ok(message) if matches!(message.body, Body::Trust { .. }) => {}
+            Ok(report) => self.defer_report(link, report.signer, bytes),
+            Err(_) => drop(self.deferred_reports.remove(&link)),
+        }
+    }
+
+    fn defer_report(&mut self, link: LinkId, signer: PublicKey, bytes: Bytes) {
+        if bytes.len() <= MAX_DEFERRED_REPORT_BYTES {
+            self.deferred_reports.insert(link, (signer, bytes));
+        }
+    }
+
+    /// Why this confirmer, or else the nearest one, has no quorum.
+    pub fn describe_quorum(
+        &self,
+        storage: &ChainStorage,
+        readiness: &Readiness,
+        confirmation: &ConfirmationDriver,
+        env: &Environment,
+    ) -> Option<String> {
+        let (signer, report) = self.find_report(storage, confirmation, env)?;
+        if signer != env.key() {
+            let member = storage.chain().membership().get_member(&signer)?;
+            return Some(format!(
+                "hub {:?} reports: {}",
+                member.name,
+                report.describe_wait()
+            ));
+        }
+        let is_current = confirmation.machine()?.is_current();
+        Some(match readiness.is_import_unfinished() && !is_current {
+            true => RequestError::ImportUnfinished.to_string(),
+            false => report.describe_wait(),
+        })
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        confirmation: &ConfirmationDriver,
+        env: &mut Environment,
+    ) {
+        for (link, (signer, bytes)) in std::mem::take(&mut self.deferred_reports) {
+            self.handle_report(storage, peers, env, link, signer, bytes);
+        }
+        let has_source = storage.is_confirmer(&env.key()) || !self.received_reports.is_empty();
+        let has_report = has_source && peers.local_status().quorum_distance.is_none();
+        let waiting_since = self.waiting_since.unwrap_or(env.now());
+        self.waiting_since = has_report.then_some(waiting_since);
+        if (!has_report && self.sent_reports.is_empty())
+            || !env.is_due(self.updated_at + REPORT_INTERVAL)
+        {
+            return;
+        }
+        let (source, report) = match (
+            build_report(storage, confirmation, env),
+            self.find_nearest_report(),
+        ) {
+            _ if !has_report => (None, None),
+            (Some(report), _)
+                if report.reason == WaitReason::Electing
+                    && self.sent_reports.is_empty()
+                    && env.now() < waiting_since + ELECTION_REPORT_DELAY =>
+            {
+                (None, None)
+            }
+            (Some(report), _) => (None, sign_body(env, Body::Report(report)).encode_next_hop()),
+            (None, Some((link, report))) => (Some(link), report.encode_next_hop()),
+            (None, None) => (None, None),
+        };
+        let links = list_recovery_links(peers, source, |key| !storage.is_confirmer(key));
+        for (link, bytes) in self.update_links(env.now(), report, &links) {
+            peers.send(link, &Message::Recovery(bytes));
+        }
+    }
+
+    pub fn handle_recovery(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        bytes: Bytes,
+    ) {
+        match codec::decode::<SignedMessage>("recovery message", &bytes) {
+            Ok(message) if matches!(message.body, Body::Trust { .. }) => {
+                if is_member_link(peers, link) && verify_message(storage, env, &bytes).is_some() {
+                    self.handle_trust(peers, env, Some(link), &message);
+                }
+            }
+            report => {
+                self.received_reports.remove(&link);
+                self.deferred_reports.remove(&link);
+                if let Ok(report) = report {
+                    self.handle_report(storage, peers, env, link, report.signer, bytes);
+                }
+            }
+        }
+    }
+
+    fn handle_report(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+        link: LinkId,
+        signer: PublicKey,
+        bytes: Bytes,
+    ) {
+        if is_member_link(peers, link) && storage.is_confirmer(&signer) {
+            let report = verify_message(storage, env, &bytes).map(|report| (link, report));
+            self.received_reports.extend(report);
+        } else {
+            self.defer_report(link, signer, bytes);
+        }
+    }
+
+    /// Sends this admin's word to the rebooted ones among the hubs with `names`.
+    pub fn trust_hubs(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        confirmation: &ConfirmationDriver,
+        env: &mut Environment,
+        names: &[String],
+    ) -> Result<(), RequestError> {
+        if !storage.get_roles(&env.key()).contains(Role::Admin) {
+            return Err(RequestError::NotAdmin);
+        }
+        if !(1..=MAX_CONFIRMERS).contains(&names.len()) {
+            return Err(RequestError::ItemCount(names.len()));
+        }
+        let membership = storage.chain().membership();
+        let hubs = self
+            .find_report(storage, confirmation, env)
+            .map_or(Vec::new(), |(_, report)| report.hubs);
+        let (mut process_nonces, mut result) = (Vec::new(), Ok(()));
+        for name in names {
+            if !membership
+                .members()
+                .any(|member| member.name == *name && member.roles.contains(Role::Confirmer))
+            {
+                return Err(RequestError::NotConfirmer(name.clone()));
+            }
+            let process = hubs.iter().find(|hub| hub.0 == *name).and_then(|hub| hub.1);
+            match process.map(|process| process.disk_state) {
+                _ if peers.local_status().quorum_distance.is_some() => {}
+                Some(DiskState::Current) => {}
+                Some(DiskState::Lost) => return Err(RequestError::HubLostData(name.clone())),
+                Some(DiskState::Unverified) | None => {
+                    process_nonces.extend(process.map(|process| process.nonce));
+                    result = Err(RequestError::HubNotCurrent(name.clone()));
+                }
+            }
+        }
+        if !process_nonces.is_empty() {
+            let id = env.random().random();
+            self.handle_trust(
+                peers,
+                env,
+                None,
+                &sign_body(env, Body::Trust { id, process_nonces }),
+            );
+        }
+        result
+    }
+
+    fn handle_trust(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        source: Option<LinkId>,
+        message: &SignedMessage,
+    ) {
+        let Body::Trust { id, process_nonces } = &message.body else {
+            return;
+        };
+        if !self.record_trust_id(*id) {
+            return;
+        }
+        if let Some(bytes) = message.encode_next_hop() {
+            for link in list_recovery_links(peers, source, |_| true) {
+                peers.send(link, &Message::Recovery(bytes.clone()));
+            }
+        }
+        env.emit_event(Event::DisksTrusted {
+            admin: message.signer,
+            process_nonces: process_nonces.clone(),
+        });
+    }
+
+    fn find_report(
+        &self,
+        storage: &ChainStorage,
+        confirmation: &ConfirmationDriver,
+        env: &Environment,
+    ) -> Option<(PublicKey, QuorumReport)> {
+        if storage.is_confirmer(&env.key()) {
+            return Some((env.key(), build_report(storage, confirmation, env)?));
+        }
+        match self.find_nearest_report()?.1 {
+            SignedMessage {
+                signer,
+                body: Body::Report(report),
+                ..
+            } => Some((*signer, report.clone())),
+            _ => None,
+        }
+    }
 }
 
 impl SignedMessage {
@@ -124,232 +341,79 @@ impl SignedMessage {
     }
 }
 
-impl Replica {
-    /// Why this confirmer, or else the nearest one, has no quorum.
-    pub(crate) fn describe_quorum(&self) -> Option<String> {
-        let (signer, report) = self.find_report()?;
-        if signer != self.key {
-            let member = self.storage.chain()?.membership().get_member(&signer)?;
-            return Some(format!(
-                "hub {:?} reports: {}",
-                member.name,
-                report.describe_wait()
-            ));
-        }
-        let is_current = self.confirmation.machine()?.is_current();
-        Some(match self.readiness.is_import_unfinished() && !is_current {
-            true => RequestError::ImportUnfinished.to_string(),
-            false => report.describe_wait(),
-        })
-    }
+fn is_member_link(peers: &Peers, link: LinkId) -> bool {
+    (peers.get(link)).is_some_and(|peer| peer.access == Access::Member)
+}
 
-    pub(crate) fn advance_recovery(&mut self) {
-        for (link, (signer, bytes)) in std::mem::take(&mut self.recovery.deferred_reports) {
-            self.handle_report(link, signer, bytes);
-        }
-        let has_source =
-            self.is_confirmer_key(&self.key) || !self.recovery.received_reports.is_empty();
-        let has_report = has_source && self.peers.local_status().quorum_distance.is_none();
-        let waiting_since = self.recovery.waiting_since.unwrap_or(self.now());
-        self.recovery.waiting_since = has_report.then_some(waiting_since);
-        if (!has_report && self.recovery.sent_reports.is_empty())
-            || !self.is_due(self.recovery.updated_at + REPORT_INTERVAL)
-        {
-            return;
-        }
-        let (source, report) = match (self.build_report(), self.recovery.find_nearest_report()) {
-            _ if !has_report => (None, None),
-            (Some(report), _)
-                if report.reason == WaitReason::Electing
-                    && self.recovery.sent_reports.is_empty()
-                    && self.now() < waiting_since + ELECTION_REPORT_DELAY =>
-            {
-                (None, None)
-            }
-            (Some(report), _) => (None, self.sign_body(Body::Report(report)).encode_next_hop()),
-            (None, Some((link, report))) => (Some(link), report.encode_next_hop()),
-            (None, None) => (None, None),
-        };
-        let links = self.list_recovery_links(source, |key| !self.is_confirmer_key(key));
-        for (link, bytes) in self.recovery.update_links(self.now(), report, &links) {
-            self.peers.send(link, &Message::Recovery(bytes));
-        }
-    }
+fn build_report(
+    storage: &ChainStorage,
+    confirmation: &ConfirmationDriver,
+    env: &Environment,
+) -> Option<QuorumReport> {
+    let chain = storage.chain();
+    let machine = confirmation
+        .machine()
+        .filter(|_| storage.is_confirmer(&env.key()))?;
+    let reason = machine.get_wait_reason(env.now())?;
+    let keys = chain.confirmers().keys.iter();
+    let names = keys.filter_map(|key| Some(chain.membership().get_member(key)?.name.clone()));
+    let hubs = names.zip(machine.list_processes(env.now())).collect();
+    Some(QuorumReport { reason, hubs })
+}
 
-    pub(crate) fn handle_recovery(&mut self, link: LinkId, bytes: Bytes) {
-        match codec::decode::<SignedMessage>("recovery message", &bytes) {
-            Ok(message) if matches!(message.body, Body::Trust { .. }) => {
-                if self.is_member_link(link) && self.verify_message(&bytes).is_some() {
-                    self.handle_trust(Some(link), &message);
-                }
-            }
-            report => {
-                self.recovery.received_reports.remove(&link);
-                self.recovery.deferred_reports.remove(&link);
-                if let Ok(report) = report {
-                    self.handle_report(link, report.signer, bytes);
-                }
-            }
-        }
+fn sign_body(env: &Environment, body: Body) -> SignedMessage {
+    let (keypair, database) = (env.keypair(), &env.database());
+    SignedMessage {
+        hop_count: 0,
+        signer: env.key(),
+        signature: keypair.sign(Domain::Recovery, database, &codec::encode(&body)),
+        body,
     }
+}
 
-    fn handle_report(&mut self, link: LinkId, signer: PublicKey, bytes: Bytes) {
-        if self.is_member_link(link) && self.is_confirmer_key(&signer) {
-            let report = self.verify_message(&bytes).map(|report| (link, report));
-            self.recovery.received_reports.extend(report);
-        } else if bytes.len() <= MAX_DEFERRED_REPORT_BYTES {
-            self.recovery.deferred_reports.insert(link, (signer, bytes));
-        }
-    }
-
-    fn is_member_link(&self, link: LinkId) -> bool {
-        (self.peers.get(link)).is_some_and(|peer| peer.access == Access::Member)
-    }
-
-    /// Sends this admin's word to the rebooted ones among the hubs with `names`.
-    pub(crate) fn trust_hubs(&mut self, names: &[String]) -> Result<(), RequestError> {
-        if !self.get_own_roles().contains(Role::Admin) {
-            return Err(RequestError::NotAdmin);
-        }
-        if !(1..=MAX_CONFIRMERS).contains(&names.len()) {
-            return Err(RequestError::ItemCount(names.len()));
-        }
-        let membership = self
-            .storage
-            .chain()
-            .ok_or(RequestError::CatchingUp)?
-            .membership();
-        let hubs = self
-            .find_report()
-            .map_or(Vec::new(), |(_, report)| report.hubs);
-        let (mut process_nonces, mut result) = (Vec::new(), Ok(()));
-        for name in names {
-            if !membership
-                .members()
-                .any(|member| member.name == *name && member.roles.contains(Role::Confirmer))
-            {
-                return Err(RequestError::NotConfirmer(name.clone()));
-            }
-            let process = hubs.iter().find(|hub| hub.0 == *name).and_then(|hub| hub.1);
-            match process.map(|process| process.disk_state) {
-                _ if self.peers.local_status().quorum_distance.is_some() => {}
-                Some(DiskState::Current) => {}
-                Some(DiskState::Lost) => return Err(RequestError::HubLostData(name.clone())),
-                Some(DiskState::Unverified) | None => {
-                    process_nonces.extend(process.map(|process| process.nonce));
-                    result = Err(RequestError::HubNotCurrent(name.clone()));
-                }
-            }
-        }
-        if !process_nonces.is_empty() {
-            let id = self.random.random();
-            self.handle_trust(None, &self.sign_body(Body::Trust { id, process_nonces }));
-        }
-        result
-    }
-
-    fn handle_trust(&mut self, source: Option<LinkId>, message: &SignedMessage) {
-        let Body::Trust { id, process_nonces } = &message.body else {
-            return;
-        };
-        if !self.recovery.record_trust_id(*id) {
-            return;
-        }
-        if let Some(bytes) = message.encode_next_hop() {
-            for link in self.list_recovery_links(source, |_| true) {
-                self.peers.send(link, &Message::Recovery(bytes.clone()));
-            }
-        }
-        if let Some(process) = self
-            .confirmation
-            .machine()
-            .map(|machine| machine.process_state())
-            && process.disk_state == DiskState::Unverified
-            && process_nonces.contains(&process.nonce)
-        {
-            let result = self.trust_own_disk();
-            tracing::warn!(admin = %message.signer, ?result, "an admin vouches for this disk");
-        }
-    }
-
-    fn find_report(&self) -> Option<(PublicKey, QuorumReport)> {
-        if self.is_confirmer_key(&self.key) {
-            return Some((self.key, self.build_report()?));
-        }
-        match self.recovery.find_nearest_report()?.1 {
-            SignedMessage {
-                signer,
-                body: Body::Report(report),
-                ..
-            } => Some((*signer, report.clone())),
-            _ => None,
-        }
-    }
-
-    fn build_report(&self) -> Option<QuorumReport> {
-        let chain = self
-            .storage
-            .chain()
-            .filter(|_| self.is_confirmer_key(&self.key))?;
-        let machine = self.confirmation.machine()?;
-        let reason = machine.get_wait_reason(self.now())?;
-        let keys = chain.confirmers().keys.iter();
-        let names = keys.filter_map(|key| Some(chain.membership().get_member(key)?.name.clone()));
-        let hubs = names.zip(machine.list_processes(self.now())).collect();
-        Some(QuorumReport { reason, hubs })
-    }
-
-    fn sign_body(&self, body: Body) -> SignedMessage {
-        let (keypair, database) = (&self.config.keypair, &self.config.database);
-        SignedMessage {
-            hop_count: 0,
-            signer: self.key,
-            signature: keypair.sign(Domain::Recovery, database, &codec::encode(&body)),
-            body,
-        }
-    }
-
-    fn verify_message(&self, bytes: &[u8]) -> Option<SignedMessage> {
-        let message: SignedMessage = codec::decode("recovery message", bytes).ok()?;
-        let SignedMessage {
-            signer,
-            body,
+fn verify_message(
+    storage: &ChainStorage,
+    env: &Environment,
+    bytes: &[u8],
+) -> Option<SignedMessage> {
+    let message: SignedMessage = codec::decode("recovery message", bytes).ok()?;
+    let SignedMessage {
+        signer,
+        body,
+        signature,
+        ..
+    } = &message;
+    let role = match body {
+        Body::Report(_) => Role::Confirmer,
+        Body::Trust { .. } => Role::Admin,
+    };
+    let is_valid = storage
+        .chain()
+        .membership()
+        .get_roles(signer)
+        .contains(role)
+        && signer.verify(
+            Domain::Recovery,
+            &env.database(),
+            &codec::encode(body),
             signature,
-            ..
-        } = &message;
-        let role = match body {
-            Body::Report(_) => Role::Confirmer,
-            Body::Trust { .. } => Role::Admin,
-        };
-        let is_valid = self
-            .storage
-            .chain()?
-            .membership()
-            .get_roles(signer)
-            .contains(role)
-            && signer.verify(
-                Domain::Recovery,
-                &self.config.database,
-                &codec::encode(body),
-                signature,
-            );
-        is_valid.then_some(message)
-    }
+        );
+    is_valid.then_some(message)
+}
 
-    /// The links to members that can read these messages, except `source`.
-    fn list_recovery_links(
-        &self,
-        source: Option<LinkId>,
-        is_recipient: impl Fn(&PublicKey) -> bool,
-    ) -> Vec<LinkId> {
-        let peers = self.peers.iter().filter(|(link, peer)| {
-            Some(*link) != source
-                && peer.access == Access::Member
-                && peer.protocol_version >= 2
-                && is_recipient(&peer.key)
-        });
-        peers.map(|(link, _)| link).collect()
-    }
+/// The links to members that can read these messages, except `source`.
+fn list_recovery_links(
+    peers: &Peers,
+    source: Option<LinkId>,
+    is_recipient: impl Fn(&PublicKey) -> bool,
+) -> Vec<LinkId> {
+    let peers = peers.iter().filter(|(link, peer)| {
+        Some(*link) != source
+            && peer.access == Access::Member
+            && peer.protocol_version >= 2
+            && is_recipient(&peer.key)
+    });
+    peers.map(|(link, _)| link).collect()
 }
 
 #[cfg(test)]

@@ -9,18 +9,20 @@ use std::{
 };
 
 use kumo_log::{
-    PublicKey, Run,
+    Head, PublicKey, Run,
     batch::{self, Batch, MAX_BATCH_BYTES},
     codec,
 };
 use kumo_store::{RecordChange, StoreError};
 use kumo_sync::{
-    replication::{Access, Message, Peer},
+    replication::{Access, Message, Peer, Peers},
     topology::LinkId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Replica, records::RecordKind};
+use crate::{
+    environment::Environment, local_writer::LocalWriter, records::RecordKind, storage::ChainStorage,
+};
 
 /// A removed node gets no acknowledgment, so it repeats an upload. The interval doubles from this one.
 const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -53,91 +55,94 @@ pub(crate) struct RemovedUpload {
     schedules: BTreeMap<LinkId, (Duration, Duration)>,
 }
 
-impl Replica {
-    /// The record changes that say who may receive the entries that this node appends now.
-    pub(crate) fn build_receiver_records(&self) -> Vec<RecordChange> {
-        let stored = RecordKind::WrittenChain.read::<WrittenChain>(&self.storage, &[]);
-        let stored_count = stored.map(|stored| stored.checkpoint_count);
-        let chain = self.storage.chain();
-        let Some(chain) = chain.filter(|chain| Some(chain.checkpoint_count()) > stored_count)
-        else {
-            return Vec::new();
-        };
-        let last_effect_count = chain.last_effect_count();
-        let written = WrittenChain {
-            checkpoint_count: chain.checkpoint_count(),
-            last_effect_count,
-        };
-        let key = RecordKind::WrittenChain.build_key(&[]);
-        let mut changes = vec![RecordChange::put(&key, codec::encode(&written))];
-        if stored.is_none_or(|stored| stored.last_effect_count != last_effect_count)
-            || !RecordKind::Receivers.is_present(&self.storage)
-        {
-            let receivers = Receivers {
-                last_effect_count,
-                confirmers: chain.confirmers().keys.iter().copied().collect(),
-                removed: (chain.membership().all_members())
-                    .filter_map(|member| member.roles.is_empty().then_some(member.key))
-                    .collect(),
-            };
-            let key = RecordKind::Receivers.build_key(&[]);
-            changes.push(RecordChange::put(&key, codec::encode(&receivers)));
-        }
-        changes
-    }
-
-    pub(crate) fn advance_removed_upload(&mut self) {
-        let written = RecordKind::WrittenChain.read::<WrittenChain>(&self.storage, &[]);
-        let written = written.filter(|chain| chain.checkpoint_count > self.get_checkpoint_count());
+impl RemovedUpload {
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        env: &mut Environment,
+    ) {
+        let written = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
+        let written = written.filter(|chain| chain.checkpoint_count > storage.checkpoint_count());
         let Some(written) = written else { return };
-        let (now, schedules) = (
-            self.now(),
-            std::mem::take(&mut self.removed_upload.schedules),
-        );
+        let (now, schedules) = (env.now(), std::mem::take(&mut self.schedules));
         let reports_removal = |peer: &Peer| peer.status.is_some_and(|s| s.is_receiver_removed);
-        let links = self.peers.iter().filter(|(_, peer)| reports_removal(peer));
+        let links = peers.iter().filter(|(_, peer)| reports_removal(peer));
         for link in links.map(|(link, _)| link).collect::<Vec<_>>() {
             let (mut upload_at, mut interval) =
                 *schedules.get(&link).unwrap_or(&(now, FIRST_RETRY_INTERVAL));
-            if self.is_due(upload_at) {
+            if env.is_due(upload_at) {
                 (upload_at, interval) = (now + interval, 2 * interval);
-                self.wake_at(upload_at);
-                if let Err(error) = self.upload_stored_runs(link, written) {
+                env.wake_at(upload_at);
+                if let Err(error) = upload_stored_runs(storage, peers, writer, env, link, written) {
                     tracing::error!("cannot read entries for a peer: {error}");
                 }
             }
-            (self.removed_upload.schedules).insert(link, (upload_at, interval));
+            self.schedules.insert(link, (upload_at, interval));
         }
     }
+}
 
-    /// Sends the durable runs that follow at most the checkpoints of `written`, if the peer was a member then.
-    fn upload_stored_runs(
-        &mut self,
-        link: LinkId,
-        written: WrittenChain,
-    ) -> Result<(), StoreError> {
-        let receivers = RecordKind::Receivers.read::<Receivers>(&self.storage, &[]);
-        let is_permitted =
-            (receivers.zip(self.peers.get(link))).is_some_and(|(receivers, peer)| {
-                receivers.last_effect_count == written.last_effect_count
-                    && receivers.has_peer(peer)
-                    && peer.has_bulk_capacity()
-            });
-        if !is_permitted {
-            return Ok(());
-        }
-        let mut runs = self
-            .storage
-            .load_unconfirmed_runs(self.key, MAX_BATCH_BYTES)?;
-        runs.retain(|Run { slice, .. }| {
-            let durable_length = self.own_logs.durable_lengths.get(&slice.log);
-            durable_length.is_none_or(|length| slice.end() <= *length)
-                && (slice.entries.iter()).all(|e| e.checkpoint_count <= written.checkpoint_count)
-        });
-        for runs in batch::split_runs(&runs) {
-            let (bytes, _) = Batch::encode(runs).into_parts();
-            self.peers.send(link, &Message::Batch(bytes));
-        }
-        Ok(())
+/// The record changes that say who may receive the entries that this node appends now.
+pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange> {
+    let stored = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
+    let stored_count = stored.map(|stored| stored.checkpoint_count);
+    let chain = storage.chain();
+    if Some(chain.checkpoint_count()) <= stored_count {
+        return Vec::new();
     }
+    let last_effect_count = chain.last_effect_count();
+    let written = WrittenChain {
+        checkpoint_count: chain.checkpoint_count(),
+        last_effect_count,
+    };
+    let key = RecordKind::WrittenChain.build_key(&[]);
+    let mut changes = vec![RecordChange::put(&key, codec::encode(&written))];
+    if stored.is_none_or(|stored| stored.last_effect_count != last_effect_count)
+        || !RecordKind::Receivers.is_present(storage)
+    {
+        let receivers = Receivers {
+            last_effect_count,
+            confirmers: chain.confirmers().keys.iter().copied().collect(),
+            removed: (chain.membership().all_members())
+                .filter_map(|member| member.roles.is_empty().then_some(member.key))
+                .collect(),
+        };
+        let key = RecordKind::Receivers.build_key(&[]);
+        changes.push(RecordChange::put(&key, codec::encode(&receivers)));
+    }
+    changes
+}
+
+/// Sends the durable runs that follow at most the checkpoints of `written`, if the peer was a member then.
+fn upload_stored_runs(
+    storage: &ChainStorage,
+    peers: &mut Peers,
+    writer: &LocalWriter,
+    env: &Environment,
+    link: LinkId,
+    written: WrittenChain,
+) -> Result<(), StoreError> {
+    let receivers = RecordKind::Receivers.read::<Receivers>(storage, &[]);
+    let is_permitted = (receivers.zip(peers.get(link))).is_some_and(|(receivers, peer)| {
+        receivers.last_effect_count == written.last_effect_count
+            && receivers.has_peer(peer)
+            && peer.has_bulk_capacity()
+    });
+    if !is_permitted {
+        return Ok(());
+    }
+    let mut runs = storage.load_unconfirmed_runs(env.key(), MAX_BATCH_BYTES)?;
+    runs.retain(|Run { slice, .. }| {
+        writer.is_durable(Head {
+            log: slice.log,
+            length: slice.end(),
+        }) && (slice.entries.iter()).all(|e| e.checkpoint_count <= written.checkpoint_count)
+    });
+    for runs in batch::split_runs(&runs) {
+        let (bytes, _) = Batch::encode(runs).into_parts();
+        peers.send(link, &Message::Batch(bytes));
+    }
+    Ok(())
 }

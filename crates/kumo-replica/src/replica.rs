@@ -1,79 +1,75 @@
-//! The replica's state, and the dispatch of its inputs.
+//! Routes inputs, steps and events to the components. It makes no protocol decision of its own.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
-use kumo_chain::{ChainState, Genesis, Roles};
-use kumo_log::{LogWriter, PublicKey};
-use kumo_store::{BootMarker, Storage, StoreError};
-use kumo_sync::replication::{EntryExchange, Peers, ProbeRouter, Subscriptions, Transmit};
-use kumo_sync::topology::ObservedKeys;
+use kumo_store::{BootMarker, Storage, StoreError, SyncResult};
+use kumo_sync::{
+    replication::{Access, Message, Peers, Transmit},
+    snapshot::SnapshotMessage,
+    topology::{LinkId, LinkKind},
+};
 use kumo_view::ViewHandle;
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha20Rng;
+
+use crate::storage::Phase::{AwaitingGenesis, Running};
 
 use crate::{
-    Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId, Time,
-    anchors::Anchoring, checkpoint_intake::CheckpointIntake, checkpoint_supply::CheckpointSupply,
-    confirmation::Confirmation, download_backoff::DownloadBackoff, durability::Durability,
-    entry_intake::EntryIntake, fork_search::ForkSearch, forks::Forks, healing::Healing,
-    history_repair::HistoryRepair, marker::MarkerState, member_updates::MemberUpdates,
-    membership::MembershipRequests, missing_logs::MissingLogs, own_ends::OwnEnds,
-    pack_jobs::PackJobs, readiness::Readiness, records::RecordKind, recovery::RecoveryRelay,
-    removed_upload::RemovedUpload, snapshots::Snapshots, startup::inspect_disk, status::Counters,
-    writes::OwnLogs,
+    Input, MessageJob, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
+    SnapshotConfig, Status, Time,
+    anchors::Anchoring,
+    confirmation::ConfirmationDriver,
+    environment::Environment,
+    event::Event,
+    forks::Forks,
+    group_commit::{GroupCommit, Waiter},
+    history_repair::{HistoryRepair, handle_history_request},
+    jobs::JobOutput,
+    lag::CheckpointLag,
+    links::{LinkMonitor, handle_genesis, request_genesis},
+    local_writer::{LocalWriter, Write},
+    maintenance::StorageMaintenance,
+    marker::MarkerState,
+    member_updates::MemberUpdates,
+    membership::{ChangeRequest, MembershipChanges},
+    missing_logs::{EntrySources, MissingLogs, write_waiver},
+    readiness::{Origin, Readiness},
+    records::RecordKind,
+    recovery::RecoveryRelay,
+    removed_upload::RemovedUpload,
+    replication::{
+        Replicator,
+        bundle::{BundleRecord, export_records, to_invalid_record},
+    },
+    snapshots::SnapshotManager,
+    startup::{advance_readiness, check_database, inspect_disk},
+    status::StatusSources,
+    step::{STEP_ORDER, Step},
+    storage::ReplicaStorage,
 };
-
-/// Work on fewer entries takes about a millisecond or less, which is not worth a hand-over to a job.
-const DEFAULT_MIN_JOB_ENTRIES: u64 = 4096;
 
 /// One member's copy of the database. See the crate's documentation for how to drive it.
 pub struct Replica {
-    pub(crate) config: ReplicaConfig,
-    pub(crate) key: PublicKey,
-    pub(crate) time: Time,
-    pub(crate) random: ChaCha20Rng,
-    pub(crate) storage: Storage,
-    pub(crate) marker: MarkerState,
-    pub(crate) view: ViewHandle,
+    env: Environment,
+    storage: ReplicaStorage,
+    peers: Peers,
+    view: ViewHandle,
 
-    pub(crate) peers: Peers,
-    pub(crate) observed_keys: ObservedKeys,
-    pub(crate) subscriptions: Subscriptions,
-    pub(crate) exchange: EntryExchange,
-    pub(crate) probes: ProbeRouter,
-
-    pub(crate) anchoring: Anchoring,
-    pub(crate) healing: Healing,
-    pub(crate) checkpoint_intake: CheckpointIntake,
-    pub(crate) checkpoint_supply: CheckpointSupply,
-    pub(crate) confirmation: Confirmation,
-    pub(crate) counters: Counters,
-    pub(crate) download_backoff: DownloadBackoff,
-    pub(crate) durability: Durability,
-    pub(crate) lag: crate::lag::CheckpointLag,
-    pub(crate) entry_intake: EntryIntake,
-    pub(crate) fork_search: ForkSearch,
-    pub(crate) forks: Forks,
-    pub(crate) history_repair: HistoryRepair,
-    pub(crate) member_updates: MemberUpdates,
-    pub(crate) membership_requests: MembershipRequests,
-    pub(crate) missing_logs: MissingLogs,
-    pub(crate) own_ends: OwnEnds,
-    pub(crate) own_logs: OwnLogs,
-    pub(crate) pack_jobs: PackJobs,
-    pub(crate) readiness: Readiness,
-    pub(crate) recovery: RecoveryRelay,
-    pub(crate) removed_upload: RemovedUpload,
-    pub(crate) snapshots: Snapshots,
-
-    /// The fewest entries that are verified or packed in a job.
-    pub(crate) min_job_entries: u64,
-    pub(crate) outputs: VecDeque<Output>,
-    /// Whether the chain or the held entries changed since the view was last given its target.
-    pub(crate) is_target_stale: bool,
-    /// The chain's `last_effect_count` when membership was last reported.
-    reported_effect_count: Option<u64>,
-    deadline: Duration,
+    anchoring: Anchoring,
+    confirmation: ConfirmationDriver,
+    forks: Forks,
+    group_commit: GroupCommit,
+    history_repair: HistoryRepair,
+    lag: CheckpointLag,
+    links: LinkMonitor,
+    maintenance: StorageMaintenance,
+    member_updates: MemberUpdates,
+    membership: MembershipChanges,
+    missing_logs: MissingLogs,
+    readiness: Readiness,
+    recovery: RecoveryRelay,
+    removed_upload: RemovedUpload,
+    replicator: Replicator,
+    snapshots: SnapshotManager,
+    writer: LocalWriter,
 }
 
 impl Replica {
@@ -85,67 +81,43 @@ impl Replica {
         view: ViewHandle,
         time: Time,
     ) -> Result<Self, OpenError> {
-        let stored_database = storage.chain().map(|chain| *chain.database());
-        let actual = stored_database.or(config.genesis.as_ref().map(Genesis::compute_id));
-        if let Some(actual) = actual.filter(|actual| *actual != config.database) {
-            return Err(OpenError::WrongDatabase {
-                actual,
-                expected: config.database,
-            });
-        }
+        check_database(&config, &storage)?;
         let mut marker = MarkerState::read(marker);
         let disk = inspect_disk(&config, &mut storage, &mut marker)?;
-        let mut random = ChaCha20Rng::from_seed(config.seed);
-        let mut open_log =
-            || LogWriter::new(config.keypair.clone(), config.database, random.random());
+        let mut env = Environment::new(&config, time);
+        env.push_output(Output::Readable(false));
         let mut replica = Self {
-            own_logs: OwnLogs::new(open_log(), open_log()),
-            readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length),
-            healing: Healing::default(),
             anchoring: Anchoring::new(time.monotonic),
+            confirmation: ConfirmationDriver::new(
+                marker,
+                disk.has_lost_data,
+                config.planned_confirmer_count,
+            ),
             forks: Forks::read(&storage),
-            missing_logs: MissingLogs::new(RecordKind::MissingEntryWaits.read(&storage, &[])),
-            snapshots: Snapshots::open(&storage, &view),
-            key: config.keypair.public_key(),
-            config,
-            time,
-            random,
-            storage,
-            marker,
-            view,
-            peers: Peers::default(),
-            observed_keys: ObservedKeys::default(),
-            subscriptions: Subscriptions::default(),
-            exchange: EntryExchange::default(),
-            probes: ProbeRouter::default(),
-            checkpoint_intake: CheckpointIntake::default(),
-            checkpoint_supply: CheckpointSupply::default(),
-            confirmation: Confirmation::new(disk.has_lost_data),
-            recovery: RecoveryRelay::default(),
-            counters: Counters::default(),
-            download_backoff: DownloadBackoff::default(),
-            durability: Durability::default(),
-            lag: Default::default(),
-            entry_intake: EntryIntake::default(),
-            fork_search: ForkSearch::default(),
+            group_commit: GroupCommit::default(),
             history_repair: HistoryRepair::default(),
+            lag: CheckpointLag::default(),
+            links: LinkMonitor::default(),
+            maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
-            membership_requests: MembershipRequests::default(),
-            own_ends: OwnEnds::default(),
-            pack_jobs: PackJobs::default(),
+            membership: MembershipChanges::default(),
+            missing_logs: MissingLogs::new(RecordKind::MissingEntryWaits.read(&storage, &[])),
+            readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length),
+            recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
-            min_job_entries: DEFAULT_MIN_JOB_ENTRIES,
-            outputs: VecDeque::from([Output::Readable(false)]),
-            is_target_stale: false,
-            reported_effect_count: None,
-            deadline: time.monotonic,
+            replicator: Replicator::default(),
+            snapshots: SnapshotManager::open(&storage, &view),
+            writer: LocalWriter::new(view.clone(), &mut env),
+            env,
+            storage: ReplicaStorage::new(storage),
+            peers: Peers::default(),
+            view,
         };
-        match replica.config.genesis.clone() {
-            Some(genesis) => replica.install_genesis(genesis)?,
-            None => replica.handle_chain_change(),
+        match config.genesis {
+            Some(genesis) => replica.storage.start_chain(&mut replica.env, genesis)?,
+            None => replica.env.emit_event(Event::ChainChanged),
         }
-        replica.sync_startup_state(disk.origin)?;
-        replica.restore_own_ends()?;
+        replica.restore_state(disk.origin)?;
         replica.advance(time);
         Ok(replica)
     }
@@ -153,71 +125,88 @@ impl Replica {
     /// Replaces the fewest entries that are verified or packed in a job. The simulator makes it small,
     /// to reach those paths often.
     pub fn set_min_job_entries(&mut self, entry_count: u32) {
-        self.min_job_entries = entry_count.into();
-        self.exchange.set_min_stream_entries(entry_count.into());
+        self.env.set_min_job_entries(entry_count.into());
+        self.replicator.set_min_stream_entries(entry_count.into());
+    }
+
+    /// Replaces the default settings. Call it before the view's worker runs.
+    pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
+        self.snapshots.set_config(config);
+    }
+
+    /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
+    pub fn set_waiver_timeout(&mut self, timeout: Duration) {
+        self.missing_logs.set_waiver_timeout(timeout);
     }
 
     /// Handles one input.
     pub fn handle(&mut self, time: Time, input: Input) {
-        self.time = time;
-        self.deadline = time.monotonic;
+        self.env.set_time(time, time.monotonic);
         match input {
             Input::LinkUp {
                 link,
                 peer,
                 kind,
                 protocol_version,
-            } => self.add_link(link, peer, kind, protocol_version),
+            } => {
+                let access = self.member_updates.get_access(self.storage.chain(), &peer);
+                self.peers
+                    .insert(time.monotonic, link, peer, kind, access, protocol_version);
+                if let (LinkKind::Upstream, Running(storage)) = (kind, self.storage.phase())
+                    && storage.is_confirmer(&peer)
+                {
+                    self.replicator.add_uplink(link);
+                }
+            }
             Input::LinkMeasured { link, round_trip } => {
                 self.peers.handle_round_trip(link, round_trip)
             }
             Input::LinkDown { link } => self.remove_link(link),
-            Input::Message { link, bytes } => self.handle_message(link, &bytes),
+            Input::Message { link, bytes } => match Message::decode(&bytes) {
+                Ok(message) => self.route_message(link, message),
+                Err(error) => self.env.close_link(link, &error),
+            },
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),
-            Input::KeysObserved(keys) => self.observed_keys = keys,
+            Input::KeysObserved(keys) => self.links.set_observed_keys(keys),
             Input::Synced(result) => self.finish_sync(result),
             Input::ViewPublished => {}
-            Input::JobFinished(result) => (result.0)(self),
+            Input::JobFinished(result) => self.route_job_output(*result.0),
             Input::Request { id, request } => {
-                if let Err(error) = self.handle_request(id, request) {
-                    self.refuse_when_durable(id, error);
+                // A refusal waits too, since it reveals state, such as the view of a precheck.
+                if let Some(reply) = self.route_request(id, request).transpose() {
+                    self.env
+                        .defer_until_durable(&self.storage, Waiter::Reply(id, reply));
                 }
             }
         }
+        self.route_events();
+    }
+
+    /// Returns a job if the message `bytes` from `link` takes long to handle. Passing its result to
+    /// [`Input::JobFinished`] then replaces [`Input::Message`], in the order of the link's bulk messages.
+    ///
+    /// `is_next` says whether the earlier ones have been handled. Only batches get a job before that.
+    pub fn prepare_message(&self, link: LinkId, bytes: &[u8], is_next: bool) -> Option<MessageJob> {
+        let (peers, env) = (&self.peers, &self.env);
+        let Running(storage) = self.storage.phase() else {
+            return None;
+        };
+        self.replicator
+            .prepare_message(storage, peers, env, link, bytes, is_next)
     }
 
     /// Does the work that inputs and time have made due.
     pub fn advance(&mut self, time: Time) {
-        self.time = time;
-        self.deadline = Duration::MAX;
-        self.admit_deferred_batches();
-        self.advance_healing();
-        self.advance_confirmation();
-        self.advance_anchoring();
-        self.advance_forks();
-        self.advance_fork_search();
-        self.advance_missing_logs();
-        self.advance_membership_requests();
-        self.update_view_target();
-        self.update_guarantees();
-        self.advance_readiness();
-        self.advance_links();
-        self.advance_recovery();
-        self.advance_download_backoff();
-        self.advance_checkpoint_intake();
-        self.advance_entry_exchange();
-        self.advance_removed_upload();
-        self.advance_snapshots();
-        self.supply_checkpoints();
-        self.advance_history_repair();
-        self.expire_idempotency_records();
-        self.advance_lag();
-        self.advance_durability();
+        self.env.set_time(time, Duration::MAX);
+        for &step in STEP_ORDER {
+            self.run_step(step);
+            self.route_events();
+        }
     }
 
     /// The next action for the driver.
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front().or_else(|| {
+        self.env.poll_output().or_else(|| {
             let Transmit { link, lane, bytes } = self.peers.poll_transmit()?;
             Some(Output::Send { link, lane, bytes })
         })
@@ -225,12 +214,43 @@ impl Replica {
 
     /// When [`Self::advance`] is due without further input. It may be `Duration::MAX`.
     pub fn next_deadline(&self) -> Duration {
-        self.deadline
+        self.env.deadline()
     }
 
     /// The replica's storage, for inspection.
     pub fn storage(&self) -> &Storage {
         &self.storage
+    }
+
+    /// Whether this node's new writes wait for data that its disk lost, or for a forked log to be closed.
+    pub fn has_staged_writes(&self) -> bool {
+        matches!(self.storage.phase(), Running(storage) if self.writer.own_ends().has_staged_writes(storage))
+    }
+
+    /// The storage sequence at which the membership change `id` was appended, while its reply waits for the view.
+    pub fn find_change_sequence(&self, id: RequestId) -> Option<u64> {
+        self.membership.find_change_sequence(id)
+    }
+
+    /// The replica's current status.
+    pub fn get_status(&self) -> Status {
+        let sources = StatusSources {
+            env: &self.env,
+            storage: &self.storage,
+            peers: &self.peers,
+            view: &self.view,
+            confirmation: &self.confirmation,
+            forks: &self.forks,
+            lag: &self.lag,
+            links: &self.links,
+            missing_logs: &self.missing_logs,
+            readiness: &self.readiness,
+            recovery: &self.recovery,
+            replicator: &self.replicator,
+            snapshots: &self.snapshots,
+            writer: &self.writer,
+        };
+        sources.build_status()
     }
 
     /// Makes everything durable. No [`Output::Sync`] may be running.
@@ -240,133 +260,523 @@ impl Replica {
         }
     }
 
-    pub(crate) fn now(&self) -> Duration {
-        self.time.monotonic
-    }
-
-    /// Has [`Self::advance`] called no later than `deadline`.
-    pub(crate) fn wake_at(&mut self, deadline: Duration) {
-        self.deadline = self.deadline.min(deadline);
-    }
-
-    /// Whether `deadline` has passed. If not, [`Self::advance`] is called when it does.
-    pub(crate) fn is_due(&mut self, deadline: Duration) -> bool {
-        let is_due = deadline <= self.now();
-        if !is_due {
-            self.wake_at(deadline);
+    fn restore_state(&mut self, origin: Origin) -> Result<(), StoreError> {
+        self.route_events();
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        if let Running(storage) = self.storage.phase_mut() {
+            self.confirmation
+                .sync_startup_state(storage, peers, env, origin)?;
+            self.writer.restore_own_ends(storage, env)?;
         }
-        is_due
-    }
-
-    pub(crate) fn reply(&mut self, id: RequestId, reply: Result<Reply, RequestError>) {
-        self.outputs.push_back(Output::Reply { id, reply });
-    }
-
-    pub(crate) fn get_own_roles(&self) -> Roles {
-        let chain = self.storage.chain();
-        chain
-            .map(|chain| chain.membership().get_roles(&self.key))
-            .unwrap_or_default()
-    }
-
-    pub(crate) fn get_checkpoint_count(&self) -> u64 {
-        self.storage.chain().map_or(0, ChainState::checkpoint_count)
-    }
-
-    /// Starts the chain at `genesis`, whose id the caller has checked, unless there is a chain.
-    pub(crate) fn install_genesis(&mut self, genesis: Genesis) -> Result<(), StoreError> {
-        self.storage.install_genesis(genesis)?;
-        self.handle_chain_change();
         Ok(())
     }
 
-    /// Updates everything that derives from the certified chain. Call it after each change of that.
-    pub(crate) fn handle_chain_change(&mut self) {
-        let Some(chain) = self.storage.chain().cloned() else {
+    fn run_step(&mut self, step: Step) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        match (step, self.storage.phase_mut()) {
+            (Step::ProbeDisk, _) => peers.set_download_paused(self.storage.probe_disk(env)),
+            (Step::ExpireIdempotencyRecords, _) => self
+                .writer
+                .expire_idempotency_records(&mut self.storage, env),
+            (Step::ReleaseWaiters, _) => self.group_commit.release_waiters(&self.storage, env),
+            (Step::StartSync, _) => self.group_commit.start_sync(&mut self.storage, env),
+            (Step::MaintainStorage, _) => self.maintenance.advance(&mut self.storage, env),
+            (Step::UpdateLinks, AwaitingGenesis) => request_genesis(peers, env),
+            (Step::SelectCheckpointSources, AwaitingGenesis) => {
+                self.replicator.select_checkpoint_sources(peers, env, 0)
+            }
+            (_, AwaitingGenesis) => {}
+
+            (Step::AdmitBatches, Running(storage)) => self.replicator.admit_batches(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &self.writer,
+                env,
+            ),
+            (Step::CheckTakeover, Running(storage)) => {
+                self.confirmation.check_takeover(storage, peers, env);
+                self.replicator
+                    .pause_camps_until(self.confirmation.get_election_deadline());
+            }
+            (Step::RunConfirmer, Running(storage)) => {
+                self.confirmation
+                    .advance(storage, peers, &self.writer, &self.readiness, env)
+            }
+            (Step::SaveConfirmerState, Running(storage)) => {
+                self.confirmation
+                    .save_state(storage, peers, &mut self.writer, env)
+            }
+            (Step::WriteAnchor, Running(storage)) => self.anchoring.advance(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &mut self.writer,
+                &self.readiness,
+                env,
+            ),
+            (Step::ReportForks, Running(storage)) => self.forks.advance(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &mut self.writer,
+                env,
+            ),
+            (Step::SearchForks, Running(storage)) => {
+                self.replicator
+                    .search_forks(storage, peers, &self.forks, env)
+            }
+            (Step::ScanMissingLogs, Running(storage)) => self.missing_logs.advance(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &mut self.writer,
+                &EntrySources {
+                    exchange: self.replicator.exchange(),
+                    forks: &self.forks,
+                },
+                env,
+            ),
+            (Step::ChangeMembership, Running(storage)) => {
+                self.membership
+                    .advance(storage, peers, &self.view, &mut self.writer, env)
+            }
+            (Step::UpdateViewTarget, Running(storage)) => {
+                self.writer.update_view_target(storage, &self.group_commit)
+            }
+            (Step::UpdateGuarantees, Running(storage)) => self.writer.update_guarantees(storage),
+            (Step::UpdateReadiness, Running(storage)) => advance_readiness(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &self.view,
+                &mut self.readiness,
+                env,
+            ),
+            (Step::UpdateLinks, Running(storage)) => self.links.advance(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                self.replicator.subscriptions(),
+                &self.readiness,
+                env,
+            ),
+            (Step::SendMemberUpdates, Running(storage)) => {
+                self.member_updates
+                    .send_member_updates(storage, peers, &self.snapshots, env)
+            }
+            (Step::RelayQuorumReports, Running(storage)) => {
+                self.recovery
+                    .advance(storage, peers, &self.confirmation, env)
+            }
+            (Step::SelectCheckpointSources, Running(storage)) => self
+                .replicator
+                .select_checkpoint_sources(peers, env, storage.checkpoint_count()),
+            (Step::ReattachEntries, Running(storage)) => {
+                self.replicator.reattach_entries(storage, peers, env)
+            }
+            (Step::ExchangeEntries, Running(storage)) => {
+                self.replicator
+                    .exchange_entries(storage, peers, &self.writer, env)
+            }
+            (Step::UploadAsRemovedMember, Running(storage)) => {
+                self.removed_upload
+                    .advance(storage, peers, &self.writer, env)
+            }
+            (Step::InstallSnapshot, Running(storage)) => {
+                self.snapshots
+                    .install_snapshot(storage, peers, &self.member_updates, env)
+            }
+            (Step::StoreSnapshots, Running(storage)) => {
+                self.snapshots
+                    .store_snapshots(storage, peers, &self.history_repair, env)
+            }
+            (Step::SupplySnapshots, Running(storage)) => {
+                let links = self.snapshots.supply_snapshots(
+                    storage,
+                    peers,
+                    self.replicator.subscriptions(),
+                    &self.member_updates,
+                    env,
+                );
+                self.replicator.set_paused_subscribers(links);
+            }
+            (Step::RepairOutcomes, Running(storage)) => {
+                self.snapshots.repair_outcomes(storage, peers, env)
+            }
+            (Step::SupplyCheckpoints, Running(storage)) => self.replicator.supply_checkpoints(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                env,
+            ),
+            (Step::ReportLag, Running(storage)) => self.lag.advance(storage, peers, env),
+            (Step::RepairHistory, Running(storage)) => self.history_repair.advance(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &self.view,
+                self.snapshots.catalog(),
+                env,
+            ),
+        }
+    }
+
+    fn route_events(&mut self) {
+        while let Some(event) = self.env.poll_event() {
+            self.route_event(event);
+        }
+    }
+
+    fn route_event(&mut self, event: Event) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        match (event, self.storage.phase_mut()) {
+            (Event::SyncRequired { sequence, waiter }, _) => {
+                self.group_commit.add_waiter(sequence, waiter)
+            }
+            (Event::WaiterReleased(waiter), _) => self.route_waiter(waiter),
+            (Event::LinkFailed { link, cause }, _) => self.close_link(link, &cause),
+            (_, AwaitingGenesis) => {}
+
+            (Event::ChainChanged, Running(storage)) => {
+                self.confirmation.handle_chain_change(storage, env);
+                self.readiness.record_chain_change(env.now());
+                if self.member_updates.record_chain(storage.chain()) {
+                    self.replicator
+                        .set_confirmer(storage.is_confirmer(&env.key()));
+                    self.confirmation.record_growth(storage, env);
+                    self.member_updates
+                        .report_members(storage, peers, &self.readiness, env);
+                }
+                self.replicator.handle_chain_change();
+                env.emit_event(Event::EntriesChanged);
+            }
+            (Event::EntriesChanged, _) => {
+                self.writer.invalidate_view_target();
+                self.confirmation.handle_new_entries();
+                env.wake_now();
+            }
+            // The view's snapshot of the graph would keep spilled entries in memory.
+            (Event::EntriesSpilled, _) => self.writer.invalidate_view_target(),
+            (Event::BatchStored, _) => self.confirmation.handle_stored_batch(),
+            (Event::BatchRefused, _) => self.confirmation.handle_refused_batch(),
+            (Event::CommitAttempted, _) => self.replicator.end_auxiliary_subscription(peers),
+            (Event::CertificateConflicted(certificate), Running(storage)) => self
+                .confirmation
+                .record_conflict(storage, peers, env, &certificate),
+            (Event::BranchesDiscarded(ends), Running(storage)) => {
+                ends.iter()
+                    .for_each(|end| self.replicator.reset_log(end.log));
+                self.writer.handle_discarded_branches(storage, &ends);
+            }
+            (Event::ForkDetected(runs), Running(storage)) => {
+                self.forks.record_fork(storage, env, runs)
+            }
+            (Event::ForkRecorded(log), _) => self.writer.handle_fork(log),
+            (Event::MembersChanged, Running(storage)) => {
+                self.member_updates
+                    .report_members(storage, peers, &self.readiness, env)
+            }
+            (Event::ProbeArrived(probe), Running(storage)) => {
+                self.confirmation
+                    .run_probe(storage, peers, &self.readiness, env, probe);
+                self.links.check_candidate_link(peers, env, probe);
+            }
+            (Event::ProbeSucceeded(probe), Running(storage)) => {
+                self.membership.answer_probe(storage, peers, env, probe)
+            }
+            (
+                Event::DisksTrusted {
+                    admin,
+                    process_nonces,
+                },
+                Running(storage),
+            ) => self.confirmation.handle_trusted_disks(
+                storage,
+                peers,
+                &mut self.readiness,
+                env,
+                admin,
+                &process_nonces,
+            ),
+        }
+    }
+
+    fn route_waiter(&mut self, waiter: Waiter) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        match (waiter, self.storage.phase_mut()) {
+            (Waiter::Reply(id, reply), _) => env.send_reply(id, reply),
+            (waiter, AwaitingGenesis) => unreachable!("{waiter:?} precedes the genesis record"),
+            (Waiter::Readable, _) => env.push_output(Output::Readable(true)),
+            (Waiter::OwnEntries(head), _) => {
+                self.group_commit.record_own_entries(env.now(), head);
+                self.writer.record_durable(head);
+                self.replicator
+                    .offer_own_entries(env.now(), peers, head.log);
+            }
+            (Waiter::Vote, Running(storage)) => {
+                self.confirmation.handle_durable_vote(storage, peers, env)
+            }
+            (Waiter::GrowthRecord(length), _) => self.confirmation.write_growth_record(length),
+            (Waiter::Snapshot, Running(storage)) => {
+                self.snapshots
+                    .commit_pending_snapshot(storage, peers, &self.member_updates, env)
+            }
+            (Waiter::ManifestSignature(hash), _) => self.snapshots.sign_manifest(env, hash),
+        }
+    }
+
+    /// Any peer may supply what verifies itself. Everything else is taken from members only.
+    fn route_message(&mut self, link: LinkId, message: Message) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        let Some((key, access)) = peers.get(link).map(|peer| (peer.key, peer.access)) else {
             return;
         };
-        if let Err(error) = self.marker.raise_confirmed_length(chain.confirmed_length()) {
-            tracing::warn!("cannot write the boot marker: {error}");
+        let is_member = access == Access::Member;
+        match (message, self.storage.phase_mut()) {
+            (Message::Status(status), _) => peers.handle_status(link, status),
+            (Message::Genesis(genesis), _) => handle_genesis(&mut self.storage, env, link, genesis),
+            (Message::Recovery(bytes), AwaitingGenesis) => {
+                self.recovery.handle_before_genesis(link, bytes)
+            }
+            (message, AwaitingGenesis) => self
+                .replicator
+                .handle_without_chain(peers, env, link, message),
+
+            (Message::Recovery(bytes), Running(storage)) => self
+                .recovery
+                .handle_recovery(storage, peers, env, link, bytes),
+            (Message::Snapshot(SnapshotMessage::Members(update)), Running(storage)) => self
+                .member_updates
+                .handle_member_update(storage, env, link, key, update),
+            (Message::Snapshot(message), Running(storage)) => self.snapshots.handle_message(
+                storage,
+                peers,
+                &self.member_updates,
+                env,
+                link,
+                message,
+            ),
+            (Message::Confirmer(envelope), Running(storage)) if is_member => {
+                if let Some(envelope) = self
+                    .confirmation
+                    .open_envelope(storage, peers, env, key, envelope)
+                {
+                    self.confirmation.handle_envelope(
+                        storage,
+                        peers,
+                        &self.writer,
+                        &self.readiness,
+                        env,
+                        envelope,
+                    );
+                }
+            }
+            (Message::PackRequest(hash), _) if is_member => {
+                self.confirmation
+                    .handle_pack_request(peers, &self.writer, link, hash)
+            }
+            (Message::Pack(pack), _) if is_member => self.confirmation.handle_pack(pack),
+            (Message::HistoryRequest(indexes), Running(storage)) if is_member => {
+                handle_history_request(storage, peers, link, indexes)
+            }
+            (Message::History(items), Running(storage)) if is_member => {
+                self.history_repair.handle_history(
+                    storage,
+                    &self.view,
+                    self.snapshots.catalog(),
+                    env,
+                    link,
+                    items,
+                )
+            }
+            (Message::UpstreamCheckpointCount(count), _) if is_member => {
+                peers.handle_upstream_count(link, count)
+            }
+            (Message::Probe(probe), _) if is_member => {
+                self.membership.handle_probe(peers, env, Some(link), probe)
+            }
+            (Message::ProbeReply(reply), Running(storage)) if is_member => self
+                .membership
+                .handle_probe_reply(storage, peers, env, reply),
+            (message, Running(storage)) => self.replicator.handle_message(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                &self.writer,
+                env,
+                (link, message),
+            ),
         }
-        if self.reported_effect_count != Some(chain.last_effect_count()) {
-            self.reported_effect_count = Some(chain.last_effect_count());
-            self.exchange
-                .set_confirmer(chain.confirmers().find_index(&self.key).is_some());
-            self.record_growth(&chain);
-            self.report_members();
-        }
-        self.confirmation.progress_at = self.now();
-        self.readiness.record_chain_change(self.now());
-        self.entry_intake.has_stale_sessions = true;
-        self.exchange.recheck_offers();
-        self.handle_graph_change();
     }
 
-    /// Updates everything that derives from the held entries. Call it after each change of those.
-    pub(crate) fn handle_graph_change(&mut self) {
-        self.is_target_stale = true;
-        self.confirmation.has_new_entries = true;
-        self.wake_at(self.now());
-    }
-
-    fn update_view_target(&mut self) {
-        if let Some(graph) = self.storage.graph().filter(|_| self.is_target_stale) {
-            self.require_sync_for_view();
-            self.view.set_target(
-                self.own_ends
-                    .staged_writes
-                    .extend_snapshot(graph.snapshot()),
-            );
-            self.is_target_stale = false;
+    fn route_job_output(&mut self, output: JobOutput) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        let Running(storage) = self.storage.phase_mut() else {
+            return;
+        };
+        match output {
+            JobOutput::Dropped => {}
+            JobOutput::Spill(result) => self.maintenance.finish_spill(storage, env, result),
+            JobOutput::Pack(slot, pack) => self.confirmation.finish_pack_job(slot, pack),
+            JobOutput::Replication(output) => self.replicator.finish_job(
+                self.confirmation.get_role(env),
+                storage,
+                peers,
+                env,
+                output,
+            ),
+            JobOutput::Snapshot(output) => self.snapshots.finish_job(storage, peers, env, output),
         }
     }
 
-    fn handle_request(&mut self, id: RequestId, request: Request) -> Result<(), RequestError> {
-        match request {
-            Request::Write {
-                operations,
-                precheck,
-                idempotency,
-            } => {
-                let reply = self.write_operations(&operations, precheck, idempotency)?;
-                self.reply_when_durable(id, reply);
-            }
-            Request::ChangeMembership(changes, options) => {
-                self.start_membership_request(id, changes, options)?
-            }
-            Request::WaiveLogs(logs) => {
-                let reply = self.write_waiver(&logs)?;
-                self.reply_when_durable(id, reply);
-            }
-            Request::GetStatus => self.reply(id, Ok(Reply::Status(Box::new(self.get_status())))),
-            Request::TrustHubs(names) => {
-                self.trust_hubs(&names)?;
-                self.reply(id, Ok(Reply::Done));
-            }
-            Request::TrustDisk => {
-                self.trust_own_disk()?;
-                self.reply(id, Ok(Reply::Done));
-            }
-            Request::AcknowledgeLoss => {
+    /// Returns the reply to send once storage is durable, or `None` if the request is answered otherwise.
+    fn route_request(
+        &mut self,
+        id: RequestId,
+        request: Request,
+    ) -> Result<Option<Reply>, RequestError> {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        let immediate_reply = match (request, self.storage.phase_mut()) {
+            (Request::GetStatus, _) => Reply::Status(Box::new(self.get_status())),
+            (Request::AcknowledgeLoss, _) => {
                 self.storage.acknowledge_losses()?;
-                self.reply_when_durable(id, Reply::Done);
+                return Ok(Some(Reply::Done));
             }
-            Request::ExportRecords {
-                cursor,
-                first_checkpoint,
-            } => {
-                let reply = self.export_records(cursor, first_checkpoint)?;
-                self.reply_when_durable(id, reply);
+            (Request::ImportRecord(record), _) => return self.import_record(&record).map(Some),
+            (Request::TrustDisk | Request::FinishImport, AwaitingGenesis) => Reply::Done,
+            (Request::WaiveLogs(_) | Request::TrustHubs(_), AwaitingGenesis) => {
+                return Err(RequestError::NotAdmin);
             }
-            Request::ImportRecord(record) => {
-                let reply = self.import_record(&record)?;
-                self.reply_when_durable(id, reply);
+            (_, AwaitingGenesis) => return Err(RequestError::CatchingUp),
+
+            (
+                Request::Write {
+                    operations,
+                    precheck,
+                    idempotency,
+                },
+                Running(storage),
+            ) => {
+                let write = Write {
+                    operations: &operations,
+                    precheck,
+                    idempotency,
+                };
+                return self
+                    .writer
+                    .write_operations(storage, &self.readiness, &self.group_commit, env, write)
+                    .map(Some);
             }
-            Request::FinishImport => {
-                self.readiness.finish_import(self.get_checkpoint_count());
-                self.reply(id, Ok(Reply::Done));
+            (Request::ChangeMembership(changes, options), Running(storage)) => {
+                self.membership.start_request(
+                    storage,
+                    &self.readiness,
+                    env,
+                    ChangeRequest {
+                        id,
+                        changes,
+                        options,
+                    },
+                )?;
+                return Ok(None);
+            }
+            (Request::WaiveLogs(logs), Running(storage)) => {
+                return write_waiver(
+                    self.confirmation.get_role(env),
+                    storage,
+                    peers,
+                    &mut self.writer,
+                    &EntrySources {
+                        exchange: self.replicator.exchange(),
+                        forks: &self.forks,
+                    },
+                    env,
+                    &logs,
+                )
+                .map(Some);
+            }
+            (
+                Request::ExportRecords {
+                    cursor,
+                    first_checkpoint,
+                },
+                Running(storage),
+            ) => {
+                return export_records(
+                    storage,
+                    self.replicator.exchange(),
+                    cursor,
+                    first_checkpoint,
+                )
+                .map(Some);
+            }
+            (Request::TrustHubs(names), Running(storage)) => {
+                self.recovery
+                    .trust_hubs(storage, peers, &self.confirmation, env, &names)?;
+                Reply::Done
+            }
+            (Request::TrustDisk, Running(storage)) => {
+                self.confirmation
+                    .trust_own_disk(storage, peers, &mut self.readiness, env)?;
+                Reply::Done
+            }
+            (Request::FinishImport, Running(storage)) => {
+                self.readiness.finish_import(storage.checkpoint_count());
+                Reply::Done
+            }
+        };
+        self.env.send_reply(id, Ok(immediate_reply));
+        Ok(None)
+    }
+
+    /// Routes one record of a bundle as it would a peer's message.
+    fn import_record(&mut self, record: &[u8]) -> Result<Reply, RequestError> {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        let record = BundleRecord::decode(record, env.database())?;
+        let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
+        match (record, self.storage.phase_mut()) {
+            (BundleRecord::Genesis(genesis), _) => self.storage.start_chain(env, genesis)?,
+            (_, AwaitingGenesis) => return Err(to_invalid_record(StoreError::NoGenesis)),
+            (BundleRecord::Checkpoints(items), Running(storage)) => {
+                self.readiness.begin_import();
+                self.replicator
+                    .import_checkpoints(storage, peers, env, items)?;
+            }
+            (BundleRecord::Batch(bytes), Running(storage)) => {
+                self.replicator.import_batch(storage, peers, env, bytes)?
             }
         }
-        Ok(())
+        // The reply must also wait for the fork evidence that the events store.
+        self.route_events();
+        Ok(Reply::Imported { has_checkpoints })
+    }
+
+    fn finish_sync(&mut self, result: SyncResult) {
+        let (storage, env) = (&mut self.storage, &mut self.env);
+        if let Some(sync_number) = self.group_commit.finish_sync(storage, env, result) {
+            // This precedes the replies, so that a client reads its own write.
+            self.view.finish_sync(sync_number);
+        }
+        self.route_events();
+        self.env
+            .close_removed_files(self.storage.take_removed_files());
+    }
+
+    fn close_link(&mut self, link: LinkId, cause: &str) {
+        if let Some(peer) = self.peers.get(link) {
+            tracing::warn!(peer = %peer.key, "closing the link: {cause}");
+            self.env.counters_mut().closed_link_count += 1;
+            self.remove_link(link);
+            self.env.push_output(Output::Close { link });
+        }
+    }
+
+    fn remove_link(&mut self, link: LinkId) {
+        self.peers.remove(link);
+        self.replicator.remove_link(link);
+        self.recovery.remove_link(link);
+        self.snapshots.remove_link(link);
+        self.member_updates.remove_link(link);
     }
 }

@@ -2,18 +2,22 @@
 
 use std::io;
 
-use kumo_chain::ChainState;
-use kumo_confirm::{ChainSize, DiskState};
-use kumo_store::{Storage, StoreError};
-use kumo_sync::replication::Access;
-use kumo_view::ViewKind;
+use kumo_chain::{ChainState, Genesis};
+use kumo_confirm::ChainSize;
+use kumo_store::Storage;
+use kumo_sync::replication::{Access, Peers};
+use kumo_view::{ViewHandle, ViewKind};
 
 use crate::{
-    JobResult, Replica, ReplicaConfig, RequestError,
-    durability::Waiter,
+    OpenError, ReplicaConfig,
+    confirmation::ConfirmerRole,
+    environment::Environment,
+    event::Event,
+    group_commit::Waiter,
     marker::MarkerState,
-    readiness::{Observation, Origin, PeerReports, Transition},
+    readiness::{Observation, Origin, PeerReports, Readiness, Transition},
     records::RecordKind,
+    storage::ChainStorage,
 };
 
 /// The result of [`inspect_disk`].
@@ -68,133 +72,93 @@ pub(crate) fn inspect_disk(
 }
 
 /// A node starts even on a full disk. The confirmation driver repeats a failed record of a data loss.
-fn sync_record(storage: &mut Storage, kind: RecordKind) {
+pub(crate) fn sync_record(storage: &mut Storage, kind: RecordKind) {
     let result = kind.set_present(storage, true);
     if let Err(error) = result.and_then(|()| storage.sync_now()) {
         tracing::warn!("cannot store the record {kind:?}: {error}");
     }
 }
 
-fn get_chain_size(chain: &ChainState) -> ChainSize {
+pub(crate) fn get_chain_size(chain: &ChainState) -> ChainSize {
     ChainSize {
         checkpoint_count: chain.checkpoint_count(),
         confirmed_length: chain.confirmed_length(),
     }
 }
 
-impl Replica {
-    /// Makes durable what the next process must know, before the first vote or change of the marker.
-    pub(crate) fn sync_startup_state(&mut self, origin: Origin) -> Result<(), StoreError> {
-        let mut disk_state = None;
-        self.with_confirmer(|confirmer, _| disk_state = Some(confirmer.disk_state()));
-        if disk_state == Some(DiskState::Lost) {
-            sync_record(&mut self.storage, RecordKind::DataLoss);
-        }
-        // Otherwise a new confirmer would wait for a peer after a power loss.
-        if origin == Origin::NewKey && self.is_confirmer_key(&self.key) {
-            RecordKind::HasView.set_present(&mut self.storage, true)?;
-            self.storage.sync_now()?;
-        }
-        Ok(())
+pub(crate) fn advance_readiness(
+    role: ConfirmerRole,
+    storage: &mut ChainStorage,
+    peers: &Peers,
+    view: &ViewHandle,
+    readiness: &mut Readiness,
+    env: &mut Environment,
+) {
+    if readiness.is_readable() {
+        return;
     }
+    let Some(view) = view.read(ViewKind::Confirmed) else {
+        return;
+    };
+    env.is_due(readiness.search_deadline());
+    let iter_peers = || peers.iter().map(|(_, peer)| peer);
 
-    /// On a hub of a database that has outgrown its plan, records the length of `chain` outside the data, once
-    /// that is durable. An older disk is then behind its marker even after a reboot, and resumes no early epoch.
-    pub(crate) fn record_growth(&mut self, chain: &ChainState) {
-        let (genesis, confirmers) = (chain.genesis(), chain.confirmers());
-        let planned_count = usize::from(genesis.get_planned_confirmer_count());
-        if confirmers.keys.len() > planned_count.max(genesis.count_confirmers())
-            && confirmers.find_index(&self.key).is_some()
-            && self.marker.growth_epoch.replace(confirmers.epoch) != Some(confirmers.epoch)
-        {
-            let length = chain.confirmed_length();
-            let write_record = move |replica: &mut Self| replica.marker.write_growth_record(length);
-            self.wait_for_sync(Waiter::Action(JobResult(Box::new(write_record))));
+    let observation = Observation {
+        view_size: get_chain_size(view.chain()),
+        is_member: view.chain().membership().get_member(&env.key()).is_some(),
+        is_confirmer: storage.is_confirmer(&env.key()),
+        known_checkpoint_count: iter_peers()
+            .map(|peer| peer.checkpoint_count())
+            .fold(storage.checkpoint_count(), u64::max),
+        ready_peer_checkpoint_count: iter_peers()
+            .filter_map(|peer| peer.status.filter(|_| peer.access == Access::Member))
+            .filter(|status| !status.is_catching_up)
+            .map(|status| status.checkpoint_count)
+            .max()
+            .or(role.is_leader.then(|| storage.checkpoint_count())),
+    };
+    while let Some(transition) = readiness.poll_transition(env.now(), &observation) {
+        if let Err(error) = RecordKind::HasView.set_present(storage, true) {
+            tracing::warn!("cannot record that the node has a view: {error}");
         }
+        match transition {
+            Transition::BecameWritable => env.emit_event(Event::MembersChanged),
+            Transition::BecameReady => env.defer_until_durable(storage, Waiter::Readable),
+        }
+        env.wake_now();
     }
+}
 
-    pub(crate) fn advance_readiness(&mut self) {
-        if self.readiness.is_readable() {
-            return;
-        }
-        let Some(view) = self.view.read(ViewKind::Confirmed) else {
-            return;
-        };
-        self.is_due(self.readiness.search_deadline());
-        let peers = || self.peers.iter().map(|(_, peer)| peer);
-        let is_leader = self.confirmation.get_leader() == Some(self.key);
-        let observation = Observation {
-            view_size: get_chain_size(view.chain()),
-            is_member: view.chain().membership().get_member(&self.key).is_some(),
-            is_confirmer: self.is_confirmer_key(&self.key),
-            known_checkpoint_count: peers()
-                .map(|peer| peer.checkpoint_count())
-                .fold(self.get_checkpoint_count(), u64::max),
-            ready_peer_checkpoint_count: peers()
-                .filter_map(|peer| peer.status.filter(|_| peer.access == Access::Member))
-                .filter(|status| !status.is_catching_up)
-                .map(|status| status.checkpoint_count)
-                .max()
-                .or(is_leader.then(|| self.get_checkpoint_count())),
-        };
-        while let Some(transition) = self.readiness.poll_transition(self.now(), &observation) {
-            if let Err(error) = RecordKind::HasView.set_present(&mut self.storage, true) {
-                tracing::warn!("cannot record that the node has a view: {error}");
-            }
-            match transition {
-                Transition::BecameWritable => self.report_members(),
-                Transition::BecameReady => self.wait_for_sync(Waiter::Readable),
-            }
-            self.wake_at(self.now());
-        }
-    }
+pub(crate) fn covers_known_checkpoints(
+    storage: &ChainStorage,
+    peers: &Peers,
+    readiness: &Readiness,
+    env: &Environment,
+    size: ChainSize,
+) -> bool {
+    let find_max_count = |is_member: bool| {
+        let peers = peers.iter().map(|(_, peer)| peer);
+        peers
+            .filter(|peer| peer.status.is_some() && (peer.access == Access::Member) == is_member)
+            .map(|peer| peer.checkpoint_count())
+            .max()
+    };
+    let is_only_member = storage.chain().membership().member_count() == 1;
+    let reports = PeerReports {
+        member_checkpoint_count: find_max_count(true).or(is_only_member.then_some(0)),
+        non_member_checkpoint_count: find_max_count(false).unwrap_or(0),
+    };
+    readiness.covers_known_checkpoints(env.now(), size, reports)
+}
 
-    pub(crate) fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
-        let find_max_count = |is_member: bool| {
-            let peers = self.peers.iter().map(|(_, peer)| peer);
-            peers
-                .filter(|peer| {
-                    peer.status.is_some() && (peer.access == Access::Member) == is_member
-                })
-                .map(|peer| peer.checkpoint_count())
-                .max()
-        };
-        let chain = self.storage.chain();
-        let is_only_member = chain.is_some_and(|chain| chain.membership().member_count() == 1);
-        let reports = PeerReports {
-            member_checkpoint_count: find_max_count(true).or(is_only_member.then_some(0)),
-            non_member_checkpoint_count: find_max_count(false).unwrap_or(0),
-        };
-        self.readiness
-            .covers_known_checkpoints(self.now(), size, reports)
-    }
-
-    /// Lets this confirmer serve and vote with the data that it has, on the operator's word.
-    pub(crate) fn trust_own_disk(&mut self) -> Result<(), RequestError> {
-        let is_current = self
-            .confirmation
-            .machine()
-            .is_some_and(|machine| machine.is_current());
-        if is_current && self.readiness.is_readable() {
-            return Ok(());
-        }
-        if self.readiness.is_import_unfinished() {
-            return Err(RequestError::ImportUnfinished);
-        }
-        let chain = self
-            .storage
-            .chain()
-            .filter(|_| self.is_confirmer_key(&self.key));
-        if let Some(size) = chain
-            .map(get_chain_size)
-            .filter(|_| !self.readiness.is_readable())
-        {
-            if let Err(error) = self.marker.reset_confirmed_length(size.confirmed_length) {
-                tracing::warn!("cannot write the boot marker: {error}");
-            }
-            self.readiness.accept_stored_chain(size);
-        }
-        self.with_confirmer(|confirmer, _| confirmer.trust_disk());
-        Ok(())
+/// Checks that the stored data, or else the given genesis record, is of the configured database.
+pub(crate) fn check_database(config: &ReplicaConfig, storage: &Storage) -> Result<(), OpenError> {
+    let (stored_database, expected) = (
+        storage.chain().map(|chain| *chain.database()),
+        config.database,
+    );
+    match stored_database.or(config.genesis.as_ref().map(Genesis::compute_id)) {
+        Some(actual) if actual != expected => Err(OpenError::WrongDatabase { actual, expected }),
+        _ => Ok(()),
     }
 }

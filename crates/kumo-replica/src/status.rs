@@ -2,12 +2,31 @@
 
 use kumo_chain::Roles;
 use kumo_log::PublicKey;
-use kumo_sync::{replication::Access, topology::LinkKind};
+use kumo_sync::{
+    replication::{Access, Peers},
+    topology::LinkKind,
+};
+use kumo_view::ViewHandle;
 
-use crate::{BlockedWriter, Replica, missing_logs::explain_blocked_entries, records::RecordKind};
+use crate::{
+    BlockedWriter,
+    confirmation::ConfirmationDriver,
+    environment::Environment,
+    forks::Forks,
+    lag::{CheckpointLag, get_known_checkpoint_count},
+    links::{LinkMonitor, has_confirmer_link, is_in_hub_contact},
+    local_writer::LocalWriter,
+    missing_logs::{EntrySources, MissingLogs, explain_blocked_entries},
+    readiness::Readiness,
+    records::RecordKind,
+    recovery::RecoveryRelay,
+    replication::Replicator,
+    snapshots::SnapshotManager,
+    storage::{ChainStorage, Phase, ReplicaStorage},
+};
 
 /// A replica's state, for operators.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Status {
     /// The member name of this node, once it is known.
     pub name: Option<String>,
@@ -79,98 +98,117 @@ pub(crate) struct Counters {
     pub received_entry_count: u64,
     pub sync_count: u64,
     pub written_entry_count: u64,
-    /// When the time of the current contact with a hub was last stored.
-    pub hub_contact_recorded_at: Option<std::time::Duration>,
 }
 
-impl Replica {
-    /// The replica's current status.
-    pub fn get_status(&self) -> Status {
-        let local = self.peers.local_status();
-        let has_quorum = local.quorum_distance.is_some();
-        let counts = self
-            .storage
-            .graph()
-            .map(|graph| graph.counts())
-            .unwrap_or_default();
+/// The components that a status describes.
+pub(crate) struct StatusSources<'a> {
+    pub env: &'a Environment,
+    pub storage: &'a ReplicaStorage,
+    pub peers: &'a Peers,
+    pub view: &'a ViewHandle,
+    pub confirmation: &'a ConfirmationDriver,
+    pub forks: &'a Forks,
+    pub lag: &'a CheckpointLag,
+    pub links: &'a LinkMonitor,
+    pub missing_logs: &'a MissingLogs,
+    pub readiness: &'a Readiness,
+    pub recovery: &'a RecoveryRelay,
+    pub replicator: &'a Replicator,
+    pub snapshots: &'a SnapshotManager,
+    pub writer: &'a LocalWriter,
+}
+
+impl StatusSources<'_> {
+    pub fn build_status(&self) -> Status {
+        let mut status = self.build_base_status();
+        match self.storage.phase() {
+            Phase::AwaitingGenesis => {
+                status.confirmation_wait = Some(self.explain_isolation().to_owned())
+            }
+            Phase::Running(storage) => self.add_chain_status(storage, &mut status),
+        }
+        status
+    }
+
+    fn add_chain_status(&self, storage: &ChainStorage, status: &mut Status) {
+        let (local, counts) = (self.peers.local_status(), storage.graph().counts());
+        let confirmer = self
+            .confirmation
+            .machine()
+            .filter(|_| storage.is_confirmer(&self.env.key()));
+        status.name = storage.find_name(&self.env.key());
+        status.roles = storage.get_roles(&self.env.key());
+        status.has_quorum = local.quorum_distance.is_some();
+        status.leader = local.leader.and_then(|key| storage.find_name(&key));
+        status.confirmer_state = confirmer.map(|machine| match machine.is_current() {
+            true => ConfirmerState::Current,
+            false => ConfirmerState::Recovering,
+        });
+        status.blocked_writers = self.missing_logs.list_blocked_writers(
+            storage,
+            &EntrySources {
+                exchange: self.replicator.exchange(),
+                forks: self.forks,
+            },
+            self.env,
+        );
+        status.known_checkpoint_count = get_known_checkpoint_count(storage, self.peers);
+        let missing_count = status.known_checkpoint_count - storage.checkpoint_count();
+        status.confirmation_wait = (!status.has_quorum)
+            .then(|| self.explain_wait(storage))
+            .or_else(|| explain_blocked_entries(&status.blocked_writers))
+            .or_else(|| self.lag.describe_wait(self.env.now(), missing_count));
+        status.problems.extend(self.list_chain_problems(storage));
+        status.problems.extend(
+            status
+                .blocked_writers
+                .iter()
+                .map(BlockedWriter::describe_problem),
+        );
+        status.unconfirmed_entry_count = counts.held;
+        status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
+        status.staged_entry_count = counts.staged;
+        if is_in_hub_contact(storage, self.peers) {
+            status.last_hub_contact_ms = Some(self.env.time().wall_clock_ms);
+        }
+        for peer in &mut status.peers {
+            peer.name = storage.find_name(&peer.key);
+        }
+    }
+
+    /// The status without what derives from the chain.
+    fn build_base_status(&self) -> Status {
+        let counters = self.env.counters();
         let peers = self.peers.iter().map(|(_, peer)| PeerStatus {
-            name: self.find_name(&peer.key),
+            name: None,
             key: peer.key,
             kind: peer.kind,
             checkpoint_count: peer.checkpoint_count(),
             is_ready: peer.status.is_some_and(|status| !status.is_catching_up),
         });
-        let peers: Vec<_> = peers.collect();
-        let blocked_writers = self.list_blocked_writers();
-        let mut problems = self.list_problems();
-        problems.extend(blocked_writers.iter().map(BlockedWriter::describe_problem));
-        let checkpoint_count = self.get_checkpoint_count();
-        let known_checkpoint_count = self.get_known_checkpoint_count();
-        let confirmer = self
-            .confirmation
-            .machine()
-            .filter(|_| self.is_confirmer_key(&self.key));
-
         Status {
-            name: self.find_name(&self.key),
-            roles: self.get_own_roles(),
-            has_quorum,
-            leader: local.leader.and_then(|key| self.find_name(&key)),
-            confirmer_state: confirmer.map(|machine| match machine.is_current() {
-                true => ConfirmerState::Current,
-                false => ConfirmerState::Recovering,
-            }),
-            confirmation_wait: (!has_quorum)
-                .then(|| self.explain_wait())
-                .or_else(|| explain_blocked_entries(&blocked_writers))
-                .or_else(|| {
-                    self.lag
-                        .describe_wait(self.now(), known_checkpoint_count - checkpoint_count)
-                }),
-            problems,
-            blocked_writers,
+            problems: self.list_storage_problems(self.storage),
             checkpoint_count: self.storage.history().durable_checkpoint_count(),
-            known_checkpoint_count,
-            snapshot_length: self.snapshots.get_committed_length(),
+            snapshot_length: self.snapshots.catalog().get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),
-            unconfirmed_entry_count: counts.held,
-            own_unconfirmed_count: self.count_own_unconfirmed(),
-            staged_entry_count: counts.staged,
-            last_hub_contact_ms: self
-                .is_in_hub_contact()
-                .then_some(self.time.wall_clock_ms)
-                .or_else(|| RecordKind::HubContact.read(&self.storage, &[])),
-            peers,
+            last_hub_contact_ms: RecordKind::HubContact.read(self.storage, &[]),
+            peers: peers.collect(),
             counters: vec![
-                ("acknowledgments_sent", self.counters.acknowledgment_count),
-                ("anchors_written", self.counters.anchor_count),
-                ("entries_received", self.counters.received_entry_count),
-                ("entries_written", self.counters.written_entry_count),
-                ("links_closed", self.counters.closed_link_count),
+                ("acknowledgments_sent", counters.acknowledgment_count),
+                ("anchors_written", counters.anchor_count),
+                ("entries_received", counters.received_entry_count),
+                ("entries_written", counters.written_entry_count),
+                ("links_closed", counters.closed_link_count),
                 ("snapshot_jumps", self.snapshots.jump_count()),
-                ("syncs", self.counters.sync_count),
+                ("syncs", counters.sync_count),
             ],
+            ..Status::default()
         }
     }
 
-    pub(crate) fn find_name(&self, key: &PublicKey) -> Option<String> {
-        Some(
-            self.storage
-                .chain()?
-                .membership()
-                .get_member(key)?
-                .name
-                .clone(),
-        )
-    }
-
-    fn count_own_unconfirmed(&self) -> u64 {
-        let logs = self
-            .storage
-            .graph()
-            .into_iter()
-            .flat_map(|graph| graph.iter_logs());
-        let own_logs = logs.filter(|(_, header, _)| header.writer == self.key);
+    fn count_own_unconfirmed(&self, storage: &ChainStorage) -> u64 {
+        let logs = storage.graph().iter_logs();
+        let own_logs = logs.filter(|(_, header, _)| header.writer == self.env.key());
         own_logs
             .map(|(.., lengths)| lengths.stored - lengths.confirmed)
             .sum()
@@ -178,32 +216,35 @@ impl Replica {
 
     /// Describes a linked member's report that this node was removed. The report has no certificate,
     /// so the node only shows it, and keeps accepting writes.
-    fn describe_removal(&self) -> Option<String> {
+    fn describe_removal(&self, storage: &ChainStorage) -> Option<String> {
         let (_, peer) = self.peers.iter().find(|(_, peer)| {
             peer.access == Access::Member
                 && peer.status.is_some_and(|status| status.is_receiver_removed)
         })?;
-        let name = self.find_name(&peer.key)?;
+        let name = storage.find_name(&peer.key)?;
         Some(format!(
             "member {name:?} reports that this node was removed; it receives no entries, and its \
              writes are rejected as `writer_revoked`"
         ))
     }
 
-    fn explain_wait(&self) -> String {
-        if let Some(removal) = self.describe_removal() {
+    fn explain_wait(&self, storage: &ChainStorage) -> String {
+        if let Some(removal) = self.describe_removal(storage) {
             return removal;
         }
-        if let Some(explanation) = self.describe_quorum() {
+        if let Some(explanation) =
+            self.recovery
+                .describe_quorum(storage, self.readiness, self.confirmation, self.env)
+        {
             return explanation;
         }
-        let explanation = if self.confirmation.has_quorum(self.now()) {
+        let explanation = if self.confirmation.has_quorum(self.env.now()) {
             "a majority of confirmers is reachable but confirms nothing; check their disks with `kumo status`"
-        } else if self.peers.iter().next().is_none() {
-            "no peer is reachable; check the network and the peer addresses"
-        } else if self.get_own_roles().is_empty() {
-            "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
-        } else if self.has_confirmer_link() {
+        } else if self.peers.iter().next().is_none()
+            || storage.get_roles(&self.env.key()).is_empty()
+        {
+            self.explain_isolation()
+        } else if has_confirmer_link(storage, self.peers) {
             "the hub of this node has no confirmer majority; run `kumo status` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"
@@ -211,27 +252,30 @@ impl Replica {
         explanation.to_owned()
     }
 
-    fn list_problems(&self) -> Vec<String> {
+    /// Why a node that has no peer, or is no member, reaches no majority.
+    fn explain_isolation(&self) -> &'static str {
+        if self.peers.iter().next().is_none() {
+            "no peer is reachable; check the network and the peer addresses"
+        } else {
+            "this node is not a member yet, or was removed; an admin adds it with `kumo member add`"
+        }
+    }
+
+    fn list_storage_problems(&self, storage: &ReplicaStorage) -> Vec<String> {
         let describe_loss = |loss| {
             format!(
                 "{loss}; enter this node's missing writes again, then run `kumo storage acknowledge-loss`"
             )
         };
-        let mut problems: Vec<_> = self
-            .storage
-            .list_losses()
-            .iter()
-            .map(describe_loss)
-            .collect();
-        problems.extend(self.storage.recovery_report().describe_lost_checkpoints());
-        problems.extend(self.describe_staged_writes());
-        problems.extend(self.download_backoff.describe_problem());
+        let mut problems: Vec<_> = storage.list_losses().iter().map(describe_loss).collect();
+        problems.extend(storage.recovery_report().describe_lost_checkpoints());
+        problems.extend(storage.download_backoff().describe_problem());
         problems.extend(
-            self.storage
+            storage
                 .stop_cause()
                 .map(|cause| format!("writes have stopped until restart: {cause}")),
         );
-        if let count @ 1.. = self.storage.get_detached_entry_count() {
+        if let count @ 1.. = storage.get_detached_entry_count() {
             problems.push(format!(
                 "{count} saved entries follow a damaged one, and wait for a peer to supply it"
             ));
@@ -241,8 +285,7 @@ impl Replica {
                 "the database uses rules version {version}; upgrade this node to apply its entries"
             ));
         }
-        if self
-            .storage
+        if storage
             .get_record(&RecordKind::Conflict.build_key(&[]))
             .is_some()
         {
@@ -250,20 +293,30 @@ impl Replica {
                 "two certificates conflict: a majority of confirmers lost durable state".to_owned(),
             );
         }
-        problems.extend(self.find_missing_history().map(|indexes| {
-            format!(
-                "checkpoints {} to {} are missing or damaged, and are fetched from peers",
-                indexes.start,
-                indexes.end - 1
-            )
-        }));
-        problems.extend(self.describe_removal());
-        problems.extend(self.describe_clones());
-        problems.extend(self.marker.describe_problem());
+        problems.extend(self.confirmation.describe_problem());
+        problems
+    }
+
+    fn list_chain_problems(&self, storage: &ChainStorage) -> Vec<String> {
+        let mut problems = Vec::from_iter(
+            self.snapshots
+                .catalog()
+                .find_missing_history(storage, self.view, self.env)
+                .map(|indexes| {
+                    format!(
+                        "checkpoints {} to {} are missing or damaged, and are fetched from peers",
+                        indexes.start,
+                        indexes.end - 1
+                    )
+                }),
+        );
+        problems.extend(self.writer.own_ends().describe_staged_writes(storage));
+        problems.extend(self.describe_removal(storage));
+        problems.extend(self.links.describe_clones(storage));
         problems.extend(self.snapshots.describe_problems());
-        problems.extend(self.entry_intake.describe_problems(self.storage.graph()));
+        problems.extend(self.replicator.describe_problems(storage.graph()));
         problems.extend(self.forks.iter_proofs().map(|proof| {
-            let name = self.find_name(&proof.header.writer).unwrap_or_default();
+            let name = storage.find_name(&proof.header.writer).unwrap_or_default();
             format!(
                 "member {name:?} signed two branches of log {}",
                 proof.losing_branch.head.log

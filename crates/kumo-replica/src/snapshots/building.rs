@@ -1,6 +1,6 @@
 //! When and how a node turns a candidate into chunks.
 
-use std::{convert::Infallible, time::Duration};
+use std::time::Duration;
 
 use kumo_chain::{ChainState, Manifest};
 use kumo_log::{Hash, codec};
@@ -8,11 +8,19 @@ use kumo_store::{
     HistoryReader,
     snapshot::{SnapshotStore, split_chain_state},
 };
+use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{ConfirmedPoint, RowChunkBuilder, ViewError};
 
 use super::get_count;
-use crate::Replica;
-use kumo_sync::snapshot::SharedSnapshot;
+
+use crate::{
+    SnapshotConfig,
+    environment::Environment,
+    snapshots::{
+        SnapshotJobOutput, candidates::Candidates, catalog::Catalog, certification::Certification,
+    },
+    storage::ChainStorage,
+};
 
 /// After a build, a confirmer starts none of a minor candidate for this long per scanned row, which is
 /// about 15 times what a row costs. The measured time would grow with the machine's load, and differ
@@ -20,152 +28,189 @@ use kumo_sync::snapshot::SharedSnapshot;
 const MINOR_BUILD_PAUSE_PER_ROW: Duration = Duration::from_micros(3);
 
 /// A build in progress. Each job stores one chunk, so that peers get it at once, and other jobs their turn.
-struct Build {
+pub(crate) struct Build {
     point: ConfirmedPoint,
     rows: RowChunkBuilder,
     started_at: Duration,
+    /// The snapshot of which this is a copy, if it is certified.
+    certified: Option<SharedSnapshot>,
+}
+
+/// The result of one job of a build.
+pub(crate) struct BuildStep {
+    build: Build,
+    /// The number of row chunks before the job.
+    previous_chunk_count: usize,
+    result: Result<Option<BuiltSnapshot>, ViewError>,
 }
 
 /// A snapshot whose chunks this node has computed and stored.
-pub(super) struct BuiltSnapshot {
+pub(crate) struct BuiltSnapshot {
     pub manifest: Manifest,
     pub hash: Hash,
     pub chain: ChainState,
     pub byte_count: u64,
 }
 
-impl Replica {
-    pub(super) fn advance_building(&mut self) {
-        if self.snapshots.is_job_running || self.snapshots.needs_repair {
-            return;
+/// What waits for the chunks of a snapshot.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Demand {
+    /// A snapshot that is ahead of the chain is being downloaded or committed.
+    pub has_jump_target: bool,
+    /// A download waits for the base of its row stream.
+    pub needs_base: bool,
+    /// A peer has requested a chunk that is not stored.
+    pub has_unstored_request: bool,
+    /// The view lacks history that only a snapshot replaces.
+    pub is_view_incomplete: bool,
+}
+
+impl Demand {
+    /// Starts a job on the chunk files. One that a peer or a download waits for is urgent.
+    pub fn start_job(
+        self,
+        env: &mut Environment,
+        work: impl FnOnce() -> SnapshotJobOutput + Send + 'static,
+    ) {
+        match self.has_unstored_request || self.has_jump_target || self.needs_base {
+            true => env.start_urgent_job(|| work().into()),
+            false => env.start_job(|| work().into()),
         }
-        let target = self.snapshots.copy_target.clone();
-        if let Some(target) = target {
-            if self.snapshots.has_chunks(&target)
-                && get_count(&target) <= self.get_checkpoint_count()
-            {
-                return self.commit_snapshot(target);
-            }
-            if self.is_copy_due(&target.manifest) {
-                return self.start_build(get_count(&target), Some(target));
-            }
-        }
-        if let Some(checkpoint_count) = self.select_uncertified_candidate() {
-            self.start_build(checkpoint_count, None);
+    }
+}
+
+pub(crate) struct Builder {
+    config: SnapshotConfig,
+    next_minor_build_at: Duration,
+}
+
+impl Builder {
+    pub fn new(config: SnapshotConfig) -> Self {
+        Self {
+            config,
+            next_minor_build_at: Duration::ZERO,
         }
     }
 
-    /// Whether a device should build its copy target before it starts to download, as the base of a row stream.
-    pub(super) fn needs_base(&self) -> bool {
-        let (snapshots, checkpoint_count) = (&self.snapshots, self.get_checkpoint_count());
-        (snapshots.get_buildable()).is_some_and(|base| get_count(base) <= checkpoint_count)
-            && !snapshots.needs_repair
-            && !snapshots.downloads.is_unfinished()
-            && (snapshots.downloads).is_row_stream_offered(&self.peers, checkpoint_count)
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        catalog: &mut Catalog,
+        candidates: &Candidates,
+        env: &mut Environment,
+        demand: Demand,
+    ) {
+        if catalog.is_job_running() || candidates.needs_repair() {
+            return;
+        }
+        let mut certified = candidates.copy_target().cloned();
+        if let Some(target) = certified.take_if(|target| {
+            catalog.has_chunks(target) && get_count(target) <= storage.checkpoint_count()
+        }) {
+            return catalog.commit_snapshot(storage, env, target);
+        }
+        let certified = certified.filter(|target| {
+            self.is_copy_due(storage, catalog, candidates, env, demand, &target.manifest)
+        });
+        let checkpoint_count = certified
+            .as_ref()
+            .map(get_count)
+            .or_else(|| self.select_uncertified_candidate(storage, catalog, candidates, env));
+        if let Some(candidate) = checkpoint_count.and_then(|count| candidates.find(count)) {
+            let build = Build {
+                point: candidate.capture.point,
+                rows: RowChunkBuilder::new(candidate.capture.clone()),
+                started_at: env.now(),
+                certified,
+            };
+            continue_build(storage, catalog, env, demand, build);
+        }
     }
 
     /// Whether to build the certified `manifest` now. A device delays that, because a later candidate
     /// often replaces it, but cannot wait forever: a capture keeps memory and files alive.
-    fn is_copy_due(&mut self, manifest: &Manifest) -> bool {
-        let snapshots = &self.snapshots;
-        let Some(candidate) = snapshots.candidates.find(manifest.checkpoint_count) else {
+    fn is_copy_due(
+        &self,
+        storage: &ChainStorage,
+        catalog: &Catalog,
+        candidates: &Candidates,
+        env: &mut Environment,
+        demand: Demand,
+        manifest: &Manifest,
+    ) -> bool {
+        let Some(candidate) = candidates.find(manifest.checkpoint_count) else {
             return false;
         };
         let unpruned_length = manifest
             .confirmed_length
-            .saturating_sub(snapshots.get_committed_length());
-        let max_unpruned_length = 2 * snapshots.candidates.get_view_interval();
-        let idle_at = candidate.captured_at
-            + snapshots
-                .config
-                .device_delay
-                .mul_f64(candidate.delay_factor);
-        let needs_snapshot = self.view.get_status().needs_snapshot;
-        if (snapshots.get_jump_target(self.get_checkpoint_count())).is_some() {
+            .saturating_sub(catalog.get_committed_length());
+        let max_unpruned_length = 2 * candidates.get_view_interval(catalog.row_count());
+        let idle_at =
+            candidate.captured_at + self.config.device_delay.mul_f64(candidate.delay_factor);
+        if demand.has_jump_target {
             // The download replaces this copy.
-            return needs_snapshot || self.is_confirmer_key(&self.key);
+            return demand.is_view_incomplete || storage.is_confirmer(&env.key());
         }
-        self.is_confirmer_key(&self.key)
-            || self.needs_base()
+        storage.is_confirmer(&env.key())
+            || demand.needs_base
             || unpruned_length >= max_unpruned_length
-            || snapshots.is_committed_damaged
-            || needs_snapshot
-            || snapshots
-                .uploads
-                .has_unstored_request(&snapshots.stored_chunks)
-            || self.is_due(idle_at)
+            || catalog.is_committed_damaged()
+            || demand.is_view_incomplete
+            || demand.has_unstored_request
+            || env.is_due(idle_at)
     }
 
     /// The candidate that a confirmer builds next, in order to sign it.
-    fn select_uncertified_candidate(&mut self) -> Option<u64> {
-        let snapshots = &self.snapshots;
-        let newest_count = snapshots.newest.as_ref().map_or(0, get_count);
-        let mut unbuilt =
-            snapshots.candidates.list.iter().filter(|candidate| {
-                !candidate.is_built && candidate.checkpoint_count() > newest_count
-            });
+    fn select_uncertified_candidate(
+        &self,
+        storage: &ChainStorage,
+        catalog: &Catalog,
+        candidates: &Candidates,
+        env: &mut Environment,
+    ) -> Option<u64> {
+        let newest_count = catalog.get_newest_count();
+        let mut unbuilt = candidates
+            .list()
+            .iter()
+            .filter(|candidate| !candidate.is_built && candidate.checkpoint_count() > newest_count);
         let last = unbuilt
             .clone()
             .next_back()
-            .filter(|_| self.is_confirmer_key(&self.key))?;
+            .filter(|_| storage.is_confirmer(&env.key()))?;
         let last_count = last.checkpoint_count();
         let major_count = unbuilt
             .rfind(|candidate| candidate.is_major)
             .map(|major| major.checkpoint_count());
-        let settled_at = last.captured_at + snapshots.config.settle_delay;
-        let build_at = settled_at.max(snapshots.certification.next_minor_build_at);
-        major_count.or(self.is_due(build_at).then_some(last_count))
+        let settled_at = last.captured_at + self.config.settle_delay;
+        let build_at = settled_at.max(self.next_minor_build_at);
+        major_count.or(env.is_due(build_at).then_some(last_count))
     }
 
-    /// Builds the candidate at `checkpoint_count`, in order to sign it or as a copy of `certified`.
-    fn start_build(&mut self, checkpoint_count: u64, certified: Option<SharedSnapshot>) {
-        let Some(candidate) = self.snapshots.candidates.find(checkpoint_count) else {
-            return;
-        };
-        let build = Build {
-            point: candidate.capture.point,
-            rows: RowChunkBuilder::new(candidate.capture.clone()),
-            started_at: self.now(),
-        };
-        self.continue_build(build, certified);
-    }
-
-    fn continue_build(&mut self, mut build: Build, certified: Option<SharedSnapshot>) {
-        let (history, chunk_count) = (
-            self.storage.history().clone(),
-            build.rows.built().hashes.len(),
-        );
-        let work = move |store| {
-            let result = build.run_step(&store, &history);
-            Ok::<_, Infallible>((build, result))
-        };
-        self.start_chunk_job(certified.clone(), work, move |replica, (build, result)| {
-            let snapshots = &mut replica.snapshots;
-            match result {
-                Ok(None) => {
-                    snapshots
-                        .stored_chunks
-                        .extend(build.rows.built().hashes.iter().skip(chunk_count));
-                    replica.continue_build(build, certified);
-                }
-                Ok(Some(built)) => replica.finish_build(&build, built, certified),
-                Err(error) => {
-                    // The view or the history may be damaged, so the snapshot is downloaded if it is needed.
-                    let candidates = &mut snapshots.candidates.list;
-                    candidates.retain(|other| other.capture.point != build.point);
-                    replica.postpone_snapshots(&error);
-                }
-            }
-        });
-    }
-
-    fn finish_build(
+    /// Returns the build if it has further steps.
+    pub fn finish_step(
         &mut self,
-        build: &Build,
-        built: BuiltSnapshot,
-        certified: Option<SharedSnapshot>,
-    ) {
-        let (now, checkpoint_count) = (self.now(), built.manifest.checkpoint_count);
+        storage: &ChainStorage,
+        catalog: &mut Catalog,
+        candidates: &mut Candidates,
+        certification: &mut Certification,
+        env: &mut Environment,
+        step: BuildStep,
+    ) -> Option<Build> {
+        let build = step.build;
+        let built = match step.result {
+            Ok(Some(built)) => built,
+            Ok(None) => {
+                catalog.add_chunks(&build.rows.built().hashes[step.previous_chunk_count..]);
+                return Some(build);
+            }
+            Err(error) => {
+                // The view or the history may be damaged, so the snapshot is downloaded if it is needed.
+                candidates.remove_candidate(build.point);
+                catalog.postpone_snapshots(env, &error);
+                return None;
+            }
+        };
+        let (now, checkpoint_count) = (env.now(), built.manifest.checkpoint_count);
         let scanned_row_count = build.rows.built().scanned_row_count;
         tracing::info!(
             confirmed_length = built.manifest.confirmed_length,
@@ -174,22 +219,38 @@ impl Replica {
             duration = ?(now - build.started_at),
             "built a snapshot"
         );
-        let snapshots = &mut self.snapshots;
-        snapshots.list_chunks();
-        snapshots.certification.next_minor_build_at =
+        catalog.record_build(built.manifest.row_count);
+        self.next_minor_build_at =
             now + MINOR_BUILD_PAUSE_PER_ROW.mul_f64(scanned_row_count as f64);
-        snapshots.candidates.row_count = built.manifest.row_count;
-        for candidate in &mut snapshots.candidates.list {
-            candidate.is_built |= candidate.checkpoint_count() <= checkpoint_count;
-        }
-        match certified {
+        candidates.mark_built(checkpoint_count);
+        match build.certified {
             Some(certified) if certified.manifest == built.manifest => {
-                self.commit_snapshot(certified)
+                catalog.commit_snapshot(storage, env, certified)
             }
-            Some(_) => self.record_divergence(checkpoint_count),
-            None => self.sign_snapshot(built),
+            Some(_) => candidates.record_divergence(checkpoint_count),
+            None => certification.sign_snapshot(storage, env, built),
         }
+        None
     }
+}
+
+/// Starts the next job of `build`.
+pub(crate) fn continue_build(
+    storage: &ChainStorage,
+    catalog: &mut Catalog,
+    env: &mut Environment,
+    demand: Demand,
+    mut build: Build,
+) {
+    catalog.begin_job(build.certified.clone());
+    let (store, history) = (catalog.store().clone(), storage.history().clone());
+    demand.start_job(env, move || {
+        SnapshotJobOutput::Built(Box::new(BuildStep {
+            previous_chunk_count: build.rows.built().hashes.len(),
+            result: build.run_step(&store, &history),
+            build,
+        }))
+    });
 }
 
 impl Build {

@@ -15,26 +15,31 @@ use std::{
 use kumo_chain::Checkpoint;
 use kumo_log::codec;
 use kumo_sync::snapshot::SharedSnapshot;
-use kumo_view::{CheckpointObserver, ConfirmedCapture, ViewHandle};
+use kumo_view::{CheckpointObserver, ConfirmedCapture, ConfirmedPoint, ViewHandle};
 use rand::RngExt;
 
-use super::{Snapshots, get_count};
-use crate::Replica;
+use super::get_count;
+
+use crate::{environment::Environment, snapshots::catalog::Catalog};
 
 /// The view interval is at least one entry per row of the view, and at least this many intervals.
 const MIN_VIEW_INTERVAL_COUNT: u64 = 4;
 /// The major interval, in view intervals. Builds then take about 0.05 µs per entry under sustained load.
 const MAJOR_VIEW_INTERVAL_COUNT: u64 = 4;
 
-pub(super) struct Candidates {
+pub(crate) struct Candidates {
     observed: Arc<Observed>,
     /// By ascending checkpoint count.
-    pub list: Vec<Candidate>,
-    /// The rows of the newest snapshot that this node built or knows of.
-    pub row_count: u64,
+    list: Vec<Candidate>,
+    /// The certified snapshot that this node stores next, if it is newer than the committed one.
+    copy_target: Option<SharedSnapshot>,
+    /// The checkpoint count of the last certified snapshot that this node's view differed from.
+    diverged_count: Option<u64>,
+    /// Whether that view has not been replaced yet.
+    needs_repair: bool,
 }
 
-pub(super) struct Candidate {
+pub(crate) struct Candidate {
     pub capture: ConfirmedCapture,
     pub is_major: bool,
     pub is_built: bool,
@@ -113,7 +118,9 @@ impl Candidates {
         Self {
             observed,
             list: Vec::new(),
-            row_count: 0,
+            copy_target: None,
+            diverged_count: None,
+            needs_repair: false,
         }
     }
 
@@ -128,10 +135,10 @@ impl Candidates {
         !self.observed.lock_captures().is_empty()
     }
 
-    /// The number of entries whose history is about as large as the view.
-    pub fn get_view_interval(&self) -> u64 {
+    /// The number of entries whose history is about as large as a view of `row_count` rows.
+    pub fn get_view_interval(&self, row_count: u64) -> u64 {
         let interval = self.observed.interval.load(Ordering::Relaxed);
-        let interval_count = self.row_count.div_ceil(interval);
+        let interval_count = row_count.div_ceil(interval);
         interval
             * interval_count
                 .max(MIN_VIEW_INTERVAL_COUNT)
@@ -144,28 +151,72 @@ impl Candidates {
             .iter()
             .find(|candidate| candidate.checkpoint_count() == checkpoint_count)
     }
-}
 
-impl Snapshots {
+    pub fn list(&self) -> &[Candidate] {
+        &self.list
+    }
+
+    pub fn copy_target(&self) -> Option<&SharedSnapshot> {
+        self.copy_target.as_ref()
+    }
+
+    /// The copy target, if this node has the view to build it from.
+    pub fn get_buildable(&self) -> Option<&SharedSnapshot> {
+        self.copy_target()
+            .filter(|target| self.find(get_count(target)).is_some())
+    }
+
+    pub fn remove_candidate(&mut self, point: ConfirmedPoint) {
+        self.list.retain(|other| other.capture.point != point);
+    }
+
+    /// Records a build at `checkpoint_count`, which replaces those of earlier candidates.
+    pub fn mark_built(&mut self, checkpoint_count: u64) {
+        for candidate in &mut self.list {
+            candidate.is_built |= candidate.checkpoint_count() <= checkpoint_count;
+        }
+    }
+
+    pub fn needs_repair(&self) -> bool {
+        self.needs_repair
+    }
+
+    /// The least checkpoint count of a snapshot that repairs the view, if that has diverged.
+    pub fn get_repair_count(&self) -> Option<u64> {
+        self.diverged_count.filter(|_| self.needs_repair)
+    }
+
+    /// Records that the snapshot at `checkpoint_count` has replaced the view.
+    pub fn record_installation(&mut self, checkpoint_count: u64) {
+        self.needs_repair &= self.diverged_count > Some(checkpoint_count);
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        let count = self.diverged_count?;
+        let action = if self.needs_repair {
+            "is being replaced"
+        } else {
+            "was replaced"
+        };
+        Some(format!(
+            "the view differed from the certified snapshot at checkpoint_count {count}, and {action}; check this node's memory and disk"
+        ))
+    }
+
     /// Moves the copy target to the newest snapshot, unless this node can only store the older one. A view
     /// that stays behind the newest snapshot would otherwise never reach one, and never prune.
-    pub(super) fn select_copy_target(&mut self) {
-        let intact_count = self.get_intact_count();
-        let last_count = self
-            .candidates
-            .list
-            .last()
-            .map_or(0, Candidate::checkpoint_count);
+    pub fn select_copy_target(&mut self, catalog: &Catalog) {
+        let intact_count = catalog.get_intact_count();
+        let last_count = self.list.last().map_or(0, Candidate::checkpoint_count);
         let is_reachable = |snapshot: &SharedSnapshot| {
             let count = get_count(snapshot);
-            count > intact_count && (count > last_count || self.candidates.find(count).is_some())
+            count > intact_count && (count > last_count || self.find(count).is_some())
         };
-        let newest = self
-            .newest
-            .as_ref()
+        let newest = catalog
+            .newest()
             .filter(|newest| get_count(newest) > intact_count);
         let is_newest_ready = newest.is_some_and(|newest| {
-            self.candidates.find(get_count(newest)).is_some() || self.has_chunks(newest)
+            self.find(get_count(newest)).is_some() || catalog.has_chunks(newest)
         });
         let kept = self
             .copy_target
@@ -173,14 +224,16 @@ impl Snapshots {
             .filter(|target| !is_newest_ready && is_reachable(target));
         self.copy_target = kept.or(newest).cloned();
         let target_count = self.copy_target.as_ref().map_or(0, get_count);
-        (self.candidates.observed.target_count).store(target_count, Ordering::Relaxed);
+        self.observed
+            .target_count
+            .store(target_count, Ordering::Relaxed);
     }
 
     /// Takes the candidates that will not be built.
-    fn take_obsolete_candidates(&mut self) -> Vec<Candidate> {
-        let newest_count = self.newest.as_ref().map_or(0, get_count);
+    fn take_obsolete_candidates(&mut self, catalog: &Catalog) -> Vec<Candidate> {
+        let newest_count = catalog.get_newest_count();
         let target_count = self.copy_target.as_ref().map(get_count);
-        let list = &mut self.candidates.list;
+        let list = &mut self.list;
         let last = list.last().map(Candidate::checkpoint_count);
         let last_major = list.iter().rfind(|candidate| candidate.is_major);
         let last_major = last_major.map(Candidate::checkpoint_count);
@@ -192,38 +245,35 @@ impl Snapshots {
         list.extract_if(.., |candidate| !is_needed(candidate))
             .collect()
     }
-}
 
-impl Replica {
     /// Takes the new captures, compares one with its certified snapshot, and releases those that will not
     /// be built.
-    pub(super) fn collect_candidates(&mut self) {
-        let candidates = &mut self.snapshots.candidates;
-        let major_interval = candidates.get_view_interval() * MAJOR_VIEW_INTERVAL_COUNT;
-        let captures = std::mem::take(&mut *candidates.observed.lock_captures());
+    pub fn collect_candidates(&mut self, catalog: &Catalog, env: &mut Environment) {
+        let major_interval =
+            self.get_view_interval(catalog.row_count()) * MAJOR_VIEW_INTERVAL_COUNT;
+        let captures = std::mem::take(&mut *self.observed.lock_captures());
         for (previous_length, capture) in captures {
-            candidates
-                .list
+            self.list
                 .retain(|other| other.checkpoint_count() < capture.point.checkpoint_count);
-            candidates.list.push(Candidate {
+            self.list.push(Candidate {
                 is_major: capture.point.digest.length / major_interval
                     > previous_length / major_interval,
                 capture,
                 is_built: false,
-                captured_at: self.time.monotonic,
-                delay_factor: self.random.random_range(1.0..2.0),
+                captured_at: env.now(),
+                delay_factor: env.random().random_range(1.0..2.0),
             });
         }
-        self.snapshots.select_copy_target();
-        let obsolete = self.snapshots.take_obsolete_candidates();
+        self.select_copy_target(catalog);
+        let obsolete = self.take_obsolete_candidates(catalog);
         if !obsolete.is_empty() {
             // A capture may be the last user of tables that the view has replaced.
-            self.drop_in_job(obsolete);
+            env.drop_in_job(obsolete);
         }
-        let Some(target) = &self.snapshots.copy_target else {
+        let Some(target) = &self.copy_target else {
             return;
         };
-        let candidate = self.snapshots.candidates.find(get_count(target));
+        let candidate = self.find(get_count(target));
         if candidate.is_some_and(|candidate| {
             codec::encode(&candidate.capture.point) != target.manifest.view_metadata
         }) {
@@ -232,13 +282,13 @@ impl Replica {
     }
 
     /// Has the view replaced, because it differs from the certified snapshot at `checkpoint_count`.
-    pub(super) fn record_divergence(&mut self, checkpoint_count: u64) {
+    pub fn record_divergence(&mut self, checkpoint_count: u64) {
         tracing::error!(
             checkpoint_count,
             "the view differs from the certified snapshot"
         );
-        self.snapshots.diverged_count = Some(checkpoint_count);
-        self.snapshots.needs_repair = true;
-        self.snapshots.candidates.list.clear();
+        self.diverged_count = Some(checkpoint_count);
+        self.needs_repair = true;
+        self.list.clear();
     }
 }

@@ -3,39 +3,50 @@
 //! Every step derives from what is on disk, so a restart resumes anywhere. A committed snapshot that is
 //! ahead of the chain makes the chain jump, and a view that lacks history is replaced from it.
 
-mod building;
-mod candidates;
-mod certification;
-mod disclosure;
-mod installation;
-mod outcomes;
-mod pruning;
-mod rows;
-mod transfer;
+pub(crate) mod building;
+pub(crate) mod candidates;
+pub(crate) mod catalog;
+pub(crate) mod certification;
+pub(crate) mod disclosure;
+pub(crate) mod download;
+pub(crate) mod installation;
+pub(crate) mod outcomes;
+pub(crate) mod pruning;
+pub(crate) mod rows;
+pub(crate) mod upload;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use kumo_log::{Hash, codec};
-use kumo_store::{Storage, snapshot::SnapshotStore};
+use bytes::Bytes;
+use kumo_store::{Storage, StoreError};
 use kumo_sync::{
-    snapshot::{Bases, Downloads, ReplayLimits, SharedSnapshot, Uploads},
+    replication::{Access, Peers, Subscriptions},
+    snapshot::{ReplayLimits, RowPiece, SharedSnapshot, SnapshotMessage, Supply},
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
 
-use self::{
-    candidates::Candidates,
-    certification::Certification,
-    installation::Installation,
-    outcomes::OutcomeRepair,
-    rows::{RowReceiver, RowSender},
+use self::rows::{DecodingJob, EncodingJob};
+
+use crate::{
+    environment::Environment,
+    history_repair::HistoryRepair,
+    jobs::JobOutput,
+    member_updates::MemberUpdates,
+    snapshots::{
+        building::{BuildStep, Builder, Demand, continue_build},
+        candidates::Candidates,
+        catalog::Catalog,
+        certification::Certification,
+        disclosure::{list_disclosable, select_offers},
+        download::Downloader,
+        installation::Installation,
+        outcomes::{OutcomeJobOutput, OutcomeRepair},
+        pruning::{Pruning, discard_damaged_history},
+        upload::Uploader,
+    },
+    storage::ChainStorage,
 };
-use crate::{Job, Output, Replica, durability::Waiter};
 
 /// The delay before a step that storage refused is tried again.
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -83,331 +94,465 @@ pub struct SnapshotProgress {
     pub stored_chunk_count: u64,
 }
 
-pub(crate) struct Snapshots {
-    config: SnapshotConfig,
-    store: SnapshotStore,
-    stored_chunks: BTreeSet<Hash>,
-    /// How often this process has read each of them for a peer, up to 255.
-    chunk_read_counts: BTreeMap<Hash, u8>,
-    /// The snapshot that is durable on this node.
-    committed: Option<SharedSnapshot>,
-    /// Whether a chunk of that one is lost.
-    is_committed_damaged: bool,
-    /// The newest certified snapshot that this node knows of.
-    newest: Option<SharedSnapshot>,
-    /// The certified snapshot that this node stores next, if it is newer than the committed one.
-    copy_target: Option<SharedSnapshot>,
-    /// The snapshot that a job is building or committing, if it is certified.
-    pending: Option<SharedSnapshot>,
-    /// Whether a job uses the chunk files. At most one does.
-    is_job_running: bool,
-    retry_at: Duration,
-    /// The snapshots whose chunks the last removal of unused ones kept, by checkpoint count.
-    retained_counts: BTreeSet<u64>,
-    /// The checkpoint count of the last certified snapshot that this node's view differed from.
-    diverged_count: Option<u64>,
-    /// Whether that view has not been replaced yet.
-    needs_repair: bool,
-    /// The position before which outcomes were last pruned.
-    pruned_length: u64,
-    /// The checkpoints in the view's store when history was last pruned.
-    pruned_flushed_count: u64,
-    jump_count: u64,
-    candidates: Candidates,
-    certification: Certification,
-    installation: Installation,
-    outcomes: OutcomeRepair,
-    downloads: Downloads,
-    uploads: Uploads,
-    row_receiver: RowReceiver,
-    row_sender: RowSender,
-    bases: Bases,
+/// What a job of the [`SnapshotManager`] computed.
+pub(crate) enum SnapshotJobOutput {
+    Built(Box<BuildStep>),
+    Committed(Result<SharedSnapshot, StoreError>),
+    EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
+    DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
+    Outcomes(OutcomeJobOutput),
 }
 
-impl Snapshots {
+impl From<SnapshotJobOutput> for JobOutput {
+    fn from(output: SnapshotJobOutput) -> Self {
+        Self::Snapshot(output)
+    }
+}
+
+/// Routes the messages, jobs and steps of snapshots to its parts.
+pub(crate) struct SnapshotManager {
+    config: SnapshotConfig,
+    view: ViewHandle,
+    /// Whether the steps that write were due at the start of this round. One that fails delays only later rounds.
+    is_round_due: bool,
+    catalog: Catalog,
+    candidates: Candidates,
+    builder: Builder,
+    certification: Certification,
+    downloader: Downloader,
+    uploader: Uploader,
+    installation: Installation,
+    outcome_repair: OutcomeRepair,
+    pruning: Pruning,
+}
+
+impl SnapshotManager {
     /// Reads the committed snapshot, and has `view` capture candidates.
     pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
-        let store = SnapshotStore::new(storage.file_system().clone());
-        let committed = store.read_committed().unwrap_or_else(|error| {
-            tracing::warn!("cannot read the stored snapshot: {error}");
-            None
-        });
-        let committed = committed.map(Arc::new);
-        let bases = store.read_bases().unwrap_or_else(|error| {
-            tracing::warn!("cannot read the list of base snapshots: {error}");
-            None
-        });
-        let config = SnapshotConfig::default();
-        let mut snapshots = Self {
+        let (config, catalog) = (SnapshotConfig::default(), Catalog::open(storage));
+        Self {
             config,
-            store,
-            stored_chunks: BTreeSet::new(),
-            chunk_read_counts: BTreeMap::new(),
-            newest: committed.clone(),
-            outcomes: OutcomeRepair::default(),
-            committed,
-            is_committed_damaged: false,
-            copy_target: None,
-            pending: None,
-            is_job_running: false,
-            retry_at: Duration::ZERO,
-            retained_counts: BTreeSet::new(),
-            diverged_count: None,
-            needs_repair: false,
-            pruned_length: 0,
-            pruned_flushed_count: 0,
-            jump_count: 0,
+            view: view.clone(),
+            is_round_due: false,
             candidates: Candidates::observe(view, config.interval),
+            builder: Builder::new(config),
             certification: Certification::default(),
-            installation: Installation::default(),
-            downloads: Downloads::default(),
-            uploads: Uploads::default(),
-            row_receiver: RowReceiver::default(),
-            row_sender: RowSender::default(),
-            bases: bases.unwrap_or_default(),
-        };
-        snapshots.list_chunks();
-        snapshots
+            downloader: Downloader::default(),
+            uploader: Uploader::open(&catalog, config.replay_limits),
+            installation: Installation::new(view.clone()),
+            outcome_repair: OutcomeRepair::new(view.clone()),
+            pruning: Pruning::default(),
+            catalog,
+        }
+    }
+
+    pub fn set_config(&mut self, config: SnapshotConfig) {
+        self.candidates.set_interval(config.interval);
+        self.uploader.set_limits(config.replay_limits);
+        (self.builder, self.config) = (Builder::new(config), config);
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
-        self.downloads.remove_link(link);
-        self.uploads.remove_link(link);
-        self.row_sender.stop_stream(link);
+        self.downloader.remove_link(link);
+        self.uploader.remove_link(link);
         self.certification.remove_link(link);
     }
 
-    /// Whether the peer of `link` is to get a snapshot instead of its next checkpoints.
-    pub fn is_replay_withheld(&self, link: LinkId) -> bool {
-        self.uploads.is_replay_withheld(link)
-    }
-
     pub fn get_progress(&self) -> Option<SnapshotProgress> {
-        let target = self.downloads.target()?;
-        let chunk_count = target.manifest.iter_chunks().count() as u64;
-        Some(SnapshotProgress {
-            confirmed_length: target.manifest.confirmed_length,
-            byte_count: target.byte_count,
-            chunk_count,
-            stored_chunk_count: chunk_count - self.downloads.count_missing() as u64,
-        })
-    }
-
-    /// The confirmed length of the snapshot that is durable on this node.
-    pub fn get_committed_length(&self) -> u64 {
-        self.committed
-            .as_ref()
-            .map_or(0, |snapshot| snapshot.manifest.confirmed_length)
+        self.downloader.get_progress()
     }
 
     /// The number of times that this process skipped checkpoints.
     pub fn jump_count(&self) -> u64 {
-        self.jump_count
+        self.installation.jump_count()
+    }
+
+    /// The checkpoint count of the snapshot that the peer of `link` was told to download, or 0.
+    pub fn get_recommended_count(&self, link: LinkId) -> u64 {
+        match self.uploader.uploads().get_offer(link) {
+            Some((snapshot, Supply::Recommended)) => get_count(snapshot),
+            _ => 0,
+        }
     }
 
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
-        let action = if self.needs_repair {
-            "is being replaced"
-        } else {
-            "was replaced"
-        };
-        let divergence = self.diverged_count.map(|count| {
-            format!("the view differed from the certified snapshot at checkpoint_count {count}, and {action}; check this node's memory and disk")
+        let problems = [
+            self.candidates.describe_problem(),
+            self.outcome_repair.describe_problem(),
+        ];
+        problems.into_iter().flatten()
+    }
+
+    /// Finds the newest certified snapshot, and moves the chain and the view to the committed one if needed.
+    pub fn install_snapshot(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        member_updates: &MemberUpdates,
+        env: &mut Environment,
+    ) {
+        self.candidates.collect_candidates(&self.catalog, env);
+        self.certification
+            .advance(storage, peers, &mut self.catalog, &mut self.candidates, env);
+        self.candidates.select_copy_target(&self.catalog);
+        self.uploader.advance_bases(
+            storage,
+            peers,
+            member_updates,
+            &self.catalog,
+            &self.candidates,
+            env,
+        );
+        self.is_round_due = env.is_due(self.catalog.retry_at());
+        if self.is_round_due {
+            self.installation.advance(
+                storage,
+                &mut self.outcome_repair,
+                &mut self.catalog,
+                &mut self.candidates,
+                &self.downloader,
+                env,
+            );
+        }
+    }
+
+    /// Downloads, builds and prunes.
+    pub fn store_snapshots(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        history_repair: &HistoryRepair,
+        env: &mut Environment,
+    ) {
+        if !std::mem::take(&mut self.is_round_due) {
+            return;
+        }
+        self.downloader.advance(
+            storage,
+            peers,
+            &self.view,
+            &mut self.catalog,
+            &self.candidates,
+            env,
+        );
+        let demand = self.compute_demand(storage, peers);
+        self.builder
+            .advance(storage, &mut self.catalog, &self.candidates, env, demand);
+        discard_damaged_history(
+            storage,
+            peers,
+            &self.view,
+            history_repair,
+            &self.catalog,
+            env,
+        );
+        if !self.catalog.is_job_running() {
+            let result = self.remove_unused_chunks(env);
+            if let Err(error) = result.and_then(|()| {
+                self.pruning.prune_history(
+                    storage,
+                    peers,
+                    &self.view,
+                    &self.catalog,
+                    env,
+                    self.config,
+                )
+            }) {
+                self.catalog.postpone_snapshots(env, &error);
+            }
+        }
+    }
+
+    /// Returns the links whose peers get a snapshot instead of their next checkpoints.
+    pub fn supply_snapshots(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &Subscriptions,
+        member_updates: &MemberUpdates,
+        env: &mut Environment,
+    ) -> BTreeSet<LinkId> {
+        let awaits_snapshot = self
+            .downloader
+            .get_jump_target(storage, &self.catalog)
+            .is_some()
+            || self.installation.is_view_behind();
+        self.view
+            .set_replication_state(get_replication_state(storage, peers, awaits_snapshot));
+        self.uploader.encode_rows(peers, env);
+        self.downloader.decode_rows(&self.catalog, env);
+        let offers = select_offers(
+            storage,
+            &self.catalog,
+            &self.candidates,
+            &self.downloader,
+            member_updates.get_version(storage.chain()),
+        );
+        self.uploader.advance(
+            storage,
+            peers,
+            subscriptions,
+            &mut self.catalog,
+            env,
+            offers,
+        );
+        let links = peers.iter().map(|(link, _)| link);
+        links
+            .filter(|link| self.uploader.uploads().is_replay_withheld(*link))
+            .collect()
+    }
+
+    pub fn repair_outcomes(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        self.outcome_repair
+            .advance(storage, peers, &self.catalog, env);
+    }
+
+    /// Signs the manifest with `hash`, whose history is durable.
+    pub fn sign_manifest(&mut self, env: &Environment, hash: kumo_log::Hash) {
+        self.certification.add_own_signature(env, hash);
+    }
+
+    /// Starts the job that commits the pending snapshot, whose history is durable.
+    pub fn commit_pending_snapshot(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        member_updates: &MemberUpdates,
+        env: &mut Environment,
+    ) {
+        let snapshot = self
+            .catalog
+            .pending()
+            .cloned()
+            .expect("a commit waited for the sync");
+        let bases = storage.is_confirmer(&env.key()).then(|| {
+            self.uploader
+                .select_bases(storage, member_updates, &self.catalog);
+            self.uploader.encode_bases()
         });
-        divergence
+        let store = self.catalog.store().clone();
+        self.compute_demand(storage, peers).start_job(env, move || {
+            let result = store.commit(&snapshot);
+            if let Some(Err(error)) = bases.map(|bases| store.write_bases(&bases)) {
+                tracing::warn!("cannot store the list of base snapshots: {error}");
+            }
+            SnapshotJobOutput::Committed(result.map(|()| snapshot))
+        });
+    }
+
+    /// Any peer may supply what verifies itself. Requests are served to members only.
+    pub fn handle_message(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        member_updates: &MemberUpdates,
+        env: &mut Environment,
+        link: LinkId,
+        message: SnapshotMessage,
+    ) {
+        use SnapshotMessage::*;
+        let Some(peer) = peers.get(link) else {
+            return;
+        };
+        let (key, is_member) = (peer.key, peer.access == Access::Member);
+        let version = member_updates.get_version(storage.chain());
+        let list_snapshots = |link| {
+            list_disclosable(
+                &self.catalog,
+                &self.candidates,
+                &self.downloader,
+                &self.uploader,
+                link,
+                version,
+            )
+        };
+        match message {
+            Offer { snapshot, supply } => match self.catalog.verify_snapshot(storage, snapshot) {
+                Ok(snapshot) => {
+                    self.catalog.learn_snapshot(env, &snapshot);
+                    let usable_at = member_updates.get_download_time(link);
+                    self.downloader.add_offer(link, snapshot, supply, usable_at);
+                }
+                Err(error) => env.close_link(link, &error),
+            },
+            Chunk { hash, bytes } => {
+                if let Err(error) = self.downloader.handle_chunk(
+                    storage,
+                    peers,
+                    &mut self.catalog,
+                    env,
+                    hash,
+                    &bytes,
+                ) {
+                    env.close_link(link, &error);
+                }
+            }
+            ChunksRefused => self.downloader.handle_refusal(env.now(), link),
+            Rows(piece) => self.downloader.handle_row_piece(env, link, piece),
+            RowsDecoded {
+                stream_id,
+                byte_count,
+            } => self
+                .uploader
+                .handle_row_acknowledgment(link, stream_id, byte_count),
+            Signature(signature) => self
+                .certification
+                .handle_manifest_signature(storage, env, key, signature),
+            ChunkRequest(hashes) if is_member => {
+                let disclosable = list_snapshots(link);
+                self.uploader
+                    .handle_chunk_request(peers, env, link, hashes, &disclosable);
+            }
+            RowRequest(request) if is_member => {
+                let disclosable = list_snapshots(link);
+                self.uploader.handle_row_request(
+                    peers,
+                    &self.catalog,
+                    env,
+                    link,
+                    request,
+                    &disclosable,
+                );
+            }
+            BaseReports(reports) if is_member => self.uploader.handle_base_reports(
+                storage,
+                peers,
+                member_updates,
+                &self.catalog,
+                link,
+                reports,
+            ),
+            OutcomeRequest {
+                return_path,
+                ranges,
+            } if is_member => self.outcome_repair.handle_outcome_request(
+                storage,
+                peers,
+                env,
+                link,
+                return_path,
+                ranges,
+            ),
+            OutcomeReply { .. } if is_member => self.outcome_repair.handle_outcome_reply(
+                storage,
+                peers,
+                env,
+                message,
+                list_snapshots,
+            ),
+            _ => {}
+        }
+    }
+
+    pub fn finish_job(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        output: SnapshotJobOutput,
+    ) {
+        use SnapshotJobOutput::*;
+        if matches!(output, Built(_) | Committed(_)) {
+            self.catalog.end_job();
+        }
+        match output {
+            Built(step) => {
+                if let Some(build) = self.builder.finish_step(
+                    storage,
+                    &mut self.catalog,
+                    &mut self.candidates,
+                    &mut self.certification,
+                    env,
+                    *step,
+                ) {
+                    let demand = self.compute_demand(storage, peers);
+                    continue_build(storage, &mut self.catalog, env, demand, build);
+                }
+            }
+            Committed(Ok(snapshot)) => {
+                let replaced = self.catalog.replace_committed(snapshot);
+                if let Some(replaced) = replaced.filter(|_| storage.is_confirmer(&env.key())) {
+                    self.uploader.retain_snapshot(env.now(), replaced);
+                }
+            }
+            Committed(Err(error)) => {
+                storage
+                    .download_backoff_mut()
+                    .record_write_failure(env.now(), &error);
+                self.catalog.postpone_snapshots(env, &error);
+            }
+            EncodedRows(result, job) => {
+                self.uploader
+                    .finish_encoding(peers, &mut self.catalog, result, job)
+            }
+            DecodedRows(result, job) => {
+                self.downloader
+                    .finish_decoding(storage, peers, &mut self.catalog, env, result, job)
+            }
+            Outcomes(output) => self.outcome_repair.finish_job(peers, env, output),
+        }
+    }
+
+    fn compute_demand(&self, storage: &ChainStorage, peers: &Peers) -> Demand {
+        Demand {
+            has_jump_target: self
+                .downloader
+                .get_jump_target(storage, &self.catalog)
+                .is_some(),
+            needs_base: self.downloader.needs_base(storage, peers, &self.candidates),
+            has_unstored_request: self
+                .uploader
+                .uploads()
+                .has_unstored_request(self.catalog.stored_chunks()),
+            is_view_incomplete: self.view.get_status().needs_snapshot,
+        }
+    }
+
+    fn remove_unused_chunks(&mut self, env: &mut Environment) -> Result<(), StoreError> {
+        let read = self
+            .installation
+            .running_snapshot()
             .into_iter()
-            .chain(self.outcomes.describe_problem())
+            .chain(self.uploader.iter_retained());
+        let needed = read
+            .map(|snapshot| &snapshot.manifest)
+            .chain(self.certification.iter_manifests());
+        let upcoming = [self.candidates.copy_target(), self.downloader.target()];
+        self.pruning
+            .remove_chunks(&mut self.catalog, env, needed.collect(), upcoming)
     }
+}
 
-    /// Reads which chunks are on disk, after a job or a failure has changed that.
-    fn list_chunks(&mut self) {
-        self.stored_chunks = self.store.list_chunks().unwrap_or_default();
-        (self.chunk_read_counts).retain(|hash, _| self.stored_chunks.contains(hash));
-        self.is_committed_damaged = self
-            .committed
-            .as_ref()
-            .is_some_and(|snapshot| !self.has_chunks(snapshot));
-    }
-
-    fn has_chunks(&self, snapshot: &SharedSnapshot) -> bool {
-        snapshot
-            .manifest
-            .iter_chunks()
-            .all(|hash| self.stored_chunks.contains(hash))
-    }
-
-    /// The committed snapshot, if it is complete.
-    fn get_intact(&self) -> Option<&SharedSnapshot> {
-        self.committed
-            .as_ref()
-            .filter(|_| !self.is_committed_damaged)
-    }
-
-    /// The checkpoint count of that snapshot, or 0.
-    fn get_intact_count(&self) -> u64 {
-        self.get_intact().map_or(0, get_count)
+/// Which checkpoints the view can expect.
+fn get_replication_state(
+    storage: &ChainStorage,
+    peers: &Peers,
+    awaits_snapshot: bool,
+) -> kumo_view::ReplicationState {
+    use kumo_view::ReplicationState::{CatchingUp, Confirming, NoQuorum};
+    let count = storage.checkpoint_count();
+    let is_behind = || {
+        peers
+            .iter()
+            .any(|(_, peer)| peer.checkpoint_count() > count)
+    };
+    match peers.local_status().quorum_distance {
+        _ if awaits_snapshot => CatchingUp,
+        None => NoQuorum,
+        Some(_) if is_behind() => CatchingUp,
+        Some(_) => Confirming,
     }
 }
 
 fn get_count(snapshot: &SharedSnapshot) -> u64 {
     snapshot.manifest.checkpoint_count
-}
-
-impl Replica {
-    /// Replaces the default settings. Call it before the view's worker runs.
-    pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
-        self.snapshots.candidates.set_interval(config.interval);
-        self.snapshots.config = config;
-    }
-
-    /// The index from which this node must keep every checkpoint. A device also refetches lost
-    /// checkpoints that no snapshot replaces, because it may be the only source of another device.
-    pub(crate) fn get_first_required_index(&self) -> u64 {
-        if self.is_confirmer_key(&self.key) {
-            return 0;
-        }
-        let first_index = self.storage.history().get_first_index();
-        let view = self.view.get_status();
-        let newest_count = self.snapshots.newest.as_ref().map_or(0, get_count);
-        let required_index = match self.snapshots.get_intact() {
-            Some(snapshot) => get_count(snapshot),
-            // History was lost, and no peer may have a snapshot yet.
-            None if view.needs_snapshot => view.applied_checkpoint_count.min(newest_count),
-            None => newest_count,
-        };
-        required_index.min(first_index)
-    }
-
-    pub(crate) fn advance_snapshots(&mut self) {
-        if self.storage.chain().is_none() {
-            return;
-        }
-        self.collect_candidates();
-        self.advance_certification();
-        self.snapshots.select_copy_target();
-        self.advance_bases();
-        if self.is_due(self.snapshots.retry_at) {
-            self.advance_installation();
-            self.advance_download();
-            self.advance_building();
-            self.advance_pruning();
-        }
-        let jump_target = self.snapshots.get_jump_target(self.get_checkpoint_count());
-        let is_jumping = jump_target.is_some() || self.snapshots.installation.is_view_behind;
-        self.view
-            .set_replication_state(self.get_replication_state(is_jumping));
-        self.advance_row_streams();
-        self.advance_uploads();
-        self.advance_outcome_repair();
-    }
-
-    /// Which checkpoints the view can expect.
-    fn get_replication_state(&self, awaits_snapshot: bool) -> kumo_view::ReplicationState {
-        use kumo_view::ReplicationState::{CatchingUp, Confirming, NoQuorum};
-        let count = self.get_checkpoint_count();
-        let is_behind = || {
-            self.peers
-                .iter()
-                .any(|(_, peer)| peer.checkpoint_count() > count)
-        };
-        match self.peers.local_status().quorum_distance {
-            _ if awaits_snapshot => CatchingUp,
-            None => NoQuorum,
-            Some(_) if is_behind() => CatchingUp,
-            Some(_) => Confirming,
-        }
-    }
-
-    /// Runs `work` in the background, and passes its result to `finish`.
-    fn start_job<T: Send + 'static>(
-        &mut self,
-        work: impl FnOnce() -> T + Send + 'static,
-        finish: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        self.outputs.push_back(Output::Job(Job::new(work, finish)));
-    }
-
-    /// As `start_job`, for work on the chunk files of `pending`, or of a snapshot not yet certified.
-    fn start_chunk_job<T: Send + 'static, E: std::fmt::Display + Send + 'static>(
-        &mut self,
-        pending: Option<SharedSnapshot>,
-        work: impl FnOnce(SnapshotStore) -> Result<T, E> + Send + 'static,
-        finish: impl FnOnce(&mut Self, T) + Send + 'static,
-    ) {
-        (self.snapshots.is_job_running, self.snapshots.pending) = (true, pending);
-        let store = self.snapshots.store.clone();
-        let job = Job::new(
-            move || work(store),
-            |replica, result| {
-                (replica.snapshots.is_job_running, replica.snapshots.pending) = (false, None);
-                match result {
-                    Ok(value) => finish(replica, value),
-                    Err(error) => replica.postpone_snapshots(&error),
-                }
-            },
-        );
-        // Work that a peer or a jump waits for does not run at the lowest priority.
-        let snapshots = &self.snapshots;
-        let is_awaited = snapshots
-            .uploads
-            .has_unstored_request(&snapshots.stored_chunks)
-            || snapshots
-                .get_jump_target(self.get_checkpoint_count())
-                .is_some()
-            || self.needs_base();
-        self.outputs.push_back(match is_awaited {
-            true => Output::Compute(job),
-            false => Output::Job(job),
-        });
-    }
-
-    fn postpone_snapshots(&mut self, error: &dyn std::fmt::Display) {
-        tracing::warn!("a snapshot step failed, and will be retried: {error}");
-        self.snapshots.retry_at = self.now() + RETRY_DELAY;
-        self.snapshots.list_chunks();
-        self.wake_at(self.snapshots.retry_at);
-    }
-
-    /// Makes `snapshot`, whose chunks are stored, the committed one. The history is synced first, or a
-    /// power loss would make the node jump over checkpoints that it had.
-    fn commit_snapshot(&mut self, snapshot: SharedSnapshot) {
-        (self.snapshots.is_job_running, self.snapshots.pending) = (true, Some(snapshot));
-        self.wait_for_sync(Waiter::Snapshot);
-    }
-
-    pub(crate) fn commit_pending_snapshot(&mut self) {
-        let Some(snapshot) = self.snapshots.pending.clone() else {
-            return;
-        };
-        let pending = Some(snapshot.clone());
-        let bases = self.is_confirmer_key(&self.key).then(|| {
-            self.select_bases();
-            codec::encode(&self.snapshots.bases)
-        });
-        let work = move |store: SnapshotStore| {
-            let result = store.commit(&snapshot);
-            if let Some(Err(error)) = bases.map(|bases| store.write_bases(&bases)) {
-                tracing::warn!("cannot store the list of base snapshots: {error}");
-            }
-            Ok::<_, Infallible>((result, snapshot))
-        };
-        self.start_chunk_job(pending, work, |replica, (result, snapshot)| {
-            if let Err(error) = result {
-                replica
-                    .download_backoff
-                    .record_write_failure(replica.time.monotonic, &error);
-                return replica.postpone_snapshots(&error);
-            }
-            tracing::info!(
-                confirmed_length = snapshot.manifest.confirmed_length,
-                byte_count = snapshot.byte_count,
-                "stored a snapshot"
-            );
-            let replaced = replica.snapshots.committed.replace(snapshot);
-            if let Some(replaced) = replaced.filter(|_| replica.is_confirmer_key(&replica.key)) {
-                (replica.snapshots.uploads).retain_snapshot(replica.time.monotonic, replaced);
-            }
-            replica.snapshots.list_chunks();
-        });
-    }
 }

@@ -9,13 +9,17 @@ use std::time::Duration;
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
 use kumo_sync::{
-    replication::{Access, LogRange},
-    snapshot::{SnapshotMessage, send_message},
+    replication::{Access, LogRange, Peers},
+    snapshot::{SharedSnapshot, SnapshotMessage, send_message},
     topology::LinkId,
 };
-use kumo_view::{ConfirmedOutcome, OutcomeCode, ViewError, ViewKind, ViewReader};
+use kumo_view::{ConfirmedOutcome, OutcomeCode, ViewError, ViewHandle, ViewKind, ViewReader};
 
-use crate::Replica;
+use crate::{
+    environment::Environment,
+    snapshots::{SnapshotJobOutput, catalog::Catalog},
+    storage::ChainStorage,
+};
 
 /// Outcomes are checked and requested in aligned pages of the size of the view's rows, so that an
 /// imported row never replaces a longer one.
@@ -36,8 +40,21 @@ const MAX_INSTALLATION_DELAY: Duration = Duration::from_secs(5);
 /// How long a confirmer asks in vain before it recomputes the outcomes from its history.
 const REPLAY_DELAY: Duration = Duration::from_secs(60);
 
-#[derive(Default)]
-pub(super) struct OutcomeRepair {
+/// What a job of [`OutcomeRepair`] computed.
+pub(crate) enum OutcomeJobOutput {
+    Scan {
+        missing: Vec<LogRange>,
+        next: Option<EntryId>,
+    },
+    EncodedReply {
+        link: LinkId,
+        return_path: Vec<u64>,
+        outcomes: Vec<u8>,
+    },
+}
+
+pub(crate) struct OutcomeRepair {
+    view: ViewHandle,
     /// The next entry to check, while a scan is in progress.
     cursor: Option<EntryId>,
     /// The view's store generation, and whether the node was a confirmer, when the last scan began.
@@ -53,6 +70,21 @@ pub(super) struct OutcomeRepair {
 }
 
 impl OutcomeRepair {
+    pub fn new(view: ViewHandle) -> Self {
+        Self {
+            view,
+            cursor: None,
+            scanned_state: None,
+            is_scanning: false,
+            missing: Vec::new(),
+            request_at: Duration::ZERO,
+            attempt_count: 0,
+            install_at: Duration::ZERO,
+            progressed_at: Duration::ZERO,
+            pending_reply_count: 0,
+        }
+    }
+
     pub fn describe_problem(&self) -> Option<String> {
         let entry_count: u64 = self
             .missing
@@ -66,128 +98,123 @@ impl OutcomeRepair {
         self.missing.extend(ranges);
         (self.request_at, self.attempt_count) = (Duration::ZERO, 0);
     }
-}
 
-impl Replica {
     /// Requests the outcomes of this node's entries that `chain` confirms and the published view does not.
-    pub(super) fn request_skipped_outcomes(&mut self, chain: &ChainState) {
+    pub fn request_skipped_outcomes(&mut self, env: &Environment, chain: &ChainState) {
         let Some(view) = self.view.read(ViewKind::Latest) else {
             return;
         };
         let own_logs = chain
             .logs()
             .iter()
-            .filter(|(_, state)| state.header.writer == self.key);
+            .filter(|(_, state)| state.header.writer == env.key());
         let ranges = own_logs.map(|(log, state)| LogRange {
             log: *log,
             indexes: view.chain().get_log_length(log)..state.length.min(view.get_log_length(log)),
         });
         let ranges: Vec<_> = ranges.filter(|range| !range.indexes.is_empty()).collect();
         if !ranges.is_empty() {
-            self.snapshots.outcomes.add_missing(ranges);
-            self.snapshots.outcomes.install_at = self.now() + MAX_INSTALLATION_DELAY;
+            self.add_missing(ranges);
+            self.install_at = env.now() + MAX_INSTALLATION_DELAY;
         }
     }
 
-    pub(super) fn is_waiting_for_outcomes(&mut self) -> bool {
-        !self.snapshots.outcomes.missing.is_empty()
-            && !self.is_due(self.snapshots.outcomes.install_at)
+    pub fn is_waiting_for_outcomes(&self, env: &mut Environment) -> bool {
+        !self.missing.is_empty() && !env.is_due(self.install_at)
     }
 
-    pub(super) fn advance_outcome_repair(&mut self) {
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        catalog: &Catalog,
+        env: &mut Environment,
+    ) {
         // Only a node with a snapshot has skipped or pruned anything.
-        if self.snapshots.committed.is_none() {
+        if catalog.committed().is_none() {
             return;
         }
-        let is_confirmer = self.is_confirmer_key(&self.key);
+        let is_confirmer = storage.is_confirmer(&env.key());
         let state = self
             .view
             .get_store_generation()
             .map(|generation| (generation, is_confirmer));
-        let repair = &mut self.snapshots.outcomes;
-        if std::mem::replace(&mut repair.scanned_state, state) != state {
-            repair.cursor = Some(EntryId {
+        if std::mem::replace(&mut self.scanned_state, state) != state {
+            self.cursor = Some(EntryId {
                 log: LogId::default(),
                 index: 0,
             });
         }
-        if repair.missing.is_empty() {
-            repair.progressed_at = self.time.monotonic;
-            return self.start_outcome_scan((!is_confirmer).then_some(self.key));
+        if self.missing.is_empty() {
+            self.progressed_at = env.now();
+            return self.start_outcome_scan(env, (!is_confirmer).then_some(env.key()));
         }
-        let replay_at = repair.progressed_at + REPLAY_DELAY;
-        if is_confirmer && self.is_due(replay_at) && self.find_missing_history().is_none() {
+        let replay_at = self.progressed_at + REPLAY_DELAY;
+        if is_confirmer
+            && env.is_due(replay_at)
+            && catalog
+                .find_missing_history(storage, &self.view, env)
+                .is_none()
+        {
             tracing::warn!("no confirmer supplies the skipped outcomes; replaying the history");
             self.view.replay_history();
-            (
-                self.snapshots.outcomes.missing,
-                self.snapshots.outcomes.cursor,
-            ) = (Vec::new(), None);
+            (self.missing, self.cursor) = (Vec::new(), None);
         } else {
-            self.send_outcome_request();
+            self.send_outcome_request(storage, peers, env);
         }
     }
 
-    fn start_outcome_scan(&mut self, writer: Option<PublicKey>) {
-        let repair = &mut self.snapshots.outcomes;
-        if repair.is_scanning || repair.cursor.is_none() {
+    fn start_outcome_scan(&mut self, env: &mut Environment, writer: Option<PublicKey>) {
+        if self.is_scanning || self.cursor.is_none() {
             return;
         }
         let Some(view) = self.view.read(ViewKind::Confirmed) else {
             return;
         };
-        let Some(cursor) = repair.cursor.take() else {
+        let Some(cursor) = self.cursor.take() else {
             return;
         };
-        repair.is_scanning = true;
-        self.start_job(
-            move || find_missing_pages(&view, writer, cursor),
-            |replica, (missing, next)| {
-                let repair = &mut replica.snapshots.outcomes;
-                repair.is_scanning = false;
-                repair.cursor = repair.cursor.or(next);
-                repair.add_missing(missing);
-            },
-        );
+        self.is_scanning = true;
+        env.start_job(move || {
+            let (missing, next) = find_missing_pages(&view, writer, cursor);
+            SnapshotJobOutput::Outcomes(OutcomeJobOutput::Scan { missing, next }).into()
+        });
     }
 
     /// Asks the confirmers that this node is linked to in turn, or else its route to them.
-    fn send_outcome_request(&mut self) {
-        if !self.is_due(self.snapshots.outcomes.request_at) {
+    fn send_outcome_request(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        if !env.is_due(self.request_at) {
             return;
         }
-        let attempt_count = self.snapshots.outcomes.attempt_count;
-        let Some(link) = self.select_outcome_source(attempt_count as usize) else {
+        let attempt_count = self.attempt_count;
+        let Some(link) = select_outcome_source(storage, peers, attempt_count as usize) else {
             return;
         };
-        let repair = &mut self.snapshots.outcomes;
-        let ranges = limit_ranges(&repair.missing);
+        let ranges = limit_ranges(&self.missing);
         let timeout = REQUEST_TIMEOUT * (1 << attempt_count.min(8));
-        let request_at = self.time.monotonic + timeout.min(MAX_REQUEST_TIMEOUT);
-        (repair.request_at, repair.attempt_count) = (request_at, attempt_count + 1);
+        let request_at = env.now() + timeout.min(MAX_REQUEST_TIMEOUT);
+        (self.request_at, self.attempt_count) = (request_at, attempt_count + 1);
         send_message(
-            &mut self.peers,
+            peers,
             link,
             SnapshotMessage::OutcomeRequest {
                 return_path: Vec::new(),
                 ranges,
             },
         );
-        self.wake_at(request_at);
+        env.wake_at(request_at);
     }
 
-    fn select_outcome_source(&self, attempt_count: usize) -> Option<LinkId> {
-        let is_source = |link, key| self.is_confirmer_key(key) || self.peers.is_upward(link);
-        let sources = self
-            .peers
-            .iter()
-            .filter(|(link, peer)| is_source(*link, &peer.key));
-        let links: Vec<_> = sources.map(|(link, _)| link).collect();
-        links.get(attempt_count.checked_rem(links.len())?).copied()
-    }
-
-    pub(super) fn handle_outcome_request(
+    pub fn handle_outcome_request(
         &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
         link: LinkId,
         mut return_path: Vec<u64>,
         ranges: Vec<LogRange>,
@@ -196,14 +223,13 @@ impl Replica {
         if return_path.len() >= MAX_FORWARDING_HOPS {
             return;
         }
-        if !self.is_confirmer_key(&self.key) {
+        if !storage.is_confirmer(&env.key()) {
             return_path.push(link.0);
-            if let Some(source) = self
-                .select_outcome_source(0)
-                .filter(|source| *source != link)
+            if let Some(source) =
+                select_outcome_source(storage, peers, 0).filter(|source| *source != link)
             {
                 send_message(
-                    &mut self.peers,
+                    peers,
                     source,
                     SnapshotMessage::OutcomeRequest {
                         return_path,
@@ -213,46 +239,57 @@ impl Replica {
             }
             return;
         }
-        let has_room = self.snapshots.outcomes.pending_reply_count < MAX_PENDING_REPLIES;
+        let has_room = self.pending_reply_count < MAX_PENDING_REPLIES;
         let Some(view) = self.view.read(ViewKind::Confirmed).filter(|_| has_room) else {
             return;
         };
-        self.snapshots.outcomes.pending_reply_count += 1;
-        self.start_job(
-            move || encode_outcomes(&view, &ranges),
-            move |replica, outcomes| {
-                replica.snapshots.outcomes.pending_reply_count -= 1;
-                let signature = replica.config.keypair.sign(
-                    Domain::Outcomes,
-                    &replica.config.database,
-                    &outcomes,
-                );
-                let (signer, outcomes) = (replica.key, outcomes.into());
-                replica.send_outcome_reply(
-                    link,
-                    SnapshotMessage::OutcomeReply {
-                        return_path,
-                        signer,
-                        outcomes,
-                        signature,
-                    },
-                );
-            },
-        );
+        self.pending_reply_count += 1;
+        env.start_job(move || {
+            let outcomes = encode_outcomes(&view, &ranges);
+            let output = OutcomeJobOutput::EncodedReply {
+                link,
+                return_path,
+                outcomes,
+            };
+            SnapshotJobOutput::Outcomes(output).into()
+        });
     }
 
-    /// Drops the reply if the peer is no member, or the link's queue holds many already.
-    fn send_outcome_reply(&mut self, link: LinkId, reply: SnapshotMessage) {
-        if self
-            .peers
-            .get(link)
-            .is_some_and(|peer| peer.access == Access::Member && peer.has_reply_capacity())
-        {
-            send_message(&mut self.peers, link, reply);
+    pub fn finish_job(&mut self, peers: &mut Peers, env: &Environment, output: OutcomeJobOutput) {
+        match output {
+            OutcomeJobOutput::Scan { missing, next } => {
+                self.is_scanning = false;
+                self.cursor = self.cursor.or(next);
+                self.add_missing(missing);
+            }
+            OutcomeJobOutput::EncodedReply {
+                link,
+                return_path,
+                outcomes,
+            } => {
+                self.pending_reply_count -= 1;
+                let reply = SnapshotMessage::OutcomeReply {
+                    return_path,
+                    signer: env.key(),
+                    signature: env
+                        .keypair()
+                        .sign(Domain::Outcomes, &env.database(), &outcomes),
+                    outcomes: outcomes.into(),
+                };
+                send_outcome_reply(peers, link, reply);
+            }
         }
     }
 
-    pub(super) fn handle_outcome_reply(&mut self, mut reply: SnapshotMessage) {
+    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link.
+    pub fn handle_outcome_reply(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+        mut reply: SnapshotMessage,
+        list_snapshots: impl Fn(LinkId) -> Vec<SharedSnapshot>,
+    ) {
         let SnapshotMessage::OutcomeReply {
             return_path,
             signer,
@@ -264,35 +301,22 @@ impl Replica {
         };
         // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
         if return_path.len() < MAX_FORWARDING_HOPS
-            && self.is_confirmer_key(signer)
-            && signer.verify(Domain::Outcomes, &self.config.database, outcomes, signature)
+            && storage.is_confirmer(signer)
+            && signer.verify(Domain::Outcomes, &env.database(), outcomes, signature)
         {
             match return_path.pop().map(LinkId) {
-                Some(link) if self.can_forward_outcomes(link, outcomes) => {
-                    self.send_outcome_reply(link, reply)
+                Some(link) if can_forward_outcomes(storage, &list_snapshots(link), outcomes) => {
+                    send_outcome_reply(peers, link, reply)
                 }
                 Some(_) => {}
-                None => self.import_outcomes(outcomes),
+                None => self.import_outcomes(env, outcomes),
             }
         }
     }
 
-    /// Whether this node knows the members at the position of every encoded outcome.
-    fn can_forward_outcomes(&self, link: LinkId, mut input: &[u8]) -> bool {
-        let chain = self.storage.chain();
-        let version = self.member_updates.get_version(chain);
-        let known_length = (self.snapshots.iter_disclosable(link, version))
-            .map(|snapshot| snapshot.manifest.confirmed_length)
-            .fold(chain.map_or(0, ChainState::confirmed_length), u64::max);
-        std::iter::from_fn(|| decode_outcomes(&mut input).ok())
-            .flat_map(|(_, outcomes)| outcomes)
-            .all(|outcome| outcome.position < known_length)
-    }
-
-    fn import_outcomes(&mut self, mut input: &[u8]) {
-        let repair = &mut self.snapshots.outcomes;
+    fn import_outcomes(&mut self, env: &Environment, mut input: &[u8]) {
         while let Ok((first, outcomes)) = decode_outcomes(&mut input) {
-            let mut ranges = repair.missing.iter_mut();
+            let mut ranges = self.missing.iter_mut();
             let Some(range) =
                 ranges.find(|range| (range.log, range.indexes.start) == (first.log, first.index))
             else {
@@ -300,14 +324,53 @@ impl Replica {
             };
             range.indexes.start += outcomes.len() as u64;
             self.view.import_outcomes(first, outcomes);
-            repair.progressed_at = self.time.monotonic;
+            self.progressed_at = env.now();
             // The confirmer that answered is asked again at once.
-            if std::mem::take(&mut repair.request_at) > Duration::ZERO {
-                repair.attempt_count = repair.attempt_count.saturating_sub(1);
+            if std::mem::take(&mut self.request_at) > Duration::ZERO {
+                self.attempt_count = self.attempt_count.saturating_sub(1);
             }
         }
-        repair.missing.retain(|range| !range.indexes.is_empty());
+        self.missing.retain(|range| !range.indexes.is_empty());
     }
+}
+
+fn select_outcome_source(
+    storage: &ChainStorage,
+    peers: &Peers,
+    attempt_count: usize,
+) -> Option<LinkId> {
+    let is_source = |link, key| storage.is_confirmer(key) || peers.is_upward(link);
+    let sources = peers
+        .iter()
+        .filter(|(link, peer)| is_source(*link, &peer.key));
+    let links: Vec<_> = sources.map(|(link, _)| link).collect();
+    links.get(attempt_count.checked_rem(links.len())?).copied()
+}
+
+/// Drops the reply if the peer is no member, or the link's queue holds many already.
+fn send_outcome_reply(peers: &mut Peers, link: LinkId, reply: SnapshotMessage) {
+    if peers
+        .get(link)
+        .is_some_and(|peer| peer.access == Access::Member && peer.has_reply_capacity())
+    {
+        send_message(peers, link, reply);
+    }
+}
+
+/// Whether this node knows the members at the position of every encoded outcome.
+fn can_forward_outcomes(
+    storage: &ChainStorage,
+    disclosable: &[SharedSnapshot],
+    mut input: &[u8],
+) -> bool {
+    let chain = storage.chain();
+    let known_length = disclosable
+        .iter()
+        .map(|snapshot| snapshot.manifest.confirmed_length)
+        .fold(chain.confirmed_length(), u64::max);
+    std::iter::from_fn(|| decode_outcomes(&mut input).ok())
+        .flat_map(|(_, outcomes)| outcomes)
+        .all(|outcome| outcome.position < known_length)
 }
 
 /// The prefix of `ranges` that fits one request.

@@ -41,7 +41,7 @@ struct Stream {
 }
 
 /// The decoding of one piece.
-pub(super) struct DecodingJob {
+pub(crate) struct DecodingJob {
     decoder: Box<StreamDecoder>,
     pub piece: RowPiece,
 }
@@ -56,7 +56,7 @@ impl DecodingJob {
 /// A peer sent a piece while the window was full.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a row stream has more than {WINDOW_BYTES} unacknowledged bytes")]
-pub(super) struct WindowExceeded;
+pub(crate) struct WindowExceeded;
 
 impl RowReceiver {
     /// Starts a stream from `link`, and returns the request for the chunks `hashes` of the snapshot at
@@ -97,11 +97,7 @@ impl RowReceiver {
     }
 
     /// Queues `piece`. Returns false if it is not of the current stream.
-    pub(super) fn handle_piece(
-        &mut self,
-        link: LinkId,
-        piece: RowPiece,
-    ) -> Result<bool, WindowExceeded> {
+    pub fn handle_piece(&mut self, link: LinkId, piece: RowPiece) -> Result<bool, WindowExceeded> {
         let stream = self.find_stream(piece.stream_id);
         let Some(stream) = stream.filter(|stream| stream.link == link) else {
             return Ok(false);
@@ -117,7 +113,7 @@ impl RowReceiver {
     }
 
     /// The next job. Pass it to [`Self::finish_job`] after it has run.
-    pub(super) fn poll_job(&mut self, store: &SnapshotStore) -> Option<DecodingJob> {
+    pub fn poll_job(&mut self, store: &SnapshotStore) -> Option<DecodingJob> {
         let piece = self
             .pieces
             .front()
@@ -131,7 +127,7 @@ impl RowReceiver {
     }
 
     /// Records that `job` has run. Returns false if its piece was discarded meanwhile.
-    pub(super) fn finish_job(&mut self, job: DecodingJob) -> bool {
+    pub fn finish_job(&mut self, job: DecodingJob) -> bool {
         let stream_id = job.piece.stream_id;
         if self.job_stream_id.take_if(|id| *id == stream_id).is_none() {
             return false;
@@ -145,7 +141,7 @@ impl RowReceiver {
     }
 
     /// The acknowledgment that is due, and its link.
-    pub(super) fn poll_acknowledgment(&mut self) -> Option<(LinkId, SnapshotMessage)> {
+    pub fn poll_acknowledgment(&mut self) -> Option<(LinkId, SnapshotMessage)> {
         let stream = self.stream.as_mut()?;
         if stream.decoded_bytes - stream.acknowledged_bytes < ACKNOWLEDGMENT_BYTES {
             return None;
@@ -159,7 +155,7 @@ impl RowReceiver {
     }
 
     /// Discards the stream after a piece failed to decode, and makes the next request depend on less.
-    pub(super) fn record_failure(&mut self) {
+    pub fn record_failure(&mut self) {
         let failure_count = self.failure_count.saturating_add(1);
         self.discard_state();
         self.failure_count = failure_count;

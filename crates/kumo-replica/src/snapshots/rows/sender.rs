@@ -50,7 +50,7 @@ impl Stream {
 }
 
 /// The encoding of one piece.
-pub(super) struct EncodingJob {
+pub(crate) struct EncodingJob {
     pub link: LinkId,
     encoder: Box<StreamEncoder>,
     chunk: Hash,
@@ -133,10 +133,7 @@ impl RowSender {
     }
 
     /// The next job, for a link that `has_capacity`. Pass it to [`Self::finish_job`] after it has run.
-    pub(super) fn poll_job(
-        &mut self,
-        has_capacity: impl Fn(LinkId) -> bool,
-    ) -> Option<EncodingJob> {
+    pub fn poll_job(&mut self, has_capacity: impl Fn(LinkId) -> bool) -> Option<EncodingJob> {
         if self.is_job_running {
             return None;
         }
@@ -154,7 +151,7 @@ impl RowSender {
     }
 
     /// Records that `job` gave `piece`, or failed. Returns false if its stream has ended meanwhile.
-    pub(super) fn finish_job(&mut self, job: EncodingJob, piece: Option<&RowPiece>) -> bool {
+    pub fn finish_job(&mut self, job: EncodingJob, piece: Option<&RowPiece>) -> bool {
         assert!(self.is_job_running, "a job finished twice");
         self.is_job_running = false;
         // A stream that has its encoder is a later one.

@@ -3,8 +3,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use kumo_chain::{CertifiedSnapshot, Manifest};
 use kumo_log::Hash;
 use kumo_store::{
-    MemoryFileSystem,
+    MemoryFileSystem, StoreError,
     snapshot::{RowChunker, SnapshotStore},
+};
+use kumo_sync::{
+    snapshot::{SharedSnapshot, SnapshotMessage},
+    topology::LinkId,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

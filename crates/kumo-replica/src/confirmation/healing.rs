@@ -7,10 +7,14 @@
 
 use std::{cmp::Reverse, time::Duration};
 
+use kumo_confirm::Confirmer;
 use kumo_log::PublicKey;
-use kumo_sync::{replication::Peer, topology::LinkKind};
+use kumo_sync::{
+    replication::{Peer, Peers},
+    topology::LinkKind,
+};
 
-use crate::Replica;
+use crate::{confirmation::ConfirmerRole, environment::Environment, storage::ChainStorage};
 
 /// The wait for confirmers that have no link yet, per unit of the greatest known weight: about what
 /// executing an entry again costs.
@@ -52,58 +56,60 @@ enum FirstProposal {
     Finished,
 }
 
-impl Replica {
-    /// The weight for this node's status. Only a confirmer's is of use.
-    pub(crate) fn compute_reported_weight(&self) -> u64 {
-        let graph = self
-            .storage
-            .graph()
-            .filter(|_| self.confirmation.is_confirmer());
-        let weight = graph.map_or(0, |graph| graph.get_max_anchor_weight());
-        let shift = (u64::BITS - weight.leading_zeros()).saturating_sub(REPORTED_WEIGHT_BITS);
-        weight >> shift << shift
+impl Healing {
+    /// Whether the leader delays its first proposal.
+    pub fn is_waiting(&self) -> bool {
+        matches!(self.first_proposal, FirstProposal::Waiting { .. })
     }
 
-    /// Notes the end of this node's leadership, has a waiting leader try again, and displaces a light one.
-    pub(crate) fn advance_healing(&mut self) {
-        let is_leader = self.confirmation.get_leader() == Some(self.key);
-        // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
-        if matches!(self.healing.first_proposal, FirstProposal::Waiting { .. }) {
-            self.confirmation.has_new_entries = true;
+    /// Until when this confirmer expects an election.
+    pub fn compute_election_deadline(&self) -> Duration {
+        self.majority_linked_at
+            .map_or(Duration::ZERO, |time| time + ELECTION_WAIT)
+    }
+
+    /// Records the end of this node's leadership. Returns whether it must displace a light leader.
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+        machine: &Confirmer,
+    ) -> bool {
+        if !role.is_leader || !machine.has_quorum(env.now()) {
+            self.first_proposal = FirstProposal::Pending;
         }
-        if !is_leader || !self.confirmation.has_quorum(self.now()) {
-            self.healing.first_proposal = FirstProposal::Pending;
+        let linked_at = self.majority_linked_at.unwrap_or(env.now());
+        self.majority_linked_at = is_linked_to_majority(storage, peers).then_some(linked_at);
+        let is_due = self.is_takeover_due(role, storage, peers, env, machine);
+        if is_due {
+            self.next_takeover_at = env.now() + TAKEOVER_INTERVAL;
         }
-        let linked_at = self.healing.majority_linked_at.unwrap_or(self.now());
-        self.healing.majority_linked_at = self.is_linked_to_majority().then_some(linked_at);
-        let pause_end = (self.healing.majority_linked_at).map(|time| time + ELECTION_WAIT);
-        self.exchange
-            .pause_camps_until(pause_end.unwrap_or_default());
-        if self.is_takeover_due() {
-            let now = self.now();
-            tracing::info!("standing for election, since the leader lacks the heaviest anchors");
-            self.healing.next_takeover_at = now + TAKEOVER_INTERVAL;
-            self.with_confirmer(|confirmer, _| confirmer.start_election(now));
-        }
+        is_due
     }
 
     /// Whether this node is the heaviest of a linked majority, and follows a much lighter leader.
-    fn is_takeover_due(&self) -> bool {
-        let own_weight = self.compute_reported_weight();
-        let (Some(machine), Some(chain)) = (self.confirmation.machine(), self.storage.chain())
-        else {
-            return false;
-        };
+    fn is_takeover_due(
+        &self,
+        role: ConfirmerRole,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+        machine: &Confirmer,
+    ) -> bool {
+        let own_weight = compute_reported_weight(role, storage);
+        let chain = storage.chain();
         if own_weight < MIN_TAKEOVER_WEIGHT
-            || self.now() < self.healing.next_takeover_at
-            || self.healing.majority_linked_at.is_none()
+            || env.now() < self.next_takeover_at
+            || self.majority_linked_at.is_none()
             || !machine.is_current()
         {
             return false;
         }
         // A leader with other checkpoints may have confirmed these anchors, or will report again.
-        let leader_link = machine.leader().and_then(|key| self.peers.find_link(&key));
-        let leader_status = leader_link.and_then(|link| self.peers.get(link)?.status);
+        let leader_link = machine.leader().and_then(|key| peers.find_link(&key));
+        let leader_status = leader_link.and_then(|link| peers.get(link)?.status);
         let is_leader_light = leader_status.is_some_and(|status| {
             status.checkpoint_count == chain.checkpoint_count()
                 && status.anchor_weight <= own_weight - MIN_TAKEOVER_WEIGHT
@@ -111,36 +117,21 @@ impl Replica {
                 && status.anchor_weight <= own_weight - own_weight / 32
         });
         is_leader_light && {
-            let mut weights = self.list_confirmer_weights().into_iter();
-            weights.all(|(key, weight)| (weight, Reverse(key)) < (own_weight, Reverse(self.key)))
+            let mut weights = list_confirmer_weights(storage, peers).into_iter();
+            weights.all(|(key, weight)| (weight, Reverse(key)) < (own_weight, Reverse(env.key())))
         }
     }
 
-    fn is_linked_to_majority(&self) -> bool {
-        let mesh = (self.peers.iter()).filter(|(_, peer)| peer.kind == LinkKind::Mesh);
-        let chain = self.storage.chain();
-        chain.is_some_and(|chain| mesh.count() + 1 >= chain.confirmers().majority())
-    }
-
-    /// The weight that each linked confirmer reports. It counts as 0 if that confirmer lacks
-    /// checkpoints, since its anchors may be confirmed already.
-    fn list_confirmer_weights(&self) -> Vec<(PublicKey, u64)> {
-        let confirmers = (self.peers.iter()).filter(|(_, peer)| self.is_confirmer_key(&peer.key));
-        let read_weight = |(_, peer): (_, &Peer)| {
-            let status = peer.status?;
-            let is_behind = status.checkpoint_count < self.get_checkpoint_count();
-            Some((peer.key, if is_behind { 0 } else { status.anchor_weight }))
-        };
-        confirmers.filter_map(read_weight).collect()
-    }
-
     /// Whether the leader must withhold its proposal for now.
-    pub(crate) fn must_delay_proposal(&mut self) -> bool {
-        let (now, Some(graph)) = (self.now(), self.storage.graph()) else {
-            return false;
-        };
+    pub fn must_delay_proposal(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+    ) -> bool {
+        let (now, graph) = (env.now(), storage.graph());
         let anchored_count = graph.counts().held - graph.counts().unanchored;
-        let (started_at, progress_at) = match self.healing.first_proposal {
+        let (started_at, progress_at) = match self.first_proposal {
             FirstProposal::Finished => return false,
             FirstProposal::Pending => (now, now),
             FirstProposal::Waiting {
@@ -157,7 +148,7 @@ impl Replica {
             ),
         };
         let confirmers = graph.chain().confirmers();
-        let weights = self.list_confirmer_weights();
+        let weights = list_confirmer_weights(storage, peers);
         let own_weight = graph.get_max_anchor_weight();
         let max_weight = (weights.iter().map(|(_, weight)| *weight)).fold(own_weight, u64::max);
 
@@ -171,15 +162,42 @@ impl Replica {
                 (progress_at + FETCH_PROGRESS_TIMEOUT).min(started_at + MAX_FETCH_WAIT);
             deadline = deadline.max(fetch_deadline);
         }
-        if self.is_due(deadline) {
-            self.healing.first_proposal = FirstProposal::Finished;
+        if env.is_due(deadline) {
+            self.first_proposal = FirstProposal::Finished;
             return false;
         }
-        self.healing.first_proposal = FirstProposal::Waiting {
+        self.first_proposal = FirstProposal::Waiting {
             started_at,
             progress_at,
             anchored_count,
         };
         true
     }
+}
+
+/// The weight for this node's status. Only a confirmer's is of use.
+pub(crate) fn compute_reported_weight(role: ConfirmerRole, storage: &ChainStorage) -> u64 {
+    if !role.is_confirmer {
+        return 0;
+    }
+    let weight = storage.graph().get_max_anchor_weight();
+    let shift = (u64::BITS - weight.leading_zeros()).saturating_sub(REPORTED_WEIGHT_BITS);
+    weight >> shift << shift
+}
+
+fn is_linked_to_majority(storage: &ChainStorage, peers: &Peers) -> bool {
+    let mesh = (peers.iter()).filter(|(_, peer)| peer.kind == LinkKind::Mesh);
+    mesh.count() + 1 >= storage.chain().confirmers().majority()
+}
+
+/// The weight that each linked confirmer reports. It counts as 0 if that confirmer lacks
+/// checkpoints, since its anchors may be confirmed already.
+fn list_confirmer_weights(storage: &ChainStorage, peers: &Peers) -> Vec<(PublicKey, u64)> {
+    let confirmers = (peers.iter()).filter(|(_, peer)| storage.is_confirmer(&peer.key));
+    let read_weight = |(_, peer): (_, &Peer)| {
+        let status = peer.status?;
+        let is_behind = status.checkpoint_count < storage.checkpoint_count();
+        Some((peer.key, if is_behind { 0 } else { status.anchor_weight }))
+    };
+    confirmers.filter_map(read_weight).collect()
 }

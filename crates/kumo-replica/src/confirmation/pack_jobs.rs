@@ -8,12 +8,16 @@ use std::collections::{BTreeMap, VecDeque};
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
 use kumo_log::{
-    Hash, Slice,
+    Hash,
     pack::{self, Pack},
 };
 use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
+use kumo_sync::replication::Peers;
 
-use crate::{Job, Output, Replica};
+use crate::{
+    environment::Environment, jobs::JobOutput, missing_logs::can_apply_waivers,
+    storage::ChainStorage,
+};
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
 const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
@@ -49,7 +53,15 @@ struct PendingDraft {
     next_base: Option<ChainState>,
 }
 
-/// The result of [`Replica::poll_proposal`].
+/// Where the pack of a job belongs.
+pub(crate) enum PackSlot {
+    /// To the draft with this id.
+    Draft(u64),
+    /// To the proposed checkpoint with this index and hash.
+    Proposed((u64, Hash)),
+}
+
+/// The result of [`PackJobs::poll_proposal`].
 pub(crate) enum ProposalPoll {
     Ready {
         checkpoint: HashedCheckpoint,
@@ -79,53 +91,67 @@ impl PackJobs {
     pub fn take_pack(&mut self, checkpoint: &HashedCheckpoint) -> Option<Pack> {
         self.proposed_packs.remove(&get_key(checkpoint))?
     }
-}
 
-fn get_key(checkpoint: &HashedCheckpoint) -> (u64, Hash) {
-    (checkpoint.index, checkpoint.hash())
-}
+    /// Returns whether `pack` is still needed.
+    pub fn finish_job(&mut self, slot: PackSlot, pack: Pack) -> bool {
+        let slot = match slot {
+            PackSlot::Draft(id) => self
+                .drafts
+                .iter_mut()
+                .find_map(|draft| (draft.id == id).then_some(&mut draft.pack)),
+            PackSlot::Proposed(key) => self.proposed_packs.get_mut(&key),
+        };
+        slot.map(|slot| *slot = Some(pack)).is_some()
+    }
 
-impl Replica {
     /// Returns the checkpoint that follows `base` if its pack is encoded, and starts on later ones.
-    pub(crate) fn poll_proposal(&mut self, base: &ChainState) -> Result<ProposalPoll, LoadError> {
-        let jobs = &mut self.pack_jobs;
-        if std::mem::replace(&mut jobs.parent, base.last_hash()) != base.last_hash() {
-            jobs.drafts.clear();
+    pub fn poll_proposal(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        base: &ChainState,
+    ) -> Result<ProposalPoll, LoadError> {
+        if std::mem::replace(&mut self.parent, base.last_hash()) != base.last_hash() {
+            self.drafts.clear();
         }
-        while self.pack_jobs.drafts.len() < MAX_PACK_JOBS && self.add_draft(base)? {}
-        let jobs = &mut self.pack_jobs;
-        let Some(pack) = jobs.drafts.front_mut().map(|draft| draft.pack.take()) else {
+        while self.drafts.len() < MAX_PACK_JOBS && self.add_draft(storage, peers, env, base)? {}
+        let Some(pack) = self.drafts.front_mut().map(|draft| draft.pack.take()) else {
             return Ok(ProposalPoll::Idle);
         };
-        let Some((pack, draft)) = pack.and_then(|pack| Some((pack, jobs.drafts.pop_front()?)))
+        let Some((pack, draft)) = pack.and_then(|pack| Some((pack, self.drafts.pop_front()?)))
         else {
             return Ok(ProposalPoll::Pending);
         };
         let checkpoint = HashedCheckpoint::from(Checkpoint {
-            parent: jobs.parent,
+            parent: self.parent,
             pack_hash: pack.hash,
             ..draft.checkpoint
         });
-        jobs.parent = checkpoint.hash();
+        self.parent = checkpoint.hash();
         Ok(ProposalPoll::Ready {
             checkpoint,
             pack,
-            is_full: draft.is_full || !jobs.drafts.is_empty(),
+            is_full: draft.is_full || !self.drafts.is_empty(),
         })
     }
 
     /// Drafts one more checkpoint after `base` and the earlier drafts. Returns whether there was one.
-    fn add_draft(&mut self, base: &ChainState) -> Result<bool, LoadError> {
+    fn add_draft(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        base: &ChainState,
+    ) -> Result<bool, LoadError> {
         let limits = ProposalLimits {
-            applies_waivers: self.can_apply_waivers(),
+            applies_waivers: can_apply_waivers(storage, peers, env),
             ..PROPOSAL_LIMITS
         };
-        let Some(graph) = self.storage.graph_mut() else {
-            return Ok(false);
-        };
+        let graph = storage.graph_mut();
         let held_end = graph.chain().confirmed_length() + graph.counts().held;
-        let min_count = FOLLOWING_DRAFT_RATIO * self.min_job_entries;
-        let base = match self.pack_jobs.drafts.back().map(|last| &last.next_base) {
+        let min_count = FOLLOWING_DRAFT_RATIO * env.min_job_entries();
+        let base = match self.drafts.back().map(|last| &last.next_base) {
             None => base,
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
             Some(_) => return Ok(false),
@@ -133,12 +159,12 @@ impl Replica {
         let Some(Draft { checkpoint, slices }) = graph.draft_proposal(base, &limits)? else {
             return Ok(false);
         };
-        let is_large = self.is_large_checkpoint(base, &checkpoint);
+        let is_large = is_large_checkpoint(env, base, &checkpoint);
         let next_base =
             (is_large && checkpoint.effects.is_empty()).then(|| base.apply(&checkpoint));
-        self.pack_jobs.draft_count += 1;
-        let id = self.pack_jobs.draft_count;
-        self.pack_jobs.drafts.push_back(PendingDraft {
+        self.draft_count += 1;
+        let id = self.draft_count;
+        self.drafts.push_back(PendingDraft {
             id,
             pack: (!is_large).then(|| pack::encode(&slices)),
             is_full: checkpoint.confirmed_length < held_end,
@@ -146,9 +172,8 @@ impl Replica {
             checkpoint,
         });
         if is_large {
-            self.start_pack_job(slices, move |jobs| {
-                let draft = jobs.drafts.iter_mut().find(|draft| draft.id == id)?;
-                Some(&mut draft.pack)
+            env.start_urgent_job(move || {
+                JobOutput::Pack(PackSlot::Draft(id), pack::encode(&slices))
             });
         }
         Ok(true)
@@ -156,49 +181,40 @@ impl Replica {
 
     /// Starts encoding the large ones of the `proposed` checkpoints, which follow `base`, up to the first
     /// that is invalid or whose entries are not held.
-    pub(crate) fn encode_proposed_packs(
+    pub fn encode_proposed_packs(
         &mut self,
+        storage: &ChainStorage,
+        env: &mut Environment,
         mut base: ChainState,
         proposed: &[HashedCheckpoint],
+        has_body: impl Fn(&Hash) -> bool,
     ) -> Option<()> {
         for checkpoint in proposed.iter().take(MAX_PACK_JOBS) {
-            let (key, packs) = (get_key(checkpoint), &self.pack_jobs.proposed_packs);
-            let is_known =
-                packs.contains_key(&key) || self.confirmation.bodies.contains_key(&key.1);
+            let (key, packs) = (get_key(checkpoint), &self.proposed_packs);
+            let is_known = packs.contains_key(&key) || has_body(&key.1);
             if !is_known
                 && packs.len() < MAX_PACK_JOBS
-                && self.is_large_checkpoint(&base, checkpoint)
+                && is_large_checkpoint(env, &base, checkpoint)
             {
-                let collection = self.storage.graph()?.collect(&base, checkpoint);
+                let collection = storage.graph().collect(&base, checkpoint);
                 let Ok(Collection::Ready(slices)) = collection else {
                     return None;
                 };
-                self.pack_jobs.proposed_packs.insert(key, None);
-                self.start_pack_job(slices, move |jobs| jobs.proposed_packs.get_mut(&key));
+                self.proposed_packs.insert(key, None);
+                env.start_urgent_job(move || {
+                    JobOutput::Pack(PackSlot::Proposed(key), pack::encode(&slices))
+                });
             }
             base = base.apply(checkpoint).ok()?;
         }
         Some(())
     }
+}
 
-    fn is_large_checkpoint(&self, base: &ChainState, checkpoint: &Checkpoint) -> bool {
-        checkpoint.confirmed_length >= base.confirmed_length() + self.min_job_entries
-    }
+fn get_key(checkpoint: &HashedCheckpoint) -> (u64, Hash) {
+    (checkpoint.index, checkpoint.hash())
+}
 
-    /// Encodes `slices` in a job. `find_slot` returns where the pack belongs, if it is still needed.
-    fn start_pack_job(
-        &mut self,
-        slices: Vec<Slice>,
-        find_slot: impl FnOnce(&mut PackJobs) -> Option<&mut Option<Pack>> + Send + 'static,
-    ) {
-        self.outputs.push_back(Output::Compute(Job::new(
-            move || pack::encode(&slices),
-            |replica, pack| {
-                if let Some(slot) = find_slot(&mut replica.pack_jobs) {
-                    *slot = Some(pack);
-                    replica.confirmation.has_new_entries = true;
-                }
-            },
-        )));
-    }
+fn is_large_checkpoint(env: &Environment, base: &ChainState, checkpoint: &Checkpoint) -> bool {
+    checkpoint.confirmed_length >= base.confirmed_length() + env.min_job_entries()
 }

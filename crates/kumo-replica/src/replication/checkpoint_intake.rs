@@ -5,15 +5,20 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
-use kumo_log::{DecodeError, SignedHead, pack};
+use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{Access, CheckpointItem},
+    replication::{Access, CheckpointItem, Peers, Subscriptions},
     topology::LinkId,
 };
 
-use crate::{Replica, coded_fanout::FanoutIntake};
+use crate::{
+    environment::Environment,
+    event::Event,
+    replication::coded_fanout::{FanoutDecoder, FanoutIntake},
+    storage::ChainStorage,
+};
 
 /// The pack and header bytes from one source that may wait for their certificate.
 const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
@@ -25,7 +30,7 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// What has arrived from each source: a link, or `None` for a bundle.
 #[derive(Default)]
 pub(crate) struct CheckpointIntake {
-    pub coded_stream: FanoutIntake,
+    coded_stream: FanoutIntake,
     streams: BTreeMap<Option<LinkId>, Stream>,
 }
 
@@ -42,6 +47,143 @@ impl CheckpointIntake {
             .into_iter()
             .flat_map(|stream| stream.uncertified.iter());
         checkpoints.cloned().collect()
+    }
+
+    pub fn coded_stream(&self) -> &FanoutIntake {
+        &self.coded_stream
+    }
+
+    pub fn store_decoder(&mut self, decoder: FanoutDecoder) {
+        self.coded_stream.store_decoder(decoder);
+    }
+
+    pub fn handle_checkpoints(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        if !record_received(peers, subscriptions, link, &items) {
+            return;
+        }
+        let result = self.receive_checkpoints(storage, peers, env, Some(link), items);
+        let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
+        let delay = match result {
+            Ok(()) => return,
+            Err(IntakeError::Gap { .. } | IntakeError::Incomplete(_)) => Duration::ZERO,
+            Err(IntakeError::Store(error)) => {
+                tracing::warn!("cannot store checkpoints: {error}");
+                STORAGE_RETRY_DELAY
+            }
+            Err(error) => return env.close_link(link, &error),
+        };
+        self.interrupt_stream(link, env.now() + delay, is_incomplete);
+    }
+
+    /// Has checkpoints that arrived before the genesis record requested again.
+    pub fn refuse_checkpoints(
+        &mut self,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &Environment,
+        link: LinkId,
+        items: &[CheckpointItem],
+    ) {
+        if record_received(peers, subscriptions, link, items) {
+            self.interrupt_stream(link, env.now() + STORAGE_RETRY_DELAY, false);
+        }
+    }
+
+    fn interrupt_stream(&mut self, link: LinkId, restart_at: Duration, is_incomplete: bool) {
+        let stream = self.streams.entry(Some(link)).or_default();
+        stream.needs_whole_packs |= is_incomplete;
+        if !std::mem::replace(&mut stream.is_interrupted, true) {
+            stream.restart_at = Some(restart_at);
+        }
+    }
+
+    /// Handles a coded checkpoint that got no job. Unless its entries are stored, it is requested as a pack.
+    pub fn discard_coded_checkpoint(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        link: LinkId,
+        item: Option<Box<CheckpointItem>>,
+    ) {
+        let Some(mut item) = item else {
+            return self.coded_stream.remove_link(link);
+        };
+        (item.pack, item.is_partial) = (pack::encode(&[]).bytes, true);
+        self.handle_checkpoints(storage, peers, subscriptions, env, link, vec![*item]);
+    }
+
+    /// Verifies `items`, and commits them up to the last one with a certificate.
+    pub fn receive_checkpoints(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        source: Option<LinkId>,
+        items: Vec<CheckpointItem>,
+    ) -> Result<(), IntakeError> {
+        let mut stream = self.streams.remove(&source).unwrap_or_default();
+        // A non-member may relay certified checkpoints, but not make this node encode packs.
+        let is_unknown = |link| {
+            peers
+                .get(link)
+                .is_some_and(|peer| peer.access == Access::Unknown)
+        };
+        let allows_partial_packs = !source.is_some_and(is_unknown);
+        let result = items.into_iter().try_for_each(|item| {
+            receive_item(storage, env, &mut stream, item, allows_partial_packs)
+        });
+        let result = if stream.uncertified.memory_bytes > MAX_UNCERTIFIED_BYTES {
+            Err(IntakeError::Uncertified)
+        } else {
+            result
+        };
+        if result.is_err() {
+            stream.uncertified = UncertifiedChain::default();
+        }
+        self.streams.insert(source, stream);
+        result
+    }
+
+    /// Chooses the sources of checkpoints, and restarts those whose stream was interrupted.
+    pub fn advance(
+        &mut self,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        checkpoint_count: u64,
+    ) {
+        let mut deadline = subscriptions.advance(env.now(), peers);
+        let now = env.now();
+        self.streams.retain(|source, stream| {
+            let Some(link) = *source else { return true };
+            let is_source = subscriptions.is_source(link);
+            if stream
+                .restart_at
+                .take_if(|restart_at| *restart_at <= now)
+                .is_some()
+                && is_source
+            {
+                subscriptions.restart_source(
+                    peers,
+                    link,
+                    checkpoint_count,
+                    !stream.needs_whole_packs,
+                );
+            }
+            deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
+            is_source
+        });
+        env.wake_at(deadline);
     }
 }
 
@@ -124,216 +266,95 @@ pub(crate) enum IntakeError {
     Store(#[from] StoreError),
 }
 
-impl Replica {
-    pub(crate) fn handle_checkpoints(&mut self, link: LinkId, items: Vec<CheckpointItem>) {
-        if !self.subscriptions.is_source(link) {
-            return;
-        }
+/// Returns whether this node has subscribed to `link`.
+pub(crate) fn record_received(
+    peers: &mut Peers,
+    subscriptions: &mut Subscriptions,
+    link: LinkId,
+    items: &[CheckpointItem],
+) -> bool {
+    let is_source = subscriptions.is_source(link);
+    if is_source {
         let end = items
             .last()
             .map_or(0, |item| item.checkpoint.index.saturating_add(1));
-        self.subscriptions
-            .record_received(&mut self.peers, link, end);
-        let result = self.receive_checkpoints(Some(link), items);
-        let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
-        let delay = match result {
-            Ok(()) => return,
-            Err(IntakeError::Gap { .. } | IntakeError::Incomplete(_)) => Duration::ZERO,
-            Err(IntakeError::Store(error)) => {
-                tracing::warn!("cannot store checkpoints: {error}");
-                STORAGE_RETRY_DELAY
-            }
-            Err(error) => return self.close_link(link, &error),
-        };
-        let stream = self
-            .checkpoint_intake
-            .streams
-            .entry(Some(link))
-            .or_default();
-        stream.needs_whole_packs |= is_incomplete;
-        if !std::mem::replace(&mut stream.is_interrupted, true) {
-            stream.restart_at = Some(self.time.monotonic + delay);
-        }
+        subscriptions.record_received(peers, link, end);
     }
+    is_source
+}
 
-    /// Handles a coded checkpoint that got no job. Unless its entries are stored, it is requested as a pack.
-    pub(crate) fn discard_coded_checkpoint(
-        &mut self,
-        link: LinkId,
-        item: Option<Box<CheckpointItem>>,
-    ) {
-        let Some(mut item) = item else {
-            return self.checkpoint_intake.coded_stream.remove_link(link);
-        };
-        (item.pack, item.is_partial) = (pack::encode(&[]).bytes, true);
-        self.handle_checkpoints(link, vec![*item]);
-    }
-
-    /// Verifies `items`, and commits them up to the last one with a certificate.
-    pub(crate) fn receive_checkpoints(
-        &mut self,
-        source: Option<LinkId>,
-        items: Vec<CheckpointItem>,
-    ) -> Result<(), IntakeError> {
-        let mut stream = self
-            .checkpoint_intake
-            .streams
-            .remove(&source)
-            .unwrap_or_default();
-        // A non-member may relay certified checkpoints, but not make this node encode packs.
-        let is_unknown = |link| {
-            self.peers
-                .get(link)
-                .is_some_and(|peer| peer.access == Access::Unknown)
-        };
-        let allows_partial_packs = !source.is_some_and(is_unknown);
-        let result = items
-            .into_iter()
-            .try_for_each(|item| self.receive_item(&mut stream, item, allows_partial_packs));
-        let result = if stream.uncertified.memory_bytes > MAX_UNCERTIFIED_BYTES {
-            Err(IntakeError::Uncertified)
-        } else {
-            result
-        };
-        if result.is_err() {
-            stream.uncertified = UncertifiedChain::default();
-        }
-        self.checkpoint_intake.streams.insert(source, stream);
-        result
-    }
-
-    /// Chooses the sources of checkpoints, and restarts those whose stream was interrupted.
-    pub(crate) fn advance_checkpoint_intake(&mut self) {
-        let mut deadline = self.subscriptions.advance(self.now(), &mut self.peers);
-        let (now, checkpoint_count) = (self.now(), self.get_checkpoint_count());
-        self.checkpoint_intake.streams.retain(|source, stream| {
-            let Some(link) = *source else { return true };
-            let is_source = self.subscriptions.is_source(link);
-            if stream
-                .restart_at
-                .take_if(|restart_at| *restart_at <= now)
-                .is_some()
-                && is_source
-            {
-                self.subscriptions.restart_source(
-                    &mut self.peers,
-                    link,
-                    checkpoint_count,
-                    !stream.needs_whole_packs,
-                );
-            }
-            deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
-            is_source
+fn receive_item(
+    storage: &mut ChainStorage,
+    env: &mut Environment,
+    stream: &mut Stream,
+    item: CheckpointItem,
+    allows_partial_packs: bool,
+) -> Result<(), IntakeError> {
+    let CheckpointItem {
+        checkpoint,
+        pack,
+        is_partial,
+        certificate,
+    } = item;
+    let (index, checkpoint_count) = (checkpoint.index, storage.checkpoint_count());
+    let uncertified = &mut stream.uncertified;
+    uncertified.retain_range(checkpoint_count..index);
+    if index > checkpoint_count + uncertified.items.len() as u64 {
+        return Err(IntakeError::Gap {
+            index,
+            checkpoint_count,
         });
-        self.wake_at(deadline);
     }
+    stream.is_interrupted = false;
+    if index < checkpoint_count {
+        return Ok(());
+    }
+    let pack = if is_partial && !allows_partial_packs {
+        return Err(IntakeError::Incomplete(index));
+    } else if is_partial {
+        let tail = storage.graph().snapshot();
+        let earlier = uncertified.iter().map(|checkpoint| &**checkpoint);
+        complete_pack(&tail, earlier, &checkpoint, &pack)?
+    } else if pack::compute_hash(&pack)? == checkpoint.pack_hash {
+        pack
+    } else {
+        return Err(IntakeError::Mismatch(index));
+    };
+    let previous = uncertified.iter().next_back();
+    if previous.is_some_and(|previous| previous.hash() != checkpoint.parent) {
+        return Err(IntakeError::Mismatch(index));
+    }
+    let checkpoint = HashedCheckpoint::from(checkpoint);
+    if let Some(certificate) = &certificate {
+        let first = uncertified.iter().next().unwrap_or(&checkpoint);
+        verify_certificate(storage, env, first, &checkpoint, certificate)?;
+    }
+    uncertified.push(checkpoint, pack);
+    if let Some(certificate) = certificate {
+        storage.commit_records(env, uncertified.take_records(certificate))?;
+    }
+    Ok(())
+}
 
-    /// Appends verified checkpoints to the chain. The last one carries their certificate.
-    pub(crate) fn commit_records(
-        &mut self,
-        mut records: Vec<HistoryRecord>,
-    ) -> Result<(), StoreError> {
-        if self.confirmation.is_confirmer() {
-            for record in &mut records {
-                record.audit_signatures = self.collect_audit_signatures(&record.checkpoint);
-            }
-        }
-        let result = self.storage.commit_checkpoints(&records);
-        self.download_backoff.record_download(self.now(), &result);
-        self.handle_losing_branches(result?)?;
-        self.handle_chain_change();
-        Ok(())
+/// Checks that `certificate` confirms the linked checkpoints from `first` to `last`, and that they
+/// extend the chain.
+fn verify_certificate(
+    storage: &ChainStorage,
+    env: &mut Environment,
+    first: &Checkpoint,
+    last: &HashedCheckpoint,
+    certificate: &Certificate,
+) -> Result<(), IntakeError> {
+    let chain = storage.chain();
+    if (certificate.vote.index, certificate.vote.hash) != (last.index, last.hash()) {
+        return Err(IntakeError::Mismatch(last.index));
     }
-
-    /// For each log of `checkpoint`, the writer's first signature that covers its new entries.
-    fn collect_audit_signatures(&self, checkpoint: &Checkpoint) -> Vec<SignedHead> {
-        let Some(graph) = self.storage.graph() else {
-            return Vec::new();
-        };
-        let updates = checkpoint.logs.iter();
-        updates
-            .filter_map(|update| {
-                let indexes = update.length.saturating_sub(1)..update.length;
-                graph.get_signed_heads(&update.log, indexes).ok()?.pop()
-            })
-            .collect()
+    certificate.verify(chain.database(), chain.confirmers())?;
+    if first.parent != chain.last_hash() {
+        env.emit_event(Event::CertificateConflicted(certificate.clone()));
+        return Err(IntakeError::Conflict(last.index));
     }
-
-    fn receive_item(
-        &mut self,
-        stream: &mut Stream,
-        item: CheckpointItem,
-        allows_partial_packs: bool,
-    ) -> Result<(), IntakeError> {
-        let CheckpointItem {
-            checkpoint,
-            pack,
-            is_partial,
-            certificate,
-        } = item;
-        let (index, checkpoint_count) = (checkpoint.index, self.get_checkpoint_count());
-        let uncertified = &mut stream.uncertified;
-        uncertified.retain_range(checkpoint_count..index);
-        if index > checkpoint_count + uncertified.items.len() as u64 {
-            return Err(IntakeError::Gap {
-                index,
-                checkpoint_count,
-            });
-        }
-        stream.is_interrupted = false;
-        if index < checkpoint_count {
-            return Ok(());
-        }
-        let pack = if is_partial && !allows_partial_packs {
-            return Err(IntakeError::Incomplete(index));
-        } else if is_partial {
-            let tail = self
-                .storage
-                .graph()
-                .ok_or(StoreError::NoGenesis)?
-                .snapshot();
-            let earlier = uncertified.iter().map(|checkpoint| &**checkpoint);
-            complete_pack(&tail, earlier, &checkpoint, &pack)?
-        } else if pack::compute_hash(&pack)? == checkpoint.pack_hash {
-            pack
-        } else {
-            return Err(IntakeError::Mismatch(index));
-        };
-        let previous = uncertified.iter().next_back();
-        if previous.is_some_and(|previous| previous.hash() != checkpoint.parent) {
-            return Err(IntakeError::Mismatch(index));
-        }
-        let checkpoint = HashedCheckpoint::from(checkpoint);
-        if let Some(certificate) = &certificate {
-            let first = uncertified.iter().next().unwrap_or(&checkpoint);
-            self.verify_certificate(first, &checkpoint, certificate)?;
-        }
-        uncertified.push(checkpoint, pack);
-        if let Some(certificate) = certificate {
-            self.commit_records(uncertified.take_records(certificate))?;
-        }
-        Ok(())
-    }
-
-    /// Checks that `certificate` confirms the linked checkpoints from `first` to `last`, and that they
-    /// extend the chain.
-    fn verify_certificate(
-        &mut self,
-        first: &Checkpoint,
-        last: &HashedCheckpoint,
-        certificate: &Certificate,
-    ) -> Result<(), IntakeError> {
-        let chain = self.storage.chain().ok_or(StoreError::NoGenesis)?;
-        if (certificate.vote.index, certificate.vote.hash) != (last.index, last.hash()) {
-            return Err(IntakeError::Mismatch(last.index));
-        }
-        certificate.verify(chain.database(), chain.confirmers())?;
-        if first.parent != chain.last_hash() {
-            self.record_conflict(certificate);
-            return Err(IntakeError::Conflict(last.index));
-        }
-        Ok(())
-    }
+    Ok(())
 }
 
 /// Adds the stored entries of the logs that `partial_pack` omits.

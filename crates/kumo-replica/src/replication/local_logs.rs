@@ -5,8 +5,9 @@ use std::{collections::BTreeMap, ops::Range};
 use bytes::Bytes;
 use kumo_log::{LogId, Run};
 use kumo_order::Graph;
-use kumo_store::Storage;
 use kumo_sync::replication::LocalLogs;
+
+use crate::storage::ChainStorage;
 
 pub(crate) struct StoredLogs<'a> {
     pub graph: &'a mut Graph,
@@ -15,15 +16,11 @@ pub(crate) struct StoredLogs<'a> {
 }
 
 impl<'a> StoredLogs<'a> {
-    /// Returns `None` before the genesis record is known.
-    pub fn open(
-        storage: &'a mut Storage,
-        durable_lengths: &'a BTreeMap<LogId, u64>,
-    ) -> Option<Self> {
-        Some(Self {
-            graph: storage.graph_mut()?,
+    pub fn new(storage: &'a mut ChainStorage, durable_lengths: &'a BTreeMap<LogId, u64>) -> Self {
+        Self {
+            graph: storage.graph_mut(),
             durable_lengths,
-        })
+        }
     }
 }
 

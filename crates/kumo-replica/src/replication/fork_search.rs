@@ -9,9 +9,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::Head;
 use kumo_order::Graph;
-use kumo_sync::replication::Access;
+use kumo_sync::replication::{Access, EntryExchange, Peers};
 
-use crate::Replica;
+use crate::{environment::Environment, forks::Forks, storage::ChainStorage};
 
 /// The time between two searches, and the wait before an entry is first requested.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
@@ -48,6 +48,38 @@ impl ForkSearch {
         }
         heads
     }
+
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        exchange: &mut EntryExchange,
+        forks: &Forks,
+        env: &mut Environment,
+    ) {
+        if storage.graph().counts().staged == 0 {
+            return self.schedules.clear();
+        }
+        if !env.is_due(self.search_at) {
+            return;
+        }
+        let now = env.now();
+        self.search_at = now + SEARCH_INTERVAL;
+        env.wake_at(self.search_at);
+        let graph = storage.graph();
+        let mut heads = self.select_heads(graph, now);
+        heads.retain(|head| !forks.is_forked(&head.log));
+        // A peer that is ahead may have the checkpoints that the entries are waiting for.
+        let checkpoint_count = storage.checkpoint_count();
+        let sources = peers.iter().filter(|(_, peer)| {
+            !heads.is_empty()
+                && peer.access == Access::Member
+                && peer.checkpoint_count() <= checkpoint_count
+        });
+        for link in sources.map(|(link, _)| link).collect::<Vec<_>>() {
+            exchange.request_stored_entries(peers, link, &heads);
+        }
+    }
 }
 
 /// The heads that staged entries wait for, and that are themselves stored but staged.
@@ -63,38 +95,4 @@ fn iter_blocking_heads(graph: &Graph) -> impl Iterator<Item = Head> {
             .filter(|head| head.length <= lengths.stored)
             .collect::<Vec<_>>()
     })
-}
-
-impl Replica {
-    pub(crate) fn advance_fork_search(&mut self) {
-        let has_staged_entries = self
-            .storage
-            .graph()
-            .is_some_and(|graph| graph.counts().staged > 0);
-        if !has_staged_entries {
-            return self.fork_search.schedules.clear();
-        }
-        if !self.is_due(self.fork_search.search_at) {
-            return;
-        }
-        let now = self.now();
-        self.fork_search.search_at = now + SEARCH_INTERVAL;
-        self.wake_at(self.fork_search.search_at);
-        let Some(graph) = self.storage.graph() else {
-            return;
-        };
-        let mut heads = self.fork_search.select_heads(graph, now);
-        heads.retain(|head| !self.forks.is_forked(&head.log));
-        // A peer that is ahead may have the checkpoints that the entries are waiting for.
-        let checkpoint_count = self.get_checkpoint_count();
-        let peers = self.peers.iter().filter(|(_, peer)| {
-            !heads.is_empty()
-                && peer.access == Access::Member
-                && peer.checkpoint_count() <= checkpoint_count
-        });
-        for link in peers.map(|(link, _)| link).collect::<Vec<_>>() {
-            self.exchange
-                .request_stored_entries(&mut self.peers, link, &heads);
-        }
-    }
 }

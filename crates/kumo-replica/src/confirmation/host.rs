@@ -4,51 +4,54 @@ use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint, Vote};
 use kumo_confirm::{BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Proposal};
 use kumo_log::{Hash, Signature, codec, pack};
-use kumo_order::{Collection, Graph};
+use kumo_order::Collection;
 use kumo_store::{HistoryRecord, StoreError};
+use kumo_sync::replication::Peers;
 
-use crate::{Replica, pack_jobs::ProposalPoll, records::RecordKind};
+use crate::{
+    confirmation::{ConfirmationDriver, is_body_shareable, pack_jobs::ProposalPoll},
+    environment::Environment,
+    event::Event,
+    local_writer::LocalWriter,
+    readiness::Readiness,
+    records::RecordKind,
+    startup::covers_known_checkpoints,
+    storage::ChainStorage,
+};
 
-/// A replica that has a chain.
-pub(crate) struct ConfirmerHost<'a>(pub &'a mut Replica);
+/// What the driver lends to the state machine for one call.
+pub(super) struct ConfirmerHost<'a> {
+    pub driver: &'a mut ConfirmationDriver,
+    pub storage: &'a mut ChainStorage,
+    pub peers: &'a Peers,
+    pub writer: &'a LocalWriter,
+    pub readiness: &'a Readiness,
+    pub env: &'a mut Environment,
+}
 
 impl ConfirmerHost<'_> {
-    fn graph(&self) -> &Graph {
-        self.0
-            .storage
-            .graph()
-            .expect("the state machine starts after the genesis is installed")
-    }
-
     /// The chain state after `uncertified`.
     fn compute_base(&mut self, uncertified: &[HashedCheckpoint]) -> Option<ChainState> {
-        let cached = self
-            .0
-            .confirmation
-            .uncertified_state
-            .take()
-            .and_then(|state| {
-                let index = uncertified
-                    .iter()
-                    .position(|c| c.hash() == state.last_hash())?;
-                Some((state, index + 1))
-            });
+        let cached = self.driver.uncertified_state.take().and_then(|state| {
+            let index = uncertified
+                .iter()
+                .position(|c| c.hash() == state.last_hash())?;
+            Some((state, index + 1))
+        });
         let (state, applied_count) = cached.unwrap_or_else(|| (self.chain().clone(), 0));
         let mut remaining = uncertified[applied_count..].iter();
         let state = remaining
             .try_fold(state, |state, checkpoint| state.apply(checkpoint))
             .ok();
-        self.0.confirmation.uncertified_state.clone_from(&state);
+        self.driver.uncertified_state.clone_from(&state);
         state
     }
 
     fn store_body(&mut self, checkpoint: &HashedCheckpoint, pack: Bytes) -> Result<(), StoreError> {
         let key = RecordKind::Body.build_key(&checkpoint.hash().0);
-        self.0
-            .storage
+        self.storage
             .put_record(&key, codec::encode(&(checkpoint, &pack)))?;
-        self.0
-            .confirmation
+        self.driver
             .bodies
             .insert(checkpoint.hash(), (checkpoint.clone(), pack));
         Ok(())
@@ -64,21 +67,20 @@ impl ConfirmerHost<'_> {
             let is_equal = pack.hash == checkpoint.pack_hash;
             is_equal.then_some(pack.bytes).ok_or(BodyStatus::Invalid)
         };
-        if self.0.pack_jobs.is_encoding(checkpoint) {
+        if self.driver.pack_jobs.is_encoding(checkpoint) {
             return Err(BodyStatus::Missing);
         }
-        if let Some(pack) = self.0.pack_jobs.take_pack(checkpoint) {
+        if let Some(pack) = self.driver.pack_jobs.take_pack(checkpoint) {
             return check_hash(pack);
         }
-        match self.graph().collect(base, checkpoint) {
+        match self.storage.graph().collect(base, checkpoint) {
             Ok(Collection::Ready(slices)) => return check_hash(pack::encode(&slices)),
             Ok(Collection::Invalid(_)) => return Err(BodyStatus::Invalid),
             Ok(Collection::Missing | Collection::Conflict(_)) => {}
             Err(error) => tracing::error!("cannot read entries for a checkpoint: {error}"),
         }
         let fetched = self
-            .0
-            .confirmation
+            .driver
             .fetched_packs
             .get(&(checkpoint.index, checkpoint.pack_hash));
         let pack = fetched.cloned().flatten().ok_or(BodyStatus::Missing)?;
@@ -90,12 +92,12 @@ impl ConfirmerHost<'_> {
 
 impl Host for ConfirmerHost<'_> {
     fn chain(&self) -> &ChainState {
-        self.graph().chain()
+        self.storage.graph().chain()
     }
 
     fn get_last_certificate(&self) -> Option<Certificate> {
         let index = self.chain().checkpoint_count().checked_sub(1)?;
-        self.0.storage.history().read_header(index).ok()?.1
+        self.storage.history().read_header(index).ok()?.1
     }
 
     fn get_checkpoint_hash(&self, index: u64) -> Option<Hash> {
@@ -103,8 +105,7 @@ impl Host for ConfirmerHost<'_> {
             return Some(self.chain().last_hash());
         }
         Some(
-            self.0
-                .storage
+            self.storage
                 .history()
                 .read_header(index)
                 .ok()?
@@ -114,41 +115,50 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn is_fresh_entry_confirmed(&self) -> bool {
-        let mut own_logs = self.0.own_logs.durable_lengths.keys();
+        let mut own_logs = self.writer.durable_lengths().keys();
         own_logs.any(|log| self.chain().get_log_length(log) > 0)
     }
 
     fn is_body_shareable(&self, checkpoint: &HashedCheckpoint) -> bool {
-        self.0.is_body_shareable(checkpoint)
+        is_body_shareable(self.writer, checkpoint)
     }
 
     fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
-        self.0.covers_known_checkpoints(size)
+        covers_known_checkpoints(self.storage, self.peers, self.readiness, self.env, size)
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {
-        if std::mem::take(&mut self.0.confirmation.has_refused_entries) {
+        if std::mem::take(&mut self.driver.has_refused_entries) {
             return Proposal::Failed;
         }
-        if self.0.must_delay_proposal() {
+        if self
+            .driver
+            .healing
+            .must_delay_proposal(self.storage, self.peers, self.env)
+        {
             return Proposal::Idle;
         }
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };
-        let (checkpoint, pack, is_full) = match self.0.poll_proposal(&base) {
-            Ok(ProposalPoll::Ready {
-                checkpoint,
-                pack,
-                is_full,
-            }) => (checkpoint, pack, is_full),
-            Ok(ProposalPoll::Pending) => return Proposal::Pending,
-            Ok(ProposalPoll::Idle) => return Proposal::Idle,
-            Err(error) => {
-                tracing::error!("cannot read entries for a checkpoint: {error}");
-                return Proposal::Failed;
-            }
-        };
+        let (checkpoint, pack, is_full) =
+            match self
+                .driver
+                .pack_jobs
+                .poll_proposal(self.storage, self.peers, self.env, &base)
+            {
+                Ok(ProposalPoll::Ready {
+                    checkpoint,
+                    pack,
+                    is_full,
+                }) => (checkpoint, pack, is_full),
+                Ok(ProposalPoll::Pending) => return Proposal::Pending,
+                Ok(ProposalPoll::Idle) => return Proposal::Idle,
+                Err(error) => {
+                    tracing::error!("cannot read entries for a checkpoint: {error}");
+                    return Proposal::Failed;
+                }
+            };
         match self.store_body(&checkpoint, pack.bytes) {
             Ok(()) => Proposal::Ready {
                 checkpoint,
@@ -163,10 +173,17 @@ impl Host for ConfirmerHost<'_> {
 
     fn prepare_bodies(&mut self, uncertified: &[HashedCheckpoint], proposed: &[HashedCheckpoint]) {
         let end = proposed.last().map_or(0, |last| last.confirmed_length);
-        if end >= self.chain().confirmed_length() + self.0.min_job_entries
+        if end >= self.chain().confirmed_length() + self.env.min_job_entries()
             && let Some(base) = self.compute_base(uncertified)
         {
-            self.0.encode_proposed_packs(base, proposed);
+            let has_body = |hash: &Hash| self.driver.bodies.contains_key(hash);
+            self.driver.pack_jobs.encode_proposed_packs(
+                self.storage,
+                self.env,
+                base,
+                proposed,
+                has_body,
+            );
         }
     }
 
@@ -175,7 +192,7 @@ impl Host for ConfirmerHost<'_> {
         uncertified: &[HashedCheckpoint],
         checkpoint: &HashedCheckpoint,
     ) -> BodyStatus {
-        if self.0.confirmation.bodies.contains_key(&checkpoint.hash()) {
+        if self.driver.bodies.contains_key(&checkpoint.hash()) {
             return BodyStatus::Ready;
         }
         let Some(base) = self.compute_base(uncertified) else {
@@ -192,10 +209,9 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn release_body(&mut self, hash: &Hash) {
-        self.0.confirmation.bodies.remove(hash);
+        self.driver.bodies.remove(hash);
         // After a failure, the next process finds the record and releases it again.
         if let Err(error) = self
-            .0
             .storage
             .delete_record(&RecordKind::Body.build_key(&hash.0))
         {
@@ -207,13 +223,7 @@ impl Host for ConfirmerHost<'_> {
         let build_record = |checkpoint: &HashedCheckpoint| {
             Some(HistoryRecord {
                 checkpoint: Checkpoint::clone(checkpoint),
-                pack: self
-                    .0
-                    .confirmation
-                    .bodies
-                    .get(&checkpoint.hash())?
-                    .1
-                    .clone(),
+                pack: self.driver.bodies.get(&checkpoint.hash())?.1.clone(),
                 certificate: (checkpoint.index == certificate.vote.index)
                     .then(|| certificate.clone()),
                 audit_signatures: Vec::new(),
@@ -222,21 +232,21 @@ impl Host for ConfirmerHost<'_> {
         let Some(records) = checkpoints.iter().map(build_record).collect() else {
             return false;
         };
-        let result = self.0.commit_records(records);
-        self.0.subscriptions.end_auxiliary(&mut self.0.peers);
+        let result = self.storage.commit_records(self.env, records);
+        self.env.emit_event(Event::CommitAttempted);
         result
             .inspect_err(|error| tracing::warn!("cannot commit checkpoints: {error}"))
             .is_ok()
     }
 
     fn write_marker(&mut self, marker: Option<Marker>) -> bool {
-        let result = self.0.marker.write_votes(marker);
+        let result = self.driver.marker.write_votes(marker);
         result
             .inspect_err(|error| tracing::error!("cannot write the boot marker: {error}"))
             .is_ok()
     }
 
     fn sign_vote(&self, vote: &Vote) -> Signature {
-        vote.sign(&self.0.config.keypair, &self.0.config.database)
+        vote.sign(self.env.keypair(), &self.env.database())
     }
 }

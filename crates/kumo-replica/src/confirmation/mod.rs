@@ -1,0 +1,657 @@
+//! Driving the confirmation state machine, and carrying its messages.
+
+pub(crate) mod envelopes;
+pub(crate) mod healing;
+mod host;
+pub(crate) mod pack_jobs;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use kumo_chain::{Certificate, ChainState, Checkpoint};
+use kumo_confirm::{
+    Body, Config, Confirmer, DiskState, HashedCheckpoint, Output, PROBE_LIFETIME, ProbeId, Startup,
+    VoteRecord,
+};
+use kumo_log::{Hash, Head, Payload, PublicKey, codec, pack};
+use kumo_store::StoreError;
+use kumo_sync::{
+    replication::{Envelope, Message, Peers, Probe},
+    topology::LinkId,
+};
+use rand::RngExt;
+
+use self::host::ConfirmerHost;
+
+use crate::{
+    RequestError,
+    confirmation::{
+        envelopes::{EnvelopeRouter, OpenedEnvelope},
+        healing::Healing,
+        pack_jobs::{PackJobs, PackSlot},
+    },
+    environment::Environment,
+    event::Event,
+    group_commit::Waiter,
+    local_writer::LocalWriter,
+    marker::MarkerState,
+    readiness::{Origin, Readiness},
+    records::RecordKind,
+    startup::{get_chain_size, sync_record},
+    storage::ChainStorage,
+};
+
+/// A confirmer that holds work but sees no checkpoint for this long reports no majority, so that the
+/// work spreads unconfirmed.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay before a write that storage refused is tried again.
+const STORAGE_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// The most packs that are being fetched or wait to be checked.
+const MAX_FETCHED_PACKS: usize = 16;
+/// The most probes that are run for membership changes.
+const MAX_MAJORITY_PROBES: usize = 1024;
+
+/// This node's part in confirmation, as other components see it.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct ConfirmerRole {
+    pub is_confirmer: bool,
+    pub is_leader: bool,
+    pub leader: Option<PublicKey>,
+    /// Whether it is a confirmer in a majority that makes progress.
+    pub is_confirming: bool,
+}
+
+pub(crate) struct ConfirmationDriver {
+    /// Absent before the genesis record is known, and while the state machine runs.
+    machine: Option<Box<Confirmer>>,
+    /// Whether this node is in the confirmer set, as of the last run of the state machine.
+    is_confirmer: bool,
+    /// Each accepted checkpoint that is not certified, and its pack, by the checkpoint's hash.
+    bodies: BTreeMap<Hash, (HashedCheckpoint, Bytes)>,
+    /// The packs that were requested from other confirmers, by checkpoint index and pack hash.
+    fetched_packs: BTreeMap<(u64, Hash), Option<Bytes>>,
+    /// The chain state after the last uncertified checkpoint that was examined.
+    uncertified_state: Option<ChainState>,
+    has_new_entries: bool,
+    /// Whether storage refused a peer's entries, so that a leader must let another one confirm them.
+    has_refused_entries: bool,
+    /// When the chain last grew, or no entry last waited for confirmation.
+    progress_at: Duration,
+    was_idle: bool,
+    unsaved_vote: Option<VoteRecord>,
+    /// Whether storage refused the last attempt to save the vote.
+    is_vote_refused: bool,
+    needs_fresh_entry: bool,
+    /// Whether the process started with a disk that is known to have lost data.
+    has_lost_data: bool,
+    planned_confirmer_count: Option<u8>,
+    /// The probes that this confirmer runs, with what they answer and when they expire.
+    majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
+    marker: MarkerState,
+    envelopes: EnvelopeRouter,
+    healing: Healing,
+    pack_jobs: PackJobs,
+}
+
+impl ConfirmationDriver {
+    pub fn new(
+        marker: MarkerState,
+        has_lost_data: bool,
+        planned_confirmer_count: Option<u8>,
+    ) -> Self {
+        Self {
+            machine: None,
+            is_confirmer: false,
+            bodies: BTreeMap::new(),
+            fetched_packs: BTreeMap::new(),
+            uncertified_state: None,
+            has_new_entries: false,
+            has_refused_entries: false,
+            progress_at: Duration::ZERO,
+            was_idle: true,
+            unsaved_vote: None,
+            is_vote_refused: false,
+            needs_fresh_entry: false,
+            has_lost_data,
+            planned_confirmer_count,
+            majority_probes: BTreeMap::new(),
+            marker,
+            envelopes: EnvelopeRouter::default(),
+            healing: Healing::default(),
+            pack_jobs: PackJobs::default(),
+        }
+    }
+
+    pub fn machine(&self) -> Option<&Confirmer> {
+        self.machine.as_deref()
+    }
+
+    pub fn get_leader(&self) -> Option<PublicKey> {
+        self.machine()?.leader()
+    }
+
+    pub fn has_quorum(&self, now: Duration) -> bool {
+        self.machine()
+            .is_some_and(|machine| machine.has_quorum(now))
+    }
+
+    pub fn get_role(&self, env: &Environment) -> ConfirmerRole {
+        ConfirmerRole {
+            is_confirmer: self.is_confirmer,
+            is_leader: self.get_leader() == Some(env.key()),
+            leader: self.get_leader(),
+            is_confirming: self.has_quorum(env.now())
+                && env.now() < self.progress_at + STALL_TIMEOUT,
+        }
+    }
+
+    /// Until when this confirmer expects an election, because it has just reached a majority.
+    pub fn get_election_deadline(&self) -> Duration {
+        self.healing.compute_election_deadline()
+    }
+
+    pub fn describe_problem(&self) -> Option<String> {
+        self.marker.describe_problem()
+    }
+
+    pub fn handle_chain_change(&mut self, storage: &ChainStorage, env: &Environment) {
+        if let Err(error) = self
+            .marker
+            .raise_confirmed_length(storage.chain().confirmed_length())
+        {
+            tracing::warn!("cannot write the boot marker: {error}");
+        }
+        self.progress_at = env.now();
+    }
+
+    pub fn write_growth_record(&mut self, confirmed_length: u64) {
+        self.marker.write_growth_record(confirmed_length);
+    }
+
+    pub fn handle_new_entries(&mut self) {
+        self.has_new_entries = true;
+    }
+
+    pub fn handle_stored_batch(&mut self) {
+        self.has_refused_entries = false;
+    }
+
+    pub fn handle_refused_batch(&mut self) {
+        (self.has_refused_entries, self.has_new_entries) = (true, true);
+    }
+
+    pub fn finish_pack_job(&mut self, slot: PackSlot, pack: pack::Pack) {
+        self.has_new_entries |= self.pack_jobs.finish_job(slot, pack);
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        readiness: &Readiness,
+        env: &mut Environment,
+    ) {
+        let (now, has_new_entries) = (env.now(), std::mem::take(&mut self.has_new_entries));
+        self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {
+            if has_new_entries {
+                confirmer.on_entries_held();
+            }
+            confirmer.advance(now, host);
+        });
+        if let Some(deadline) = self.machine().and_then(Confirmer::next_deadline) {
+            env.wake_at(deadline);
+        }
+    }
+
+    /// Stores what the state machine has asked for, and drops the work that the chain has passed.
+    pub fn save_state(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &mut LocalWriter,
+        env: &mut Environment,
+    ) {
+        let now = env.now();
+        if self.needs_fresh_entry {
+            self.needs_fresh_entry = writer
+                .write_control_entry(storage, env, &[], Payload::Empty)
+                .is_err();
+        }
+        self.save_vote(storage, peers, env);
+        self.update_loss_record(storage);
+        if self.needs_fresh_entry || self.unsaved_vote.is_some() {
+            env.wake_at(now + STORAGE_RETRY_DELAY);
+        }
+        let is_idle = storage.graph().counts().held == 0;
+        if std::mem::replace(&mut self.was_idle, is_idle) || is_idle {
+            self.progress_at = now;
+        }
+        let checkpoint_count = storage.checkpoint_count();
+        self.fetched_packs
+            .retain(|(index, _), _| *index >= checkpoint_count);
+        let is_leader = self.get_leader() == Some(env.key());
+        self.pack_jobs.discard_obsolete(checkpoint_count, is_leader);
+        self.majority_probes
+            .retain(|_, (_, expires_at)| now < *expires_at);
+    }
+
+    /// Returns the message if it is for this node, and relays it otherwise.
+    pub fn open_envelope(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+        peer: PublicKey,
+        envelope: Envelope,
+    ) -> Option<OpenedEnvelope> {
+        // Relaying votes but no entries would keep a cut-off leader in place with nothing to propose.
+        self.envelopes.route_envelope(
+            storage,
+            peers,
+            env,
+            peer,
+            envelope,
+            !self.has_refused_entries,
+        )
+    }
+
+    pub fn handle_envelope(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        readiness: &Readiness,
+        env: &mut Environment,
+        envelope: OpenedEnvelope,
+    ) {
+        let OpenedEnvelope { sender, message } = envelope;
+        let now = env.now();
+        self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {
+            confirmer.handle_message(now, &sender, message, host)
+        });
+    }
+
+    pub fn handle_pack_request(
+        &mut self,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        link: LinkId,
+        pack_hash: Hash,
+    ) {
+        let mut bodies = self.bodies.values();
+        if let Some((checkpoint, pack)) =
+            bodies.find(|(checkpoint, _)| checkpoint.pack_hash == pack_hash)
+            && is_body_shareable(writer, checkpoint)
+            && peers.get(link).is_some_and(|peer| peer.has_bulk_capacity())
+        {
+            peers.send(link, &Message::Pack(pack.clone()));
+        }
+    }
+
+    pub fn handle_pack(&mut self, pack: Bytes) {
+        let Ok(pack_hash) = pack::compute_hash(&pack) else {
+            return;
+        };
+        for ((_, requested_hash), slot) in &mut self.fetched_packs {
+            if *requested_hash == pack_hash {
+                *slot = Some(pack.clone());
+                self.has_new_entries = true;
+            }
+        }
+    }
+
+    /// Keeps a certificate that contradicts the chain, and stops voting for good.
+    pub fn record_conflict(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        certificate: &Certificate,
+    ) {
+        tracing::error!(vote = ?certificate.vote, "a valid certificate contradicts the confirmed chain");
+        let key = RecordKind::Conflict.build_key(&[]);
+        if let Err(error) = storage.put_record(&key, codec::encode(certificate)) {
+            tracing::error!("cannot store the conflicting certificate: {error}");
+        }
+        self.with_confirmer(storage, peers, env, |confirmer| confirmer.halt());
+    }
+
+    fn start_confirmer(&mut self, storage: &ChainStorage, env: &mut Environment) -> Box<Confirmer> {
+        let chain = storage.chain();
+        for (_, (checkpoint, pack)) in RecordKind::Body.read_all::<(Checkpoint, Bytes)>(storage) {
+            let checkpoint = HashedCheckpoint::from(checkpoint);
+            self.bodies.insert(checkpoint.hash(), (checkpoint, pack));
+        }
+        let record = storage.get_record(&RecordKind::Vote.build_key(&[]));
+        let startup = Startup {
+            key: env.key(),
+            nonce: env.random().random(),
+            record: record.and_then(|bytes| VoteRecord::decode(bytes).ok()),
+            stored_bodies: self.bodies.values().map(|body| body.0.clone()).collect(),
+            marker: self.marker.votes(),
+            has_lost_data: self.has_lost_data,
+            planned_confirmer_count: self
+                .planned_confirmer_count
+                .unwrap_or_else(|| chain.genesis().get_planned_confirmer_count()),
+        };
+        let mut machine = Confirmer::new(env.now(), Config::default(), startup, chain);
+        if storage
+            .get_record(&RecordKind::Conflict.build_key(&[]))
+            .is_some()
+        {
+            machine.halt();
+        }
+        Box::new(machine)
+    }
+
+    fn handle_confirmer_output(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        output: Output,
+    ) {
+        match output {
+            // A candidate that cannot save its own promise would keep the others waiting for it.
+            Output::Send { message, .. }
+                if self.is_vote_refused && !matches!(message.body, Body::Resign { .. }) => {}
+            Output::Send {
+                recipients,
+                message,
+            } => {
+                if matches!(&message.body, Body::Acknowledge { signatures, .. } if !signatures.is_empty())
+                {
+                    env.counters_mut().acknowledgment_count += recipients.len() as u64;
+                }
+                self.envelopes
+                    .send_to_confirmers(peers, env, &recipients, &message);
+            }
+            Output::Persist(record) => self.unsaved_vote = Some(record),
+            Output::AppendFreshEntry => self.needs_fresh_entry = true,
+            Output::FetchBody { checkpoint, .. } if self.pack_jobs.is_encoding(&checkpoint) => {}
+            Output::FetchBody { source, checkpoint } => {
+                self.request_pack(peers, env, &source, &checkpoint)
+            }
+            Output::FetchCertified {
+                source,
+                checkpoint_count,
+            } => {
+                if let Some(link) = peers.find_link(&source) {
+                    peers.raise_checkpoint_count(link, checkpoint_count);
+                }
+            }
+            Output::ProbeCompleted(id) => {
+                if let Some((probe, _)) = self.majority_probes.remove(&id) {
+                    env.emit_event(Event::ProbeSucceeded(probe));
+                }
+            }
+            Output::Conflict(certificate) => {
+                self.record_conflict(storage, peers, env, &certificate)
+            }
+        }
+    }
+
+    fn save_vote(&mut self, storage: &mut ChainStorage, peers: &mut Peers, env: &mut Environment) {
+        let Some(record) = &self.unsaved_vote else {
+            return;
+        };
+        match storage.put_record(&RecordKind::Vote.build_key(&[]), record.encode()) {
+            Ok(()) => {
+                self.unsaved_vote = None;
+                self.is_vote_refused = false;
+                env.defer_until_durable(storage, Waiter::Vote);
+            }
+            Err(error) => {
+                self.is_vote_refused = true;
+                tracing::debug!("cannot store the vote record: {error}");
+                self.with_confirmer(storage, peers, env, |confirmer| {
+                    confirmer.on_persist_failed()
+                });
+            }
+        }
+    }
+
+    /// Keeps the record of a data loss until the sync of the vote that ends the recovery.
+    fn update_loss_record(&mut self, storage: &mut ChainStorage) {
+        let Some(machine) = self.machine() else {
+            return;
+        };
+        let is_recovery_saved = machine.is_ending_recovery() && self.unsaved_vote.is_none();
+        let is_lost = machine.disk_state() == DiskState::Lost && !is_recovery_saved;
+        if let Err(error) = RecordKind::DataLoss.set_present(storage, is_lost) {
+            tracing::debug!("cannot update the record of a data loss: {error}");
+        }
+    }
+
+    fn request_pack(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        source: &PublicKey,
+        checkpoint: &Checkpoint,
+    ) {
+        let packs = &mut self.fetched_packs;
+        let key = (checkpoint.index, checkpoint.pack_hash);
+        if packs.len() >= MAX_FETCHED_PACKS && !packs.contains_key(&key) {
+            packs.pop_last();
+        }
+        if packs.entry(key).or_default().is_none() {
+            let direct = peers.find_link(source);
+            for link in direct.map_or_else(
+                || self.envelopes.choose_relays(peers, env, source),
+                |link| vec![link],
+            ) {
+                peers.send(link, &Message::PackRequest(checkpoint.pack_hash));
+            }
+        }
+    }
+
+    /// Makes durable what the next process must know, before the first vote or change of the marker.
+    pub fn sync_startup_state(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        origin: Origin,
+    ) -> Result<(), StoreError> {
+        let mut disk_state = None;
+        self.with_confirmer(storage, peers, env, |confirmer| {
+            disk_state = Some(confirmer.disk_state())
+        });
+        if disk_state == Some(DiskState::Lost) {
+            sync_record(storage, RecordKind::DataLoss);
+        }
+        // Otherwise a new confirmer would wait for a peer after a power loss.
+        if origin == Origin::NewKey && storage.is_confirmer(&env.key()) {
+            RecordKind::HasView.set_present(storage, true)?;
+            storage.sync_now()?;
+        }
+        Ok(())
+    }
+
+    /// Lets this confirmer serve and vote with the data that it has, on the operator's word.
+    pub fn trust_own_disk(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        readiness: &mut Readiness,
+        env: &mut Environment,
+    ) -> Result<(), RequestError> {
+        let is_current = self.machine().is_some_and(|machine| machine.is_current());
+        if is_current && readiness.is_readable() {
+            return Ok(());
+        }
+        if readiness.is_import_unfinished() {
+            return Err(RequestError::ImportUnfinished);
+        }
+        if storage.is_confirmer(&env.key()) && !readiness.is_readable() {
+            let size = get_chain_size(storage.chain());
+            if let Err(error) = self.marker.reset_confirmed_length(size.confirmed_length) {
+                tracing::warn!("cannot write the boot marker: {error}");
+            }
+            readiness.accept_stored_chain(size);
+        }
+        self.with_confirmer(storage, peers, env, |confirmer| confirmer.trust_disk());
+        Ok(())
+    }
+
+    /// Has a leader that delays its proposal try again, and displaces one that lacks the heaviest anchors.
+    pub fn check_takeover(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        // A leader may lose its quorum for a moment and keep its ballot, so it must try again too.
+        self.has_new_entries |= self.healing.is_waiting();
+        let Some(machine) = self.machine.as_deref() else {
+            return;
+        };
+        if self
+            .healing
+            .advance(self.get_role(env), storage, peers, env, machine)
+        {
+            let now = env.now();
+            tracing::info!("standing for election, since the leader lacks the heaviest anchors");
+            self.with_confirmer(storage, peers, env, |confirmer| {
+                confirmer.start_election(now)
+            });
+        }
+    }
+
+    pub fn handle_durable_vote(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        self.with_confirmer(storage, peers, env, Confirmer::on_persisted);
+    }
+
+    /// Emits [`Event::ProbeSucceeded`] after a round trip through a majority or, if this node is the
+    /// probe's candidate, if it is ready to confirm.
+    pub fn run_probe(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        readiness: &Readiness,
+        env: &mut Environment,
+        probe: Probe,
+    ) {
+        let mut machine = self.take_machine(storage, env);
+        if probe.candidate == Some(env.key()) {
+            machine.request_recovery();
+            if machine.is_current() && readiness.is_readable() {
+                env.emit_event(Event::ProbeSucceeded(probe));
+            }
+        } else if probe.candidate.is_none()
+            && self.majority_probes.len() < MAX_MAJORITY_PROBES
+            && let Some(id) = machine.start_probe(env.now())
+        {
+            self.majority_probes
+                .insert(id, (probe, env.now() + PROBE_LIFETIME));
+        }
+        self.restore_machine(storage, peers, env, machine);
+        env.wake_now();
+    }
+
+    /// Trusts this disk if `admin` has named this process, and it is not known to have lost data.
+    pub fn handle_trusted_disks(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        readiness: &mut Readiness,
+        env: &mut Environment,
+        admin: PublicKey,
+        process_nonces: &[u64],
+    ) {
+        if let Some(process) = self.machine().map(Confirmer::process_state)
+            && process.disk_state == DiskState::Unverified
+            && process_nonces.contains(&process.nonce)
+        {
+            let result = self.trust_own_disk(storage, peers, readiness, env);
+            tracing::warn!(%admin, ?result, "an admin vouches for this disk");
+        }
+    }
+
+    /// Runs `action`, which needs the chain and the entries, on the state machine.
+    fn run_confirmer(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        readiness: &Readiness,
+        env: &mut Environment,
+        action: impl FnOnce(&mut Confirmer, &mut ConfirmerHost<'_>),
+    ) {
+        let mut machine = self.take_machine(storage, env);
+        let mut host = ConfirmerHost {
+            driver: self,
+            storage,
+            peers,
+            writer,
+            readiness,
+            env,
+        };
+        action(&mut machine, &mut host);
+        self.restore_machine(storage, peers, env, machine);
+    }
+
+    fn with_confirmer(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        action: impl FnOnce(&mut Confirmer),
+    ) {
+        let mut machine = self.take_machine(storage, env);
+        action(&mut machine);
+        self.restore_machine(storage, peers, env, machine);
+    }
+
+    fn take_machine(&mut self, storage: &ChainStorage, env: &mut Environment) -> Box<Confirmer> {
+        self.machine
+            .take()
+            .unwrap_or_else(|| self.start_confirmer(storage, env))
+    }
+
+    /// Keeps `machine` for the next call, and carries out its outputs.
+    fn restore_machine(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        mut machine: Box<Confirmer>,
+    ) {
+        self.is_confirmer = machine.is_confirmer();
+        let outputs: Vec<_> = std::iter::from_fn(|| machine.poll_output()).collect();
+        self.machine = Some(machine);
+        for output in outputs {
+            self.handle_confirmer_output(storage, peers, env, output);
+        }
+    }
+
+    /// On a hub of a database that has outgrown its plan, records the confirmed length outside the data, once
+    /// that is durable. An older disk is then behind its marker even after a reboot, and resumes no early epoch.
+    pub fn record_growth(&mut self, storage: &ChainStorage, env: &mut Environment) {
+        let chain = storage.chain();
+        let (genesis, confirmers) = (chain.genesis(), chain.confirmers());
+        let planned_count = usize::from(genesis.get_planned_confirmer_count());
+        if confirmers.keys.len() > planned_count.max(genesis.count_confirmers())
+            && confirmers.find_index(&env.key()).is_some()
+            && self.marker.growth_epoch.replace(confirmers.epoch) != Some(confirmers.epoch)
+        {
+            let length = chain.confirmed_length();
+            env.defer_until_durable(storage, Waiter::GrowthRecord(length));
+        }
+    }
+}
+
+/// An own entry that a power loss could take, with its idempotency key, must not leave this node.
+pub(crate) fn is_body_shareable(writer: &LocalWriter, checkpoint: &Checkpoint) -> bool {
+    checkpoint.logs.iter().all(|update| {
+        let (log, length) = (update.log, update.length);
+        writer.is_durable(Head { log, length })
+    })
+}

@@ -1,0 +1,441 @@
+//! Streaming certified checkpoints to subscribers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_log::pack;
+use kumo_store::{HistoryRecord, StoreError};
+use kumo_sync::{
+    replication::{CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions},
+    topology::{Lane, LinkId, LinkKind},
+};
+
+use crate::{
+    confirmation::ConfirmerRole,
+    environment::Environment,
+    replication::{
+        checkpoint_limits::MessageCost,
+        coded_fanout::{CodedFanout, FanoutResult, NextMessage},
+        local_logs::StoredLogs,
+        message_jobs::ReplicationJobOutput,
+    },
+    storage::ChainStorage,
+};
+
+/// The bytes from which a message takes no further checkpoint.
+pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
+/// The smallest pack from which it pays to remove the entries that the subscriber stores.
+const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
+/// The fewest entries that a subscriber must store for packs to be decoded in search of them.
+const MIN_OMITTED_ENTRIES: u64 = 64;
+/// Every message costs its receiver a certificate check and wakes each of its threads. Small checkpoints
+/// are therefore gathered for this long per member, unless the subscriber waits for one of them.
+const PACING_PER_MEMBER: Duration = Duration::from_millis(2);
+const MAX_PACING: Duration = Duration::from_millis(500);
+/// The number of gathered entries that is sent at once.
+const MAX_PACED_ENTRIES: u64 = 256;
+/// The delay before history that could not be read is tried again.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// A checkpoint is coded if it has this share of the entries of the smallest job.
+const CODED_CHECKPOINT_DIVISOR: u64 = 4;
+/// Downlinks are congested once subscribers lag by this many times the entries of the smallest job.
+const CONGESTED_LAG_RATIO: u64 = 4;
+/// For how long large checkpoints are coded after that.
+const CONGESTION_DURATION: Duration = Duration::from_secs(2);
+/// A subscriber that awaits this many confirmed entries gets no coded checkpoints.
+const MIN_UPLOADER_ENTRIES: u64 = 1024;
+/// Converts the bytes in a send queue to entries.
+const TYPICAL_ENTRY_BYTES: usize = 8;
+
+#[derive(Default)]
+pub(crate) struct CheckpointSupply {
+    fanout: CodedFanout,
+    /// The index of the first checkpoint for which coding has not been decided.
+    next_index: u64,
+    congested_until: Duration,
+    /// The subscribers that get a snapshot instead of their next checkpoints.
+    paused_links: BTreeSet<LinkId>,
+}
+
+/// An encoded message of checkpoints.
+#[derive(Clone)]
+struct EncodedCheckpoints {
+    bytes: Bytes,
+    checkpoint_count: u64,
+    /// The confirmed length after the last one.
+    confirmed_length: u64,
+}
+
+impl CheckpointSupply {
+    pub fn handle_subscribe(&mut self, link: LinkId) {
+        self.fanout.handle_subscribe(link);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.fanout.remove_link(link);
+        self.paused_links.remove(&link);
+    }
+
+    pub fn set_paused_links(&mut self, links: BTreeSet<LinkId>) {
+        self.paused_links = links;
+    }
+
+    pub fn advance(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        exchange: &mut EntryExchange,
+        env: &mut Environment,
+    ) {
+        self.select_coded_checkpoints(role, storage, peers, subscriptions, env);
+        self.advance_coded_fanout(peers, env);
+        // Most subscribers need the same message, which is read and encoded once.
+        let mut messages = BTreeMap::new();
+        for (link, subscriber) in subscriptions.get_lagging_subscribers(peers) {
+            let chain = storage.chain();
+            let awaited_count =
+                exchange.count_awaited_entries(link, |log| chain.get_log_length(log));
+            let send_time = subscriber.sent_at.saturating_add(match awaited_count {
+                0 => compute_pacing(peers, chain, link, &subscriber),
+                _ => Duration::ZERO,
+            });
+            if self.paused_links.contains(&link) || !env.is_due(send_time) {
+                continue;
+            }
+            // Both ends encode a partial pack again, which pays on an uplink but not on a site's LAN.
+            let is_partial = subscriber.allows_partial_packs
+                && awaited_count >= MIN_OMITTED_ENTRIES
+                && storage.is_confirmer(&env.key());
+            let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
+            // A partial pack is smaller only for the subscriber that has uploaded the backlog.
+            let accepts_coded = (!is_partial || awaited_count < MIN_UPLOADER_ENTRIES)
+                && peers.get(link).is_some_and(accepts_coded_checkpoints);
+            let next =
+                accepts_coded.then(|| self.fanout.take_message(env.now(), link, first_index));
+            let end_index = match next {
+                None => u64::MAX,
+                Some(NextMessage::PacksUntil(index)) => index,
+                Some(NextMessage::Encoding) => continue,
+                Some(NextMessage::Coded(bytes, confirmed_length)) => {
+                    let message = EncodedCheckpoints {
+                        bytes,
+                        checkpoint_count: 1,
+                        confirmed_length,
+                    };
+                    send_checkpoints(
+                        storage,
+                        peers,
+                        subscriptions,
+                        exchange,
+                        env,
+                        (link, subscriber),
+                        Some(message),
+                    );
+                    continue;
+                }
+            };
+            let max_bytes = peers
+                .get(link)
+                .map_or(0, Peer::get_bulk_limit)
+                .min(MESSAGE_BYTES);
+            let message = messages
+                .entry((first_index, end_index, receiver, max_bytes))
+                .or_insert_with(|| {
+                    encode_checkpoints(
+                        storage,
+                        exchange,
+                        first_index..end_index,
+                        receiver,
+                        max_bytes,
+                    )
+                });
+            send_checkpoints(
+                storage,
+                peers,
+                subscriptions,
+                exchange,
+                env,
+                (link, subscriber),
+                message.clone(),
+            );
+        }
+    }
+
+    /// The median of the confirmed entries that wait for each subscriber, if most have slow links.
+    fn compute_slow_subscriber_lag(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        subscriptions: &Subscriptions,
+    ) -> Option<u64> {
+        let confirmed_length = storage.chain().confirmed_length();
+        let (mut lags, mut fast_count) = (Vec::new(), 0);
+        for (link, peer) in peers.iter().filter(|(_, peer)| peer.kind != LinkKind::Mesh) {
+            let sent_length = subscriptions.get_sent_length(link);
+            if sent_length == 0 || self.paused_links.contains(&link) {
+                continue;
+            }
+            let queued_count = (peer.count_queued_bytes() / TYPICAL_ENTRY_BYTES) as u64;
+            match peer.estimate.is_slow() {
+                true => lags.push(confirmed_length.saturating_sub(sent_length) + queued_count),
+                false => fast_count += 1,
+            }
+        }
+        lags.sort_unstable();
+        (lags.len() >= fast_count.max(1)).then(|| lags[(lags.len() - 1) / 2])
+    }
+
+    /// Adds the new large checkpoints to the coded stream while the downlinks are the bottleneck. Otherwise
+    /// packs arrive as early, and cost a relay a tenth of the CPU time.
+    fn select_coded_checkpoints(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &ChainStorage,
+        peers: &Peers,
+        subscriptions: &Subscriptions,
+        env: &Environment,
+    ) {
+        let (now, count) = (env.now(), storage.checkpoint_count());
+        let first_index = std::mem::replace(&mut self.next_index, count);
+        let is_new = first_index > 0 && first_index < count && role.is_confirming;
+        if !is_new {
+            return;
+        }
+        let graph = storage.graph();
+        let min_lag = CONGESTED_LAG_RATIO * env.min_job_entries();
+        if (self.compute_slow_subscriber_lag(storage, peers, subscriptions))
+            .is_some_and(|lag| lag + graph.counts().held >= min_lag)
+        {
+            self.congested_until = now + CONGESTION_DURATION;
+        }
+        if now >= self.congested_until
+            || !peers
+                .iter()
+                .any(|(_, peer)| accepts_coded_checkpoints(peer))
+        {
+            return;
+        }
+        let mut previous_length = u64::MAX;
+        for index in first_index - 1..count {
+            let Ok(record) = storage.history().read_record(index) else {
+                return;
+            };
+            let length = record.checkpoint.confirmed_length;
+            let entry_count =
+                length.saturating_sub(std::mem::replace(&mut previous_length, length));
+            if entry_count > env.min_job_entries() / CODED_CHECKPOINT_DIVISOR {
+                let item = CheckpointItem {
+                    checkpoint: record.checkpoint,
+                    pack: record.pack,
+                    is_partial: false,
+                    certificate: record.certificate,
+                };
+                self.fanout.add_checkpoint(now, item);
+            }
+        }
+    }
+
+    fn advance_coded_fanout(&mut self, peers: &mut Peers, env: &mut Environment) {
+        if let Some(task) = self.fanout.poll_task() {
+            let database = env.database();
+            env.start_urgent_job(move || {
+                ReplicationJobOutput::EncodedFanout(task.run(database)).into()
+            });
+        }
+        if env.is_due(self.fanout.get_idle_deadline()) {
+            let links = self.fanout.end_stream();
+            send_stream_ends(peers, links);
+        }
+    }
+
+    pub fn finish_fanout_task(
+        &mut self,
+        peers: &mut Peers,
+        env: &Environment,
+        result: FanoutResult,
+    ) {
+        let links = self.fanout.finish_task(env.now(), result);
+        send_stream_ends(peers, links);
+    }
+
+    /// The held entries and those that wait for the median subscriber, if that has a slow link.
+    pub fn count_unsent_entries(
+        &self,
+        role: ConfirmerRole,
+        storage: &ChainStorage,
+        peers: &Peers,
+        subscriptions: &Subscriptions,
+    ) -> u64 {
+        let lag = role
+            .is_confirming
+            .then(|| self.compute_slow_subscriber_lag(storage, peers, subscriptions));
+        lag.flatten()
+            .map_or(0, |lag| storage.graph().counts().held + lag)
+    }
+}
+
+fn send_stream_ends(peers: &mut Peers, links: Vec<LinkId>) {
+    for link in links {
+        peers.send(
+            link,
+            &Message::CodedCheckpoint {
+                index: 0,
+                item: None,
+            },
+        );
+    }
+}
+
+/// Sends `message` to `subscriber`, or schedules another attempt if it could not be read.
+fn send_checkpoints(
+    storage: &mut ChainStorage,
+    peers: &mut Peers,
+    subscriptions: &mut Subscriptions,
+    exchange: &mut EntryExchange,
+    env: &mut Environment,
+    (link, mut subscriber): (LinkId, Subscriber),
+    message: Option<EncodedCheckpoints>,
+) {
+    subscriber.sent_at = env.now();
+    match message {
+        Some(message) => {
+            subscriber.next_index += message.checkpoint_count;
+            subscriber.sent_length = message.confirmed_length;
+            peers.send_encoded(link, Lane::Bulk, message.bytes);
+        }
+        None => subscriber.sent_at += READ_RETRY_DELAY,
+    }
+    subscriptions.record_sent(peers, link, subscriber);
+    let is_complete = subscriber.next_index == storage.checkpoint_count();
+    if is_complete {
+        let no_limits = BTreeMap::new();
+        // Only the confirmed lengths are read.
+        let logs = StoredLogs::new(storage, &no_limits);
+        exchange.forget_confirmed(link, &logs);
+    } else {
+        env.wake_at(subscriber.sent_at);
+    }
+}
+
+fn encode_checkpoints(
+    storage: &ChainStorage,
+    exchange: &EntryExchange,
+    indexes: Range<u64>,
+    receiver: Option<LinkId>,
+    max_bytes: usize,
+) -> Option<EncodedCheckpoints> {
+    let items = read_checkpoint_items(storage, exchange, indexes, receiver, max_bytes)
+        .inspect_err(|error| tracing::error!("cannot read checkpoints for a peer: {error}"))
+        .ok()?;
+    Some(EncodedCheckpoints {
+        checkpoint_count: items.len() as u64,
+        confirmed_length: items.last()?.checkpoint.confirmed_length,
+        bytes: Message::Checkpoints(items).encode(),
+    })
+}
+
+/// Reads one message of the checkpoints at `indexes`, until it has `max_bytes`. With a
+/// `receiver`, packs may omit the entries that it stores.
+pub(crate) fn read_checkpoint_items(
+    storage: &ChainStorage,
+    exchange: &EntryExchange,
+    indexes: Range<u64>,
+    receiver: Option<LinkId>,
+    max_bytes: usize,
+) -> Result<Vec<CheckpointItem>, StoreError> {
+    let (mut items, mut byte_count) = (Vec::<CheckpointItem>::new(), 0);
+    let (mut last_certified, mut cost) = (None, MessageCost::default());
+    for index in indexes.start..indexes.end.min(storage.checkpoint_count()) {
+        let record = storage.history().read_record(index)?;
+        byte_count += record.pack.len() + estimate_header_bytes(&record);
+        let partial_pack = receiver.and_then(|link| encode_partial_pack(exchange, link, &record));
+        if record.certificate.is_some() {
+            // The newest certificate verifies the earlier checkpoints, up to a change of epoch.
+            let previous = last_certified
+                .replace(items.len())
+                .map(|index| &mut items[index]);
+            if let Some(item) = previous.filter(|item| item.checkpoint.effects.is_empty()) {
+                item.certificate = None;
+            }
+        }
+        let item = CheckpointItem {
+            checkpoint: record.checkpoint,
+            is_partial: partial_pack.is_some(),
+            pack: partial_pack.unwrap_or(record.pack),
+            certificate: record.certificate,
+        };
+        cost.add_item(&item);
+        items.push(item);
+        if byte_count >= max_bytes || cost.is_full() {
+            break;
+        }
+    }
+    Ok(items)
+}
+
+/// The time between two messages to a subscriber that waits for none of their entries. Behind
+/// queued data it is unlimited, so that a slow link carries few certificates.
+fn compute_pacing(
+    peers: &Peers,
+    chain: &ChainState,
+    link: LinkId,
+    subscriber: &Subscriber,
+) -> Duration {
+    let entry_count = chain
+        .confirmed_length()
+        .saturating_sub(subscriber.sent_length);
+    // A new subscriber has been sent nothing, and is served at once.
+    let is_paced = subscriber.sent_length > 0 && entry_count < MAX_PACED_ENTRIES;
+    match peers
+        .get(link)
+        .filter(|peer| is_paced && peer.kind != LinkKind::Mesh)
+    {
+        None => Duration::ZERO,
+        Some(peer) if !peer.is_drained() => Duration::MAX,
+        Some(_) => (PACING_PER_MEMBER * chain.membership().member_count() as u32).min(MAX_PACING),
+    }
+}
+
+/// Encodes the pack without the logs that the peer of `link` stores, if that removes most of it.
+fn encode_partial_pack(
+    exchange: &EntryExchange,
+    link: LinkId,
+    record: &HistoryRecord,
+) -> Option<Bytes> {
+    let is_known = |log, length| exchange.get_known_length(link, &log) >= length;
+    let updates = &record.checkpoint.logs;
+    let known_count = updates
+        .iter()
+        .filter(|update| is_known(update.log, update.length))
+        .count();
+    if record.pack.len() < MIN_PARTIAL_PACK_BYTES || known_count == 0 {
+        return None;
+    }
+    if known_count == updates.len() {
+        return Some(pack::encode(&[]).bytes);
+    }
+    let count_bytes = |slices: &[kumo_log::Slice]| -> usize {
+        slices.iter().map(|slice| slice.entries.byte_count()).sum()
+    };
+    let mut slices = pack::decode(&record.pack).ok()?;
+    let full_byte_count = count_bytes(&slices);
+    slices.retain(|slice| !is_known(slice.log, slice.end()));
+    (count_bytes(&slices) <= full_byte_count / 2).then(|| pack::encode(&slices).bytes)
+}
+
+fn accepts_coded_checkpoints(peer: &Peer) -> bool {
+    peer.protocol_version >= 2 && peer.kind != LinkKind::Mesh && peer.estimate.is_slow()
+}
+
+fn estimate_header_bytes(record: &HistoryRecord) -> usize {
+    let checkpoint = &record.checkpoint;
+    let head_count: usize = checkpoint.inner_cuts.iter().map(Vec::len).sum();
+    80 + 52 * checkpoint.logs.len() + 20 * head_count
+}

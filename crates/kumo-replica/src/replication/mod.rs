@@ -1,0 +1,515 @@
+//! Replication of unconfirmed entries and certified checkpoints.
+//!
+//! `kumo_sync` decides what to request and send. The parts of this module verify, store and read the data.
+
+pub(crate) mod admission;
+pub(crate) mod bundle;
+pub(crate) mod checkpoint_intake;
+pub(crate) mod checkpoint_limits;
+pub(crate) mod checkpoint_supply;
+pub(crate) mod coded_fanout;
+pub(crate) mod coded_intake;
+pub(crate) mod entry_intake;
+pub(crate) mod fork_search;
+pub(crate) mod local_logs;
+pub(crate) mod message_jobs;
+pub(crate) mod quotas;
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use kumo_log::{
+    LogId,
+    batch::{Batch, read_directory},
+};
+use kumo_order::Graph;
+use kumo_sync::{
+    replication::{Access, CheckpointItem, EntryExchange, Message, Peers, Subscriptions},
+    topology::LinkId,
+};
+
+use crate::{
+    MessageJob, RequestError,
+    confirmation::ConfirmerRole,
+    environment::Environment,
+    forks::Forks,
+    local_writer::LocalWriter,
+    replication::{
+        admission::Deferred,
+        bundle::{convert_store_error, to_invalid_record},
+        checkpoint_intake::{CheckpointIntake, IntakeError},
+        checkpoint_limits::check_message_limits,
+        checkpoint_supply::CheckpointSupply,
+        entry_intake::{BatchError, EntryIntake, ReceivedBatch, is_stored, refuse_batch},
+        fork_search::ForkSearch,
+        local_logs::StoredLogs,
+        message_jobs::{
+            ReplicationJobOutput, prepare_batch, prepare_checkpoints, prepare_coded_batch,
+            prepare_coded_checkpoint,
+        },
+    },
+    storage::ChainStorage,
+};
+
+/// Routes the messages, jobs and steps of replication to its parts.
+#[derive(Default)]
+pub(crate) struct Replicator {
+    subscriptions: Subscriptions,
+    exchange: EntryExchange,
+    entry_intake: EntryIntake,
+    checkpoint_intake: CheckpointIntake,
+    checkpoint_supply: CheckpointSupply,
+    fork_search: ForkSearch,
+}
+
+impl Replicator {
+    pub fn subscriptions(&self) -> &Subscriptions {
+        &self.subscriptions
+    }
+
+    pub fn exchange(&self) -> &EntryExchange {
+        &self.exchange
+    }
+
+    pub fn describe_problems(&self, graph: &Graph) -> Vec<String> {
+        self.entry_intake.describe_problems(graph)
+    }
+
+    pub fn set_min_stream_entries(&mut self, entry_count: u64) {
+        self.exchange.set_min_stream_entries(entry_count);
+    }
+
+    pub fn set_confirmer(&mut self, is_confirmer: bool) {
+        self.exchange.set_confirmer(is_confirmer);
+    }
+
+    /// Sends no checkpoints on `links`, whose peers get a snapshot instead.
+    pub fn set_paused_subscribers(&mut self, links: BTreeSet<LinkId>) {
+        self.checkpoint_supply.set_paused_links(links);
+    }
+
+    pub fn pause_camps_until(&mut self, time: Duration) {
+        self.exchange.pause_camps_until(time);
+    }
+
+    /// Records that `link` leads from this device to a confirmer.
+    pub fn add_uplink(&mut self, link: LinkId) {
+        self.exchange.add_uplink(link);
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.subscriptions.remove_link(link);
+        self.exchange.remove_link(link);
+        self.entry_intake.remove_link(link);
+        self.checkpoint_intake.remove_link(link);
+        self.checkpoint_supply.remove_link(link);
+    }
+
+    pub fn handle_chain_change(&mut self) {
+        self.entry_intake.handle_chain_change();
+        self.exchange.recheck_offers();
+    }
+
+    /// Discards what peers are known to store of `log`, whose stored branch lost.
+    pub fn reset_log(&mut self, log: LogId) {
+        self.exchange.reset_log(log);
+    }
+
+    pub fn end_auxiliary_subscription(&mut self, peers: &mut Peers) {
+        self.subscriptions.end_auxiliary(peers);
+    }
+
+    /// Offers the entries of this process's `log` that have become durable.
+    pub fn offer_own_entries(&mut self, now: Duration, peers: &Peers, log: LogId) {
+        self.exchange.record_stored(now, peers, log, None);
+    }
+
+    /// Handles the deferred messages that are due.
+    pub fn admit_batches(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        writer: &LocalWriter,
+        env: &mut Environment,
+    ) {
+        while let Some((link, item)) = self.entry_intake.poll_deferred(env, || {
+            self.checkpoint_supply
+                .count_unsent_entries(role, storage, peers, &self.subscriptions)
+        }) {
+            match item {
+                Deferred::Batch { bytes, is_verified } => {
+                    let verified = is_verified
+                        .then(|| Batch::decode(bytes.clone()))
+                        .and_then(Result::ok);
+                    self.entry_intake.admit_deferred_batch(
+                        storage,
+                        peers,
+                        &mut self.exchange,
+                        env,
+                        link,
+                        ReceivedBatch { bytes, verified },
+                    );
+                }
+                Deferred::WantCompleted { sequence, ranges } => {
+                    let logs = StoredLogs::new(storage, writer.durable_lengths());
+                    self.exchange
+                        .handle_want_completed(env.now(), link, sequence, ranges, &logs);
+                }
+            }
+        }
+    }
+
+    pub fn search_forks(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        forks: &Forks,
+        env: &mut Environment,
+    ) {
+        self.fork_search
+            .advance(storage, peers, &mut self.exchange, forks, env);
+    }
+
+    pub fn select_checkpoint_sources(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        checkpoint_count: u64,
+    ) {
+        self.checkpoint_intake
+            .advance(peers, &mut self.subscriptions, env, checkpoint_count);
+    }
+
+    pub fn reattach_entries(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+    ) {
+        self.entry_intake
+            .offer_reattached_entries(storage, peers, &mut self.exchange, env);
+    }
+
+    pub fn exchange_entries(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        env: &mut Environment,
+    ) {
+        self.entry_intake.advance(
+            storage,
+            peers,
+            &self.subscriptions,
+            &mut self.exchange,
+            writer,
+            env,
+        );
+    }
+
+    pub fn supply_checkpoints(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+    ) {
+        self.checkpoint_supply.advance(
+            role,
+            storage,
+            peers,
+            &mut self.subscriptions,
+            &mut self.exchange,
+            env,
+        );
+    }
+
+    pub fn handle_message(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        writer: &LocalWriter,
+        env: &mut Environment,
+        (link, message): (LinkId, Message),
+    ) {
+        let is_member = peers
+            .get(link)
+            .is_some_and(|peer| peer.access == Access::Member);
+        let logs = StoredLogs::new(storage, writer.durable_lengths());
+        match message {
+            Message::Checkpoints(items) => match check_message_limits(&items) {
+                Ok(()) => self.checkpoint_intake.handle_checkpoints(
+                    storage,
+                    peers,
+                    &mut self.subscriptions,
+                    env,
+                    link,
+                    items,
+                ),
+                Err(error) => env.close_link(link, &error),
+            },
+            Message::CodedCheckpoint { item, .. } => self
+                .checkpoint_intake
+                .discard_coded_checkpoint(storage, peers, &mut self.subscriptions, env, link, item),
+            Message::Batch(bytes) => self.handle_batch(
+                role,
+                storage,
+                peers,
+                env,
+                link,
+                ReceivedBatch {
+                    bytes,
+                    verified: None,
+                },
+            ),
+            Message::StreamRefused => {
+                self.exchange
+                    .handle_stream_refused(env.now(), peers, link, &logs)
+            }
+            Message::WantCompleted { sequence, ranges } => self.entry_intake.handle_want_completed(
+                env.now(),
+                &mut self.exchange,
+                &logs,
+                link,
+                sequence,
+                ranges,
+            ),
+            Message::Want { sequence, ranges } if is_member => {
+                self.exchange.handle_want(link, sequence, ranges, &logs)
+            }
+            message => self.handle_without_chain(peers, env, link, message),
+        }
+    }
+
+    /// Handles a message from any peer as far as that needs no chain.
+    pub fn handle_without_chain(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        message: Message,
+    ) {
+        match message {
+            // A subscription or an offer is recorded now, and takes effect once the peer is a member.
+            Message::Subscribe {
+                first_index,
+                allows_partial_packs,
+            } => {
+                self.checkpoint_supply.handle_subscribe(link);
+                self.subscriptions
+                    .handle_subscribe(peers, link, first_index, allows_partial_packs);
+            }
+            Message::Unsubscribe => self.subscriptions.handle_unsubscribe(peers, link),
+            Message::Have(ranges) => self.exchange.handle_have(env.now(), peers, link, ranges),
+            Message::Want { sequence, .. } => {
+                let ranges = Vec::new();
+                peers.send(link, &Message::WantCompleted { sequence, ranges });
+            }
+            Message::Batch(bytes) => refuse_batch(&mut self.exchange, env, link, &bytes),
+            Message::CodedBatch { index, bytes } => self
+                .entry_intake
+                .discard_coded_batch(peers, link, index, &bytes),
+            Message::Checkpoints(items) => self.checkpoint_intake.refuse_checkpoints(
+                peers,
+                &mut self.subscriptions,
+                env,
+                link,
+                &items,
+            ),
+            Message::CodedCheckpoint {
+                item: Some(item), ..
+            } => self.checkpoint_intake.refuse_checkpoints(
+                peers,
+                &mut self.subscriptions,
+                env,
+                link,
+                &[*item],
+            ),
+            _ => {}
+        }
+    }
+
+    pub fn finish_job(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        output: ReplicationJobOutput,
+    ) {
+        use ReplicationJobOutput::*;
+        match output {
+            EncodedUpload(batch) => self.exchange.handle_encoded(env.now(), peers, batch),
+            EncodedFanout(result) => self
+                .checkpoint_supply
+                .finish_fanout_task(peers, env, result),
+            InvalidMessage { link, error } => env.close_link(link, &error),
+            VerifiedBatch { link, batch } => {
+                self.handle_batch(role, storage, peers, env, link, batch)
+            }
+            CompletedPacks { link, items } => self.checkpoint_intake.handle_checkpoints(
+                storage,
+                peers,
+                &mut self.subscriptions,
+                env,
+                link,
+                items,
+            ),
+            DecodedBatch { link, .. } | DecodedCheckpoint { link, .. }
+                if peers.get(link).is_none() => {}
+            DecodedBatch {
+                link,
+                index,
+                decoder,
+                batches,
+            } => {
+                self.entry_intake
+                    .store_decoder(env.now(), link, index, *decoder);
+                for batch in batches {
+                    let (bytes, verified) = (batch.bytes().clone(), Some(batch));
+                    self.handle_batch(
+                        role,
+                        storage,
+                        peers,
+                        env,
+                        link,
+                        ReceivedBatch { bytes, verified },
+                    );
+                }
+            }
+            DecodedCheckpoint {
+                link,
+                decoder,
+                item,
+            } => {
+                self.checkpoint_intake.store_decoder(decoder);
+                self.checkpoint_intake.handle_checkpoints(
+                    storage,
+                    peers,
+                    &mut self.subscriptions,
+                    env,
+                    link,
+                    vec![*item],
+                );
+            }
+        }
+    }
+
+    pub fn import_checkpoints(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        items: Vec<CheckpointItem>,
+    ) -> Result<(), RequestError> {
+        self.checkpoint_intake
+            .receive_checkpoints(storage, peers, env, None, items)
+            .map_err(|error| match error {
+                IntakeError::Store(error) => convert_store_error(error),
+                error => to_invalid_record(error),
+            })
+    }
+
+    pub fn import_batch(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        bytes: Bytes,
+    ) -> Result<(), RequestError> {
+        let directory = read_directory(&bytes).map_err(to_invalid_record)?;
+        let batch = ReceivedBatch {
+            bytes,
+            verified: None,
+        };
+        self.entry_intake
+            .store_batch(
+                storage,
+                peers,
+                &mut self.exchange,
+                env,
+                (batch, &directory),
+                None,
+            )
+            .map_err(|error| match error {
+                BatchError::Store(error) => convert_store_error(error),
+                error => to_invalid_record(error),
+            })?;
+        match directory.iter().find(|run| !is_stored(storage, run)) {
+            None => Ok(()),
+            Some(run) => Err(to_invalid_record(format!(
+                "entries {} to {} of log {} do not follow what this node stores; \
+                         export the bundle from an earlier checkpoint",
+                run.start, run.end, run.log
+            ))),
+        }
+    }
+
+    fn handle_batch(
+        &mut self,
+        role: ConfirmerRole,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        link: LinkId,
+        batch: ReceivedBatch,
+    ) {
+        let count_unsent = || {
+            self.checkpoint_supply
+                .count_unsent_entries(role, storage, peers, &self.subscriptions)
+        };
+        if let Some(batch) =
+            self.entry_intake
+                .defer_batch(role, peers, env, link, batch, count_unsent)
+        {
+            self.entry_intake
+                .admit_batch(storage, peers, &mut self.exchange, env, link, batch);
+        }
+    }
+
+    /// See [`Replica::prepare_message`](crate::Replica::prepare_message).
+    pub fn prepare_message(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+        link: LinkId,
+        bytes: &[u8],
+        is_next: bool,
+    ) -> Option<MessageJob> {
+        let access = peers.get(link)?.access;
+        match Message::decode(bytes).ok()? {
+            Message::Batch(bytes) if access == Access::Member => {
+                prepare_batch(storage, env, link, bytes, is_next).map(MessageJob::Urgent)
+            }
+            Message::CodedBatch { index, bytes }
+                if access == Access::Member && is_next && !bytes.is_empty() =>
+            {
+                prepare_coded_batch(&self.entry_intake, env, link, index, bytes)
+                    .map(MessageJob::Urgent)
+            }
+            Message::Checkpoints(items)
+                if is_next && access != Access::Unknown && self.subscriptions.is_source(link) =>
+            {
+                check_message_limits(&items).ok()?;
+                let job = prepare_checkpoints(storage, &self.checkpoint_intake, env, link, items)?;
+                let mut links = peers.iter().map(|(link, _)| link);
+                let is_urgent = storage.is_confirmer(&env.key())
+                    || links.any(|link| self.subscriptions.has_subscriber(link));
+                Some(match is_urgent {
+                    true => MessageJob::Urgent(job),
+                    false => MessageJob::ForView(job),
+                })
+            }
+            Message::CodedCheckpoint { index, item }
+                if is_next && access == Access::Member && self.subscriptions.is_source(link) =>
+            {
+                prepare_coded_checkpoint(&self.checkpoint_intake, env, link, index, item?)
+                    .map(MessageJob::Urgent)
+            }
+            _ => None,
+        }
+    }
+}

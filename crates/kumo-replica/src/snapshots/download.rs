@@ -1,0 +1,307 @@
+//! Choosing a snapshot to download, and storing its chunks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_log::Hash;
+use kumo_store::{StoreError, snapshot::Chunk};
+use kumo_sync::{
+    replication::Peers,
+    snapshot::{Downloads, RowPiece, SharedSnapshot, Supply, send_message},
+    topology::{LinkId, LinkKind},
+};
+use kumo_view::ViewHandle;
+
+use super::{
+    get_count,
+    rows::{DecodingJob, RowReceiver},
+};
+
+use crate::{
+    SnapshotProgress,
+    environment::Environment,
+    snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
+    storage::ChainStorage,
+};
+
+#[derive(Default)]
+pub(crate) struct Downloader {
+    downloads: Downloads,
+    row_receiver: RowReceiver,
+}
+
+impl Downloader {
+    pub fn target(&self) -> Option<&SharedSnapshot> {
+        self.downloads.target()
+    }
+
+    pub fn is_unfinished(&self) -> bool {
+        self.downloads.is_unfinished()
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.downloads.remove_link(link);
+    }
+
+    /// Records the offer of a verified snapshot, which may be taken up from `usable_at`.
+    pub fn add_offer(
+        &mut self,
+        link: LinkId,
+        snapshot: SharedSnapshot,
+        supply: Supply,
+        usable_at: Duration,
+    ) {
+        self.downloads
+            .handle_offer(link, snapshot, supply, usable_at);
+    }
+
+    pub fn handle_refusal(&mut self, now: Duration, link: LinkId) {
+        self.downloads.handle_refusal(now, link);
+    }
+
+    pub fn get_progress(&self) -> Option<SnapshotProgress> {
+        let target = self.downloads.target()?;
+        let chunk_count = target.manifest.iter_chunks().count() as u64;
+        Some(SnapshotProgress {
+            confirmed_length: target.manifest.confirmed_length,
+            byte_count: target.byte_count,
+            chunk_count,
+            stored_chunk_count: chunk_count - self.downloads.count_missing() as u64,
+        })
+    }
+
+    /// The snapshot that is being downloaded or committed in order to pass the chain.
+    pub fn get_jump_target(
+        &self,
+        storage: &ChainStorage,
+        catalog: &Catalog,
+    ) -> Option<SharedSnapshot> {
+        let targets = [self.target(), catalog.pending(), catalog.get_intact()];
+        let is_ahead = |target: &&SharedSnapshot| get_count(target) > storage.checkpoint_count();
+        targets.into_iter().flatten().find(is_ahead).cloned()
+    }
+
+    pub fn decode_rows(&mut self, catalog: &Catalog, env: &mut Environment) {
+        if !self.downloads.is_unfinished() {
+            self.row_receiver.discard_state();
+        }
+        if let Some(mut job) = self.row_receiver.poll_job(catalog.store()) {
+            env.start_urgent_job(move || SnapshotJobOutput::DecodedRows(job.run(), job).into());
+        }
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        catalog: &mut Catalog,
+        env: &mut Environment,
+        hash: Hash,
+        bytes: &Bytes,
+    ) -> Result<(), kumo_log::DecodeError> {
+        if self.downloads.is_missing(&hash) {
+            Chunk::decompress(bytes, &hash)?;
+            self.store_chunk(storage, peers, catalog, env, hash, bytes);
+        }
+        Ok(())
+    }
+
+    /// Stores a downloaded chunk whose content has `hash`.
+    fn store_chunk(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        catalog: &mut Catalog,
+        env: &mut Environment,
+        hash: Hash,
+        bytes: &[u8],
+    ) {
+        let result = catalog.store().write_compressed(&hash, bytes);
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+        if let Err(error) = result {
+            self.downloads.stop(peers);
+            return catalog.postpone_snapshots(env, &error);
+        }
+        catalog.add_chunks(&[hash]);
+        self.downloads.record_chunk(env.now(), &hash);
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        catalog: &mut Catalog,
+        candidates: &Candidates,
+        env: &mut Environment,
+    ) {
+        let min_count = get_required_snapshot_count(storage, view, catalog, candidates, env);
+        let checkpoint_count = storage.checkpoint_count();
+        if self.downloads.report_passed_offers(peers, checkpoint_count) {
+            env.wake_now();
+        }
+        let is_useful = |target: &SharedSnapshot| {
+            let count = get_count(target);
+            count > catalog.get_intact_count()
+                && (count > checkpoint_count || min_count.is_some_and(|min| count >= min))
+        };
+        if self
+            .downloads
+            .target()
+            .is_some_and(|target| !is_useful(target))
+        {
+            self.downloads.stop(peers);
+        }
+        if self.downloads.target().is_none()
+            && !catalog.is_job_running()
+            && !self.needs_base(storage, peers, candidates)
+            && !peers.is_download_paused()
+        {
+            self.start_download(storage, peers, catalog, env, min_count);
+        }
+        if self.downloads.target().is_none() {
+            return;
+        }
+        let chain = storage.chain();
+        let confirmer_links = peers
+            .iter()
+            .filter(|(_, peer)| chain.confirmers().find_index(&peer.key).is_some());
+        let confirmer_links: Vec<_> = confirmer_links.map(|(link, _)| link).collect();
+        let base_count = catalog.get_intact_count();
+        let (downloads, receiver) = (&mut self.downloads, &mut self.row_receiver);
+        let deadline = downloads.advance(
+            env.now(),
+            peers,
+            |link| confirmer_links.contains(&link),
+            |link, count, hashes| receiver.build_request(link, count, base_count, hashes),
+        );
+        if downloads.count_missing() == 0
+            && !catalog.is_job_running()
+            && let Some(snapshot) = downloads.stop(peers)
+        {
+            catalog.commit_snapshot(storage, env, snapshot);
+        }
+        env.wake_at(deadline);
+    }
+
+    fn start_download(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        catalog: &Catalog,
+        env: &mut Environment,
+        min_count: Option<u64>,
+    ) {
+        for (link, peer) in peers.iter() {
+            if peer.kind == LinkKind::Upstream && storage.is_confirmer(&peer.key) {
+                self.downloads.presume_offer(link);
+            }
+        }
+        let now = env.now();
+        let own_count = storage.checkpoint_count().max(catalog.get_intact_count());
+        let downloads = &mut self.downloads;
+        let (jump, mut deadline) = downloads.select_jump(now, peers, own_count);
+        let target = jump.or_else(|| downloads.find_offered(now, min_count?).cloned());
+        if let Some(target) = target {
+            tracing::info!(
+                confirmed_length = target.manifest.confirmed_length,
+                byte_count = target.byte_count,
+                "downloading a snapshot"
+            );
+            downloads.start(target, catalog.stored_chunks());
+        } else if min_count.is_some() {
+            deadline = deadline.min(now + super::RETRY_DELAY);
+        }
+        env.wake_at(deadline);
+    }
+
+    pub fn handle_row_piece(&mut self, env: &mut Environment, link: LinkId, piece: RowPiece) {
+        let is_missing = self.downloads.is_missing(&piece.rows.chunk);
+        match self.row_receiver.handle_piece(link, piece) {
+            Ok(true) if is_missing => self.downloads.record_progress(env.now()),
+            Ok(_) => {}
+            Err(error) => env.close_link(link, &error),
+        }
+    }
+
+    pub fn finish_decoding(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        catalog: &mut Catalog,
+        env: &mut Environment,
+        result: Result<Option<Bytes>, StoreError>,
+        job: DecodingJob,
+    ) {
+        let hash = job.piece.rows.chunk;
+        if !self.row_receiver.finish_job(job) {
+            return;
+        }
+        if let Some((link, message)) = self.row_receiver.poll_acknowledgment() {
+            send_message(peers, link, message);
+        }
+        match result {
+            Ok(Some(bytes)) if !catalog.stored_chunks().contains(&hash) => {
+                self.store_chunk(storage, peers, catalog, env, hash, &bytes)
+            }
+            // A build of this node may have stored the chunk since the download began.
+            Ok(Some(_)) => self.downloads.record_chunk(env.now(), &hash),
+            Ok(None) => {}
+            // The cause may be this node's base, or rows from an earlier source, so the link stays open.
+            Err(error) => {
+                tracing::warn!("cannot decode snapshot rows, so they are requested again: {error}");
+                self.row_receiver.record_failure();
+                self.downloads.cancel_request(peers);
+                catalog.list_chunks();
+            }
+        }
+    }
+
+    /// Whether a device should build its copy target before it starts to download, as the base of a row stream.
+    pub fn needs_base(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        candidates: &Candidates,
+    ) -> bool {
+        let checkpoint_count = storage.checkpoint_count();
+        (candidates.get_buildable()).is_some_and(|base| get_count(base) <= checkpoint_count)
+            && !candidates.needs_repair()
+            && !self.downloads.is_unfinished()
+            && self
+                .downloads
+                .is_row_stream_offered(peers, checkpoint_count)
+    }
+}
+
+/// The least checkpoint count of a snapshot that this node needs and cannot build, if it needs one.
+///
+/// Every node needs one from which its history is complete, and a confirmer needs the newest.
+fn get_required_snapshot_count(
+    storage: &ChainStorage,
+    view: &ViewHandle,
+    catalog: &Catalog,
+    candidates: &Candidates,
+    env: &Environment,
+) -> Option<u64> {
+    let newest_count = get_count(catalog.newest()?);
+    let intact_count = catalog.get_intact_count();
+    if newest_count <= intact_count || candidates.get_buildable().is_some() {
+        return None;
+    }
+    let has_missed_newest = storage.is_confirmer(&env.key())
+        && view.get_status().applied_checkpoint_count >= newest_count
+        && !candidates.has_uncollected();
+    let counts = [
+        storage.history().get_first_index(),
+        catalog.committed().map_or(0, get_count),
+        candidates.get_repair_count().unwrap_or(0),
+        if has_missed_newest { newest_count } else { 0 },
+    ];
+    counts
+        .into_iter()
+        .max()
+        .filter(|count| *count > intact_count)
+}

@@ -1,0 +1,323 @@
+//! Offering snapshots, sending their chunks and rows, and keeping the bases of row streams.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use kumo_log::{Hash, PublicKey, codec};
+use kumo_store::StoreError;
+use kumo_sync::{
+    replication::{Access, Message, Peer, Peers, Subscriptions},
+    snapshot::{
+        BaseReport, Bases, Inventory, ReplayLimits, RowPiece, RowRequest, SharedSnapshot,
+        SnapshotMessage, Uploads, send_message,
+    },
+    topology::{Lane, LinkId, LinkKind},
+};
+
+use super::{
+    get_count,
+    rows::{EncodingJob, RowSender},
+};
+
+use crate::{
+    environment::Environment,
+    member_updates::MemberUpdates,
+    snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
+    storage::ChainStorage,
+};
+
+/// The snapshots that a node may offer. See [`Inventory`].
+pub(crate) struct Offers {
+    pub newest: Option<SharedSnapshot>,
+    pub available: Option<SharedSnapshot>,
+    pub jump_target: Option<SharedSnapshot>,
+}
+
+pub(crate) struct Uploader {
+    limits: ReplayLimits,
+    uploads: Uploads,
+    row_sender: RowSender,
+    bases: Bases,
+}
+
+impl Uploader {
+    pub fn open(catalog: &Catalog, limits: ReplayLimits) -> Self {
+        let bases = catalog.store().read_bases().unwrap_or_else(|error| {
+            tracing::warn!("cannot read the list of base snapshots: {error}");
+            None
+        });
+        Self {
+            limits,
+            uploads: Uploads::default(),
+            row_sender: RowSender::default(),
+            bases: bases.unwrap_or_default(),
+        }
+    }
+
+    pub fn set_limits(&mut self, limits: ReplayLimits) {
+        self.limits = limits;
+    }
+
+    pub fn uploads(&self) -> &Uploads {
+        &self.uploads
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.uploads.remove_link(link);
+        self.row_sender.stop_stream(link);
+    }
+
+    /// Keeps a replaced snapshot for the peers that still download it.
+    pub fn retain_snapshot(&mut self, now: Duration, snapshot: SharedSnapshot) {
+        self.uploads.retain_snapshot(now, snapshot);
+    }
+
+    /// The snapshots whose chunks uploads may read.
+    pub fn iter_retained(&self) -> impl Iterator<Item = &SharedSnapshot> {
+        self.uploads
+            .iter_leases()
+            .chain(self.row_sender.iter_snapshots())
+            .chain(self.bases.retained())
+    }
+
+    pub fn encode_bases(&self) -> Vec<u8> {
+        codec::encode(&self.bases)
+    }
+
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &Subscriptions,
+        catalog: &mut Catalog,
+        env: &mut Environment,
+        offers: Offers,
+    ) {
+        let expiry_time = self.uploads.release_expired(env.now());
+        env.wake_at(expiry_time);
+        let history = storage.history();
+        let inventory = Inventory {
+            newest: offers.newest.as_ref(),
+            available: offers.available.as_ref(),
+            jump_target: offers.jump_target.as_ref(),
+        };
+        let estimate_bytes = |indexes: Range<u64>| {
+            (indexes.start >= history.get_first_index())
+                .then(|| history.estimate_byte_count(indexes))
+        };
+        self.uploads
+            .advance(peers, subscriptions, inventory, self.limits, estimate_bytes);
+        self.send_chunks(peers, catalog);
+        let expected = [
+            offers.available,
+            offers.jump_target,
+            catalog.pending().cloned(),
+        ];
+        self.uploads.refuse_requests(peers, |hash| {
+            let mut chunks = expected
+                .iter()
+                .flatten()
+                .flat_map(|snapshot| snapshot.manifest.iter_chunks());
+            catalog.stored_chunks().contains(hash) || chunks.any(|other| other == hash)
+        });
+    }
+
+    /// Sends the requested chunks that the links have room for. A relay's peers wait for the same ones, so
+    /// they share each message.
+    fn send_chunks(&mut self, peers: &mut Peers, catalog: &mut Catalog) {
+        let mut messages = BTreeMap::<Hash, Bytes>::new();
+        while let Some((link, hash)) = self.uploads.poll_chunk(peers, catalog.stored_chunks()) {
+            let encode_message =
+                |bytes| Message::Snapshot(SnapshotMessage::Chunk { hash, bytes }).encode();
+            let message = messages.get(&hash).cloned();
+            match message.map_or_else(|| catalog.read_chunk(hash).map(encode_message), Ok) {
+                Ok(message) => {
+                    messages.insert(hash, message.clone());
+                    peers.send_encoded(link, Lane::Bulk, message);
+                }
+                Err(error) => {
+                    tracing::warn!("cannot read a snapshot chunk: {error}");
+                    send_message(peers, link, SnapshotMessage::ChunksRefused);
+                }
+            }
+        }
+    }
+
+    pub fn encode_rows(&mut self, peers: &Peers, env: &mut Environment) {
+        let sender = &mut self.row_sender;
+        let is_member = |peer: &Peer| peer.access == Access::Member;
+        sender.retain_streams(|link| peers.get(link).is_some_and(is_member));
+        if let Some((link, hash)) =
+            sender.poll_plain_chunk(|link| peers.get(link).is_some_and(Peer::is_drained))
+        {
+            self.uploads.add_requested(link, vec![hash]);
+        }
+        if let Some(mut job) =
+            sender.poll_job(|link| peers.get(link).is_some_and(Peer::has_bulk_capacity))
+        {
+            env.start_urgent_job(move || SnapshotJobOutput::EncodedRows(job.run(), job).into());
+        }
+    }
+
+    /// Queues the requested chunks if all may be passed on, and refuses the request otherwise. Returns
+    /// whether they may.
+    pub fn handle_chunk_request(
+        &mut self,
+        peers: &mut Peers,
+        env: &Environment,
+        link: LinkId,
+        mut hashes: Vec<Hash>,
+        disclosable: &[SharedSnapshot],
+    ) -> bool {
+        self.row_sender.stop_stream(link);
+        let chunks: BTreeSet<_> = disclosable
+            .iter()
+            .flat_map(|snapshot| snapshot.manifest.iter_chunks())
+            .collect();
+        let is_allowed = hashes.iter().all(|hash| chunks.contains(hash));
+        if !is_allowed {
+            hashes.clear();
+            send_message(peers, link, SnapshotMessage::ChunksRefused);
+        }
+        self.uploads.handle_request(env.now(), link, hashes);
+        is_allowed
+    }
+
+    pub fn handle_row_acknowledgment(&mut self, link: LinkId, stream_id: u32, byte_count: u64) {
+        self.row_sender
+            .handle_acknowledgment(link, stream_id, byte_count);
+    }
+
+    /// Treats `request` as one for plain chunks, and moves its row chunks to a stream if the link is slow.
+    pub fn handle_row_request(
+        &mut self,
+        peers: &mut Peers,
+        catalog: &Catalog,
+        env: &Environment,
+        link: LinkId,
+        request: RowRequest,
+        disclosable: &[SharedSnapshot],
+    ) {
+        // Hubs are far apart but usually have fast links, so their round trip shows nothing.
+        let is_slow = peers.get(link).is_some_and(|peer| {
+            peer.estimate.is_slow()
+                && (peer.kind != LinkKind::Mesh || peer.estimate.send_rate().is_some())
+        });
+        if !self.handle_chunk_request(peers, env, link, request.hashes.clone(), disclosable)
+            || !is_slow
+        {
+            return;
+        }
+
+        let is_stored_at = |snapshot: &SharedSnapshot, checkpoint_count| {
+            get_count(snapshot) == checkpoint_count && catalog.has_chunks(snapshot)
+        };
+        let snapshot = disclosable
+            .iter()
+            .find(|snapshot| is_stored_at(snapshot, request.checkpoint_count));
+        let Some(snapshot) = snapshot.cloned() else {
+            return;
+        };
+        let base = (self.bases.retained().iter())
+            .chain(disclosable)
+            .find(|base| is_stored_at(base, request.base_count))
+            .cloned();
+        let has_base = base.is_some();
+        let chunks = self
+            .row_sender
+            .start_stream(link, catalog.store(), &request, snapshot, base);
+        if !chunks.is_empty() {
+            let (chunk_count, base_count) = (chunks.len(), request.base_count);
+            tracing::info!(chunk_count, base_count, has_base, "sending a row stream");
+            self.uploads.remove_requested(link, &chunks);
+        }
+    }
+
+    pub fn finish_encoding(
+        &mut self,
+        peers: &mut Peers,
+        catalog: &mut Catalog,
+        result: Result<RowPiece, StoreError>,
+        job: EncodingJob,
+    ) {
+        let link = job.link;
+        if !self.row_sender.finish_job(job, result.as_ref().ok()) {
+            return;
+        }
+        let is_member = (peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
+        match result {
+            Ok(_) if !is_member => drop(self.row_sender.stop_stream(link)),
+            Ok(piece) => send_message(peers, link, SnapshotMessage::Rows(piece)),
+            Err(error) => {
+                tracing::warn!("cannot encode snapshot rows, so plain chunks are sent: {error}");
+                let chunks = self.row_sender.stop_stream(link);
+                self.uploads.add_requested(link, chunks);
+                catalog.list_chunks();
+            }
+        }
+    }
+
+    /// Records the reports of members that name a snapshot which can exist.
+    pub fn handle_base_reports(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        member_updates: &MemberUpdates,
+        catalog: &Catalog,
+        link: LinkId,
+        reports: Vec<(PublicKey, BaseReport)>,
+    ) {
+        let max_count = (storage.checkpoint_count()).max(catalog.get_newest_count());
+        let kind = peers.get(link).map(|peer| peer.kind);
+        for (key, report) in reports {
+            let access = member_updates.get_access(Some(storage.chain()), &key);
+            if access == Access::Member && report.next_count <= max_count {
+                self.bases.record_report(key, report, kind);
+            }
+        }
+    }
+
+    /// A device reports its snapshots, and a confirmer keeps the reported ones.
+    pub fn advance_bases(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        member_updates: &MemberUpdates,
+        catalog: &Catalog,
+        candidates: &Candidates,
+        env: &Environment,
+    ) {
+        if !storage.is_confirmer(&env.key()) {
+            if !self.bases.retained().is_empty() {
+                // This node was a confirmer.
+                self.bases = Default::default();
+            }
+            let stored_count = catalog.get_intact_count();
+            let report = BaseReport {
+                next_count: candidates.get_buildable().map_or(stored_count, get_count),
+                stored_count,
+            };
+            self.bases.record_report(env.key(), report, None);
+        } else if self.bases.needs_selection() {
+            self.select_bases(storage, member_updates, catalog);
+        }
+        self.bases.send_reports(peers, &env.key());
+    }
+
+    pub fn select_bases(
+        &mut self,
+        storage: &ChainStorage,
+        member_updates: &MemberUpdates,
+        catalog: &Catalog,
+    ) {
+        let chain = Some(storage.chain());
+        let candidates = (catalog.committed().into_iter()).chain(self.uploads.iter_leases());
+        self.bases.select_retained(candidates, |key| {
+            member_updates.get_access(chain, key) == Access::Member
+        });
+    }
+}
