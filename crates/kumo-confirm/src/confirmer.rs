@@ -410,7 +410,7 @@ impl Confirmer {
         }
     }
 
-    /// Returns false if the last checkpoint has no certificate here, as after a jump to a snapshot.
+    /// Returns false if the last checkpoint has no certificate here, as after a fast-forward.
     fn accept_last_certificate(&mut self, host: &impl Host) -> bool {
         let certificate = host.get_last_certificate();
         let certificate = certificate.filter(|last| last.vote.hash == host.chain().last_hash());

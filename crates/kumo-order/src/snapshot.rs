@@ -222,7 +222,7 @@ impl TailSnapshot {
     /// `later` snapshot, or one between the two.
     ///
     /// There is none if a held entry was withdrawn or its log closed in between, or if an anchor would have to
-    /// be judged again after a jump or a membership change.
+    /// be judged again after a fast-forward or a membership change.
     pub fn with_checkpoints(&self, chain: &ChainState, later: &Self) -> Option<Self> {
         let is_newly_closed = |tail: &LogTail| {
             let state = chain.logs().get(&tail.id);

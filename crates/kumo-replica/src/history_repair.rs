@@ -225,7 +225,7 @@ impl HistoryRepair {
             let is_advertised = peer
                 .status
                 .is_some_and(|status| status.first_checkpoint_index < indexes.end);
-            // A former confirmer keeps what precedes its own snapshot jump, and does not advertise it.
+            // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
             let was_confirmer = storage
                 .chain()
                 .membership()

@@ -199,7 +199,7 @@ impl StatusSources<'_> {
                 ("entries_received", counters.received_entry_count),
                 ("entries_written", counters.written_entry_count),
                 ("links_closed", counters.closed_link_count),
-                ("snapshot_jumps", self.snapshots.jump_count()),
+                ("snapshot_jumps", self.snapshots.fast_forward_count()),
                 ("syncs", counters.sync_count),
             ],
             ..Status::default()

@@ -160,7 +160,7 @@ impl ClusterConfig {
         config.view.rebase_strategy = choose(random, &strategies);
         config.snapshots = SnapshotConfig {
             interval: choose(random, &[4, 16, 65_536]),
-            settle_delay: Duration::from_millis(choose(random, &[0, 500])),
+            debounce_delay: Duration::from_millis(choose(random, &[0, 500])),
             device_delay: Duration::from_secs(choose(random, &[0, 300])),
             retained_entry_count: choose(random, &[0, 10]),
             replay_limits: ReplayLimits {

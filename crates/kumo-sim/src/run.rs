@@ -210,7 +210,7 @@ fn summarize_run(cluster: Cluster) -> Statistics {
         .clone()
         .filter_map(|node| cluster.get_status(node))
         .flat_map(|status| status.counters);
-    let jump_count = counters
+    let fast_forward_count = counters
         .filter(|(name, _)| *name == "snapshot_jumps")
         .map(|(_, count)| count)
         .sum();
@@ -230,7 +230,7 @@ fn summarize_run(cluster: Cluster) -> Statistics {
             "write lost with its only copy or a fork",
             writes.filter(is_lost).count() as u64,
         ),
-        ("snapshot jump of a running process", jump_count),
+        ("fast-forward of a running process", fast_forward_count),
         ("device with pruned history", pruned_count as u64),
         ("simulated second", cluster.now().as_secs()),
     ];

@@ -260,7 +260,7 @@ impl Storage {
         })
     }
 
-    /// Jumps to the later `chain` of a certified snapshot. The checkpoints in between are absent
+    /// Fast-forwards to the later `chain` of a certified snapshot. The checkpoints in between are absent
     /// from the history, and every entry that is still unconfirmed is kept.
     pub fn install_chain_state(
         &mut self,

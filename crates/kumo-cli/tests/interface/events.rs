@@ -138,7 +138,7 @@ fn python_example_follows_its_write_to_confirmation() {
 }
 
 #[test]
-fn confirmed_ranges_have_no_gap_across_a_snapshot_jump() {
+fn confirmed_ranges_have_no_gap_across_a_fast_forward() {
     let mut hub = TestNode::start_founder();
     let mut device = hub.start_member("tablet", &["writer"]);
     device.kill();

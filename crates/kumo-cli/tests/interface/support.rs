@@ -294,7 +294,7 @@ impl TestNode {
         receipts
     }
 
-    /// Confirms enough overwrites of one key that a peer which lacks them jumps to a snapshot.
+    /// Confirms enough overwrites of one key that a peer which lacks them fast-forwards to a snapshot.
     pub fn write_until_snapshot(&self) {
         for start in (0..70_000_u128).step_by(10_000) {
             let build_put = |index: u128| {

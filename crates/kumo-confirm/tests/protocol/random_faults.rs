@@ -125,14 +125,14 @@ impl Scenario {
             .iter_mut()
             .for_each(|node| node.host.is_disk_full = false);
         simulation.write(0);
-        let is_settled = |simulation: &Simulation| {
+        let has_converged = |simulation: &Simulation| {
             simulation.certified.0.len() == simulation.entries.len()
                 && simulation.nodes.iter().all(|node| {
                     node.host.disk.history.len() == simulation.entries.len()
                         && (node.confirmer.is_current() || !node.confirmer.is_confirmer())
                 })
         };
-        let elapsed = simulation.run_until(Duration::from_secs(300), is_settled);
+        let elapsed = simulation.run_until(Duration::from_secs(300), has_converged);
         assert!(
             elapsed.is_some(),
             "seed {seed}: confirmation did not resume"

@@ -75,7 +75,7 @@ impl History {
             78..87 => self
                 .fleet
                 .deliver_checkpoints(index, self.random.random_range(1..4)),
-            87..88 => self.jump_to_last_checkpoint(index),
+            87..88 => self.fast_forward_to_last_checkpoint(index),
             88..92 => self.spill(index),
             92..94 if !(features.has_fork && CLONE_INDEXES.contains(&index)) => self.restart(index),
             94..96 => self.sides.fill_with(|| self.random.random_range(0..2)),
@@ -163,7 +163,7 @@ impl History {
         self.fleet.confirm_step(index, max_entries);
     }
 
-    fn jump_to_last_checkpoint(&mut self, index: usize) {
+    fn fast_forward_to_last_checkpoint(&mut self, index: usize) {
         let node = &mut self.fleet.nodes[index];
         let earlier = node.graph.snapshot();
         node.graph.reset(&self.fleet.chain).unwrap();

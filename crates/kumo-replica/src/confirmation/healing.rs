@@ -1,7 +1,7 @@
 //! Has the heaviest side of an outage keep its order.
 //!
 //! A leader proposes its current order. If it began with its own side's tail, a heavier side would
-//! execute its whole tail again. So it withholds its first proposal until it has the heaviest anchors
+//! execute its whole tail again. So it delays its first proposal until it has the heaviest anchors
 //! that a confirmer reports. If fetching those takes longer than an election, that confirmer takes
 //! over, and proposes at once.
 
@@ -47,7 +47,7 @@ enum FirstProposal {
     /// This node has proposed nothing since it last led no majority.
     #[default]
     Pending,
-    /// This node leads, and withholds its first proposal.
+    /// This node leads, and delays its first proposal.
     Waiting {
         started_at: Duration,
         progress_at: Duration,
@@ -122,7 +122,7 @@ impl Healing {
         }
     }
 
-    /// Whether the leader must withhold its proposal for now.
+    /// Whether the leader must delay its proposal for now.
     pub fn must_delay_proposal(
         &mut self,
         storage: &ChainStorage,

@@ -56,7 +56,7 @@ pub(crate) struct BuiltSnapshot {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Demand {
     /// A snapshot that is ahead of the chain is being downloaded or committed.
-    pub has_jump_target: bool,
+    pub has_fast_forward_target: bool,
     /// A download waits for the base of its row stream.
     pub needs_base: bool,
     /// A peer has requested a chunk that is not stored.
@@ -72,7 +72,7 @@ impl Demand {
         env: &mut Environment,
         work: impl FnOnce() -> SnapshotJobOutput + Send + 'static,
     ) {
-        match self.has_unstored_request || self.has_jump_target || self.needs_base {
+        match self.has_unstored_request || self.has_fast_forward_target || self.needs_base {
             true => env.start_urgent_job(|| work().into()),
             false => env.start_job(|| work().into()),
         }
@@ -147,7 +147,7 @@ impl Builder {
         let max_unpruned_length = 2 * candidates.get_view_interval(catalog.row_count());
         let idle_at =
             candidate.captured_at + self.config.device_delay.mul_f64(candidate.delay_factor);
-        if demand.has_jump_target {
+        if demand.has_fast_forward_target {
             // The download replaces this copy.
             return demand.is_view_incomplete || storage.is_confirmer(&env.key());
         }
@@ -181,8 +181,8 @@ impl Builder {
         let major_count = unbuilt
             .rfind(|candidate| candidate.is_major)
             .map(|major| major.checkpoint_count());
-        let settled_at = last.captured_at + self.config.settle_delay;
-        let build_at = settled_at.max(self.next_minor_build_at);
+        let debounced_at = last.captured_at + self.config.debounce_delay;
+        let build_at = debounced_at.max(self.next_minor_build_at);
         major_count.or(env.is_due(build_at).then_some(last_count))
     }
 

@@ -217,7 +217,7 @@ impl Catalog {
     }
 
     /// Makes `snapshot`, whose chunks are stored, the committed one. The history is synced first, or a
-    /// power loss would make the node jump over checkpoints that it had.
+    /// power loss would make the node fast-forward over checkpoints that it had.
     pub fn commit_snapshot(
         &mut self,
         storage: &ChainStorage,

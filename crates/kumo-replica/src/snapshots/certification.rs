@@ -51,7 +51,7 @@ impl Certification {
         self.built.iter().map(|built| &built.manifest)
     }
 
-    /// Signs `built` once the history behind it is durable. Confirmers that jump to a snapshot drop
+    /// Signs `built` once the history behind it is durable. Confirmers that fast-forward to a snapshot drop
     /// the checkpoints that they only accepted, so its signers may have the only copies.
     pub fn sign_snapshot(
         &mut self,

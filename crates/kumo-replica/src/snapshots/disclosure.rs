@@ -61,8 +61,8 @@ pub(crate) fn select_offers(
         available: available
             .filter(|snapshot| get_count(snapshot) <= storage.checkpoint_count())
             .cloned(),
-        jump_target: downloader
-            .get_jump_target(storage, catalog)
+        fast_forward_target: downloader
+            .get_fast_forward_target(storage, catalog)
             .filter(is_covered),
     }
 }

@@ -71,7 +71,7 @@ impl Downloader {
     }
 
     /// The snapshot that is being downloaded or committed in order to pass the chain.
-    pub fn get_jump_target(
+    pub fn get_fast_forward_target(
         &self,
         storage: &ChainStorage,
         catalog: &Catalog,
@@ -202,8 +202,8 @@ impl Downloader {
         let now = env.now();
         let own_count = storage.checkpoint_count().max(catalog.get_intact_count());
         let downloads = &mut self.downloads;
-        let (jump, mut deadline) = downloads.select_jump(now, peers, own_count);
-        let target = jump.or_else(|| downloads.find_offered(now, min_count?).cloned());
+        let (recommended, mut deadline) = downloads.select_fast_forward(now, peers, own_count);
+        let target = recommended.or_else(|| downloads.find_offered(now, min_count?).cloned());
         if let Some(target) = target {
             tracing::info!(
                 confirmed_length = target.manifest.confirmed_length,

@@ -28,13 +28,13 @@ pub(crate) struct Installation {
     view: ViewHandle,
     /// The snapshot that the view's worker is reading, and the result once there is one.
     running: Option<(SharedSnapshot, SharedResult)>,
-    /// Whether the chain has jumped and the view has not.
+    /// Whether the chain has fast-forwarded and the view has not.
     is_view_behind: bool,
     /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
     staged: Option<(SharedSnapshot, usize)>,
     /// The checkpoint count of the last one. None is staged twice, or each retry would fill a small disk.
     last_staged_count: u64,
-    jump_count: u64,
+    fast_forward_count: u64,
 }
 
 impl Installation {
@@ -45,7 +45,7 @@ impl Installation {
             is_view_behind: false,
             staged: None,
             last_staged_count: 0,
-            jump_count: 0,
+            fast_forward_count: 0,
         }
     }
 
@@ -57,18 +57,18 @@ impl Installation {
         self.is_view_behind
     }
 
-    pub fn jump_count(&self) -> u64 {
-        self.jump_count
+    pub fn fast_forward_count(&self) -> u64 {
+        self.fast_forward_count
     }
 
-    /// Gives the view the chunks of the jump target in key order, as far as they are stored.
+    /// Gives the view the chunks of the fast-forward target in key order, as far as they are stored.
     fn stage_stored_chunks(
         &mut self,
         storage: &ChainStorage,
         catalog: &Catalog,
         downloader: &Downloader,
     ) {
-        let target = downloader.get_jump_target(storage, catalog);
+        let target = downloader.get_fast_forward_target(storage, catalog);
         match target {
             _ if self.is_view_behind => {}
             Some(target) if get_count(&target) != self.last_staged_count => {
@@ -115,7 +115,8 @@ impl Installation {
             return;
         };
         if get_count(&snapshot) > storage.checkpoint_count()
-            && let Err(error) = self.jump_chain(storage, outcome_repair, catalog, env, &snapshot)
+            && let Err(error) =
+                self.fast_forward_chain(storage, outcome_repair, catalog, env, &snapshot)
         {
             storage
                 .download_backoff_mut()
@@ -134,7 +135,7 @@ impl Installation {
         }
     }
 
-    fn jump_chain(
+    fn fast_forward_chain(
         &mut self,
         storage: &mut ChainStorage,
         outcome_repair: &mut OutcomeRepair,
@@ -146,9 +147,9 @@ impl Installation {
         storage.install_chain(env, chain.clone())?;
         tracing::info!(
             confirmed_length = chain.confirmed_length(),
-            "jumped to a snapshot"
+            "fast-forwarded to a snapshot"
         );
-        self.jump_count += 1;
+        self.fast_forward_count += 1;
         self.is_view_behind = true;
         outcome_repair.request_skipped_outcomes(env, &chain);
         Ok(())

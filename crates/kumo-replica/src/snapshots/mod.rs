@@ -1,7 +1,7 @@
-//! Certified snapshots: building them, jumping to them, and pruning the history behind them.
+//! Certified snapshots: building them, fast-forwarding to them, and pruning the history behind them.
 //!
 //! Every step derives from what is on disk, so a restart resumes anywhere. A committed snapshot that is
-//! ahead of the chain makes the chain jump, and a view that lacks history is replaced from it.
+//! ahead of the chain makes the chain fast-forward, and a view that lacks history is replaced from it.
 
 pub(crate) mod building;
 pub(crate) mod candidates;
@@ -57,12 +57,12 @@ pub struct SnapshotConfig {
     /// A checkpoint is a candidate if its confirmed length reaches a new multiple of this.
     pub interval: u64,
     /// A confirmer builds a candidate that has been the newest for this long.
-    pub settle_delay: Duration,
+    pub debounce_delay: Duration,
     /// A device builds a candidate that has been the newest for one to two times this long.
     pub device_delay: Duration,
     /// The number of confirmed entries whose history a device keeps.
     pub retained_entry_count: u64,
-    /// When a peer is told to jump.
+    /// When a peer is told to fast-forward.
     pub replay_limits: ReplayLimits,
 }
 
@@ -70,7 +70,7 @@ impl Default for SnapshotConfig {
     fn default() -> Self {
         Self {
             interval: 65_536,
-            settle_delay: Duration::from_secs(1),
+            debounce_delay: Duration::from_secs(1),
             device_delay: Duration::from_secs(300),
             retained_entry_count: 100_000,
             replay_limits: ReplayLimits {
@@ -167,8 +167,8 @@ impl SnapshotManager {
     }
 
     /// The number of times that this process skipped checkpoints.
-    pub fn jump_count(&self) -> u64 {
-        self.installation.jump_count()
+    pub fn fast_forward_count(&self) -> u64 {
+        self.installation.fast_forward_count()
     }
 
     /// The checkpoint count of the snapshot that the peer of `link` was told to download, or 0.
@@ -278,7 +278,7 @@ impl SnapshotManager {
     ) -> BTreeSet<LinkId> {
         let awaits_snapshot = self
             .downloader
-            .get_jump_target(storage, &self.catalog)
+            .get_fast_forward_target(storage, &self.catalog)
             .is_some()
             || self.installation.is_view_behind();
         self.view
@@ -302,7 +302,7 @@ impl SnapshotManager {
         );
         let links = peers.iter().map(|(link, _)| link);
         links
-            .filter(|link| self.uploader.uploads().is_replay_withheld(*link))
+            .filter(|link| self.uploader.uploads().is_replay_paused(*link))
             .collect()
     }
 
@@ -504,9 +504,9 @@ impl SnapshotManager {
 
     fn compute_demand(&self, storage: &ChainStorage, peers: &Peers) -> Demand {
         Demand {
-            has_jump_target: self
+            has_fast_forward_target: self
                 .downloader
-                .get_jump_target(storage, &self.catalog)
+                .get_fast_forward_target(storage, &self.catalog)
                 .is_some(),
             needs_base: self.downloader.needs_base(storage, peers, &self.candidates),
             has_unstored_request: self

@@ -34,7 +34,7 @@ const MAX_PENDING_REPLIES: usize = 64;
 /// The delay before a request is repeated. It doubles with each attempt.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a jump keeps the old view, whose receipts are tentative, while the outcomes are fetched.
+/// How long a fast-forward keeps the old view, whose receipts are tentative, while the outcomes are fetched.
 const MAX_INSTALLATION_DELAY: Duration = Duration::from_secs(5);
 
 /// How long a confirmer asks in vain before it recomputes the outcomes from its history.

@@ -93,7 +93,7 @@ impl Pruning {
         {
             return Ok(());
         }
-        // A position without a checkpoint is among those that a jump skipped.
+        // A position without a checkpoint is among those that a fast-forward skipped.
         let index = history
             .find_checkpoint_index(position)?
             .unwrap_or(history.get_first_index());

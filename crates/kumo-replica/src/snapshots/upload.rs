@@ -34,7 +34,7 @@ use crate::{
 pub(crate) struct Offers {
     pub newest: Option<SharedSnapshot>,
     pub available: Option<SharedSnapshot>,
-    pub jump_target: Option<SharedSnapshot>,
+    pub fast_forward_target: Option<SharedSnapshot>,
 }
 
 pub(crate) struct Uploader {
@@ -103,7 +103,7 @@ impl Uploader {
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
             available: offers.available.as_ref(),
-            jump_target: offers.jump_target.as_ref(),
+            fast_forward_target: offers.fast_forward_target.as_ref(),
         };
         let estimate_bytes = |indexes: Range<u64>| {
             (indexes.start >= history.get_first_index())
@@ -114,7 +114,7 @@ impl Uploader {
         self.send_chunks(peers, catalog);
         let expected = [
             offers.available,
-            offers.jump_target,
+            offers.fast_forward_target,
             catalog.pending().cloned(),
         ];
         self.uploads.refuse_requests(peers, |hash| {

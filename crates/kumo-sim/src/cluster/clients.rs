@@ -100,7 +100,7 @@ impl Cluster {
     /// Sends a write again with the same idempotency key, if its node runs on the same disk.
     pub fn retry_write(&mut self, write: WriteId) -> Result<(), Violation> {
         let record = &mut self.checker.ledger.writes[write.0];
-        let is_settled = matches!(record.state, WriteState::Unknown | WriteState::Saved(_));
+        let is_finished = matches!(record.state, WriteState::Unknown | WriteState::Saved(_));
         let Request::Write {
             idempotency: Some(idempotency),
             ..
@@ -108,7 +108,7 @@ impl Cluster {
         else {
             return Ok(());
         };
-        if !(is_settled && record.can_retry && self.nodes[record.node].is_responsive()) {
+        if !(is_finished && record.can_retry && self.nodes[record.node].is_responsive()) {
             return Ok(());
         }
         if self.config.defect == Some(Defect::ForgottenIdempotencyKey) {

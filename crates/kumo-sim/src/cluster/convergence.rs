@@ -264,7 +264,7 @@ impl Cluster {
                     _ => Ok(()),
                 })
         });
-        // After a jump to a snapshot, a node fetches its own receipts.
+        // After a fast-forward, a node fetches its own receipts.
         if matches!(result, Err(CheckError::Read(ViewError::Pruned(_)))) {
             return Ok(false);
         }

@@ -1,4 +1,4 @@
-//! Jumps to snapshots over ranges in which something else changed (Autobase's fast-forward tests).
+//! Fast-forwards to snapshots over ranges in which something else changed (Autobase's fast-forward tests).
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use kumo_chain::Role;
 use kumo_replica::{ConfirmerState, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, WriteState};
 
-use crate::snapshots::{INTERVAL, count_jumps, create_config, write_history};
+use crate::snapshots::{INTERVAL, count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 const DEVICE: NodeId = 3;
@@ -18,8 +18,11 @@ fn disconnect_node(cluster: &mut Cluster, node: NodeId) -> TestResult {
 }
 
 #[track_caller]
-fn assert_caught_up(cluster: &Cluster, node: NodeId, expected_jump_count: u64) {
-    assert_eq!(count_jumps(cluster, node), expected_jump_count);
+fn assert_caught_up(cluster: &Cluster, node: NodeId, expected_fast_forward_count: u64) {
+    assert_eq!(
+        count_fast_forwards(cluster, node),
+        expected_fast_forward_count
+    );
     assert_eq!(
         read_view(cluster, node).digest(),
         read_view(cluster, 0).digest()
@@ -27,7 +30,7 @@ fn assert_caught_up(cluster: &Cluster, node: NodeId, expected_jump_count: u64) {
 }
 
 #[test]
-fn a_device_that_missed_many_snapshots_and_confirmer_sets_jumps_once() -> TestResult {
+fn a_device_that_missed_many_snapshots_and_confirmer_sets_fast_forwards_once() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
     write_history(&mut cluster, 2)?;
     disconnect_node(&mut cluster, DEVICE)?;
@@ -47,7 +50,7 @@ fn a_download_ends_although_newer_snapshots_keep_replacing_its_target() -> TestR
     let mut config = create_config(1);
     config.network.min_delay = Duration::from_millis(100);
     config.network.max_delay = Duration::from_millis(100);
-    config.snapshots.settle_delay = Duration::ZERO;
+    config.snapshots.debounce_delay = Duration::ZERO;
     let mut cluster = start_cluster_with(config)?;
     write_history(&mut cluster, 40)?;
     let first_length = get_status(&cluster, 0).snapshot_length;
@@ -58,12 +61,12 @@ fn a_download_ends_although_newer_snapshots_keep_replacing_its_target() -> TestR
         cluster.run_for(Duration::from_millis(200))?;
     }
     assert!(read_view(&cluster, DEVICE).confirmed_length() > first_length);
-    assert!(count_jumps(&cluster, DEVICE) > 0);
+    assert!(count_fast_forwards(&cluster, DEVICE) > 0);
     finish_scenario(&mut cluster)
 }
 
 #[test]
-fn a_jump_to_an_empty_view_removes_the_earlier_rows() -> TestResult {
+fn a_fast_forward_to_an_empty_view_removes_the_earlier_rows() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
     save_operations(&mut cluster, 0, &[format_stock_operation("receive", 7)])?;
     cluster.converge()?;
@@ -177,7 +180,7 @@ fn a_hub_that_was_demoted_inside_the_skipped_range_stops_voting() -> TestResult 
 }
 
 #[test]
-fn a_device_jumps_twice_and_restarts_offline_after_each_jump() -> TestResult {
+fn a_device_fast_forwards_twice_and_restarts_offline_after_each_fast_forward() -> TestResult {
     for is_power_loss in [false, true] {
         let mut cluster = start_cluster_with(create_config(1))?;
         disconnect_node(&mut cluster, DEVICE)?;
@@ -197,14 +200,14 @@ fn a_device_jumps_twice_and_restarts_offline_after_each_jump() -> TestResult {
 }
 
 #[test]
-fn one_process_jumps_twice_in_a_row() -> TestResult {
+fn one_process_fast_forwards_twice_in_a_row() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
-    for jump_count in 1..=2 {
+    for fast_forward_count in 1..=2 {
         disconnect_node(&mut cluster, DEVICE)?;
         save_operations(&mut cluster, DEVICE, &[PUT])?;
         write_history(&mut cluster, 40)?;
         finish_scenario(&mut cluster)?;
-        assert_caught_up(&cluster, DEVICE, jump_count);
+        assert_caught_up(&cluster, DEVICE, fast_forward_count);
     }
     Ok(())
 }
@@ -216,7 +219,7 @@ fn overlapping_ranges_from_every_peer_are_applied_once_while_snapshots_are_built
         config.network.lateral_probability,
         config.network.fault_probability,
     ) = (1.0, 0.3);
-    config.snapshots.settle_delay = Duration::ZERO;
+    config.snapshots.debounce_delay = Duration::ZERO;
     config.snapshots.device_delay = Duration::ZERO;
     let mut cluster = start_cluster_with(config)?;
     let operations = vec![format_stock_operation("receive", 1); 3];

@@ -6,7 +6,7 @@ use kumo_replica::ReplayLimits;
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 use kumo_store::StoreError;
 
-use crate::snapshots::{count_jumps, write_history};
+use crate::snapshots::{count_fast_forwards, write_history};
 use crate::support::*;
 
 const HUB: NodeId = 0;
@@ -146,12 +146,12 @@ fn a_device_discards_damaged_history_that_its_only_peer_offers_but_cannot_supply
 }
 
 #[test]
-fn damage_before_a_snapshot_jump_counts_as_pruned() -> TestResult {
+fn damage_before_a_fast_forward_counts_as_pruned() -> TestResult {
     let mut cluster = start_relayed_cluster(create_snapshot_config(1, 2))?;
     cluster.isolate_nodes(&[DEVICE]);
     write_history(&mut cluster, 40)?;
     finish_scenario(&mut cluster)?;
-    assert_eq!(count_jumps(&cluster, DEVICE), 1);
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
     let read_first_segment = |cluster: &Cluster| {
         let history = cluster.get_storage(DEVICE).unwrap().history();
         (0..2).try_for_each(|index| history.read_record(index).map(drop))
@@ -167,7 +167,7 @@ fn damage_before_a_snapshot_jump_counts_as_pruned() -> TestResult {
 }
 
 #[test]
-fn confirmers_fetch_history_that_a_former_confirmer_keeps_behind_its_jump() -> TestResult {
+fn confirmers_fetch_history_that_a_former_confirmer_keeps_behind_its_fast_forward() -> TestResult {
     let (mut cluster, former) = (start_cluster_with(create_snapshot_config(3, 0))?, 2);
     write_checkpoints(&mut cluster)?;
     cluster.isolate_nodes(&[former]);
@@ -178,10 +178,10 @@ fn confirmers_fetch_history_that_a_former_confirmer_keeps_behind_its_jump() -> T
         cluster.delete_file(hub, FIRST_SEGMENT);
         restart_node(&mut cluster, hub, false)?;
     }
-    // The only copy cannot leave `former` before it has jumped.
+    // The only copy cannot leave `former` before it has fast-forwarded.
     cluster.heal_network();
     cluster.stall_bulk_lane(former);
-    cluster.run_until(TIMEOUT, |cluster| count_jumps(cluster, former) == 1)?;
+    cluster.run_until(TIMEOUT, |cluster| count_fast_forwards(cluster, former) == 1)?;
     run_seconds(&mut cluster, 5)?;
     cluster.reset_links(former);
     cluster.heal_network();

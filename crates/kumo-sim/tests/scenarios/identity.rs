@@ -7,7 +7,7 @@ use kumo_sim::{Cluster, ClusterConfig, WriteState};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::snapshots::{count_jumps, create_config, write_history};
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 #[test]
@@ -223,7 +223,8 @@ fn a_cloned_process_relays_the_winning_branch_beyond_its_own_length() -> TestRes
 }
 
 #[test]
-fn a_cloned_process_relays_the_winning_branch_after_a_jump_that_hid_the_fork() -> TestResult {
+fn a_cloned_process_relays_the_winning_branch_after_a_fast_forward_that_hid_the_fork() -> TestResult
+{
     let mut config = ClusterConfig::new(1, 2);
     config.snapshots = create_config(2).snapshots;
     relay_winning_branch(config, 40)
@@ -253,7 +254,7 @@ fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestRes
     })?;
     cluster.heal_network();
     cluster.isolate_nodes(&[0, 1]);
-    assert_eq!(count_jumps(&cluster, 1) > 0, checkpoint_count > 0);
+    assert_eq!(count_fast_forwards(&cluster, 1) > 0, checkpoint_count > 0);
     wait_until_confirmed(&mut cluster, relayed)?;
     finish_scenario(&mut cluster)
 }

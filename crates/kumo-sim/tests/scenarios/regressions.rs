@@ -35,7 +35,7 @@ fn a_power_loss_of_all_hubs_as_a_snapshot_is_certified_loses_no_checkpoint() -> 
             ..create_config(0)
         };
         config.storage.history_segment_checkpoints = 4096;
-        config.snapshots.settle_delay = Duration::ZERO;
+        config.snapshots.debounce_delay = Duration::ZERO;
         let mut cluster = start_cluster_with(config)?;
         cluster.write_operations(0, &[PUT; INTERVAL as usize], false)?;
         step_until(&mut cluster, |cluster| {

@@ -3,7 +3,7 @@
 use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
 use kumo_sim::{Cluster, NodeId, Violation};
 
-use crate::snapshots::{count_jumps, create_config, write_history};
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 const TABLET: NodeId = 4;
@@ -28,7 +28,7 @@ fn a_lagging_hub_or_relay_forwards_no_snapshot_to_a_removed_member() -> TestResu
             cluster.block_direction(other, TABLET);
         }
         run_seconds(&mut cluster, 20)?;
-        assert_eq!(count_jumps(&cluster, lagging), 1);
+        assert_eq!(count_fast_forwards(&cluster, lagging), 1);
         assert_eq!(
             get_status(&cluster, TABLET).checkpoint_count,
             checkpoint_count
@@ -86,6 +86,6 @@ fn a_relay_forwards_a_snapshot_to_a_member_before_it_has_all_of_it() -> TestResu
     cluster.run_until(TIMEOUT, |cluster| {
         get_status(cluster, TABLET).snapshot_download.is_some()
     })?;
-    assert_eq!(count_jumps(&cluster, 3), 0);
+    assert_eq!(count_fast_forwards(&cluster, 3), 0);
     finish_scenario(&mut cluster)
 }

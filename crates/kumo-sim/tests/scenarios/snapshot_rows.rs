@@ -3,7 +3,7 @@
 use kumo_log::Hash;
 use kumo_sim::{Cluster, NodeId, Violation};
 
-use crate::snapshots::{count_jumps, create_config, write_history};
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
 const DEVICE: NodeId = 3;
@@ -34,7 +34,7 @@ fn leave_device_behind() -> Result<Cluster, Violation> {
         save_operations(&mut cluster, 0, &[format_put(key + 1, key)])?;
     }
     write_history(&mut cluster, 6)?;
-    assert_eq!(count_jumps(&cluster, DEVICE), 0);
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
     cluster.isolate_nodes(&[DEVICE]);
     cluster.reset_links(DEVICE);
     for round in 1..=12 {
@@ -52,12 +52,12 @@ fn leave_device_with_base() -> Result<Cluster, Violation> {
     Ok(cluster)
 }
 
-/// The bytes of all messages until the device has jumped.
+/// The bytes of all messages until the device has fast-forwarded.
 fn measure_catch_up(cluster: &mut Cluster) -> Result<u64, Violation> {
     let start_bytes = cluster.statistics().message_bytes;
     cluster.heal_network();
     run_seconds(cluster, 5)?;
-    assert_eq!(count_jumps(cluster, DEVICE), 1);
+    assert_eq!(count_fast_forwards(cluster, DEVICE), 1);
     Ok(cluster.statistics().message_bytes - start_bytes)
 }
 

@@ -1,4 +1,4 @@
-//! Jumps to snapshots, pruning, and the repair of views.
+//! Fast-forwards to snapshots, pruning, and the repair of views.
 
 use std::time::Duration;
 
@@ -47,7 +47,7 @@ fn wait_for_pruning(cluster: &mut Cluster) -> TestResult {
     run_seconds(cluster, 310)
 }
 
-pub fn count_jumps(cluster: &Cluster, node: NodeId) -> u64 {
+pub fn count_fast_forwards(cluster: &Cluster, node: NodeId) -> u64 {
     let mut counters = get_status(cluster, node).counters.into_iter();
     counters
         .find(|(name, _)| *name == "snapshot_jumps")
@@ -71,7 +71,7 @@ fn count_disk_bytes(cluster: &Cluster, node: NodeId) -> u64 {
 }
 
 #[test]
-fn a_wiped_device_jumps_across_confirmer_changes_and_regains_its_receipts() -> TestResult {
+fn a_wiped_device_fast_forwards_across_confirmer_changes_and_regains_its_receipts() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
     let write = confirm_write(&mut cluster, 3)?;
     for roles in [ADMIN_ROLES, CONFIRMER_ROLES] {
@@ -82,14 +82,14 @@ fn a_wiped_device_jumps_across_confirmer_changes_and_regains_its_receipts() -> T
     let expected = find_receipt(&cluster, 0, write);
     cluster.wipe_disk(3);
     finish_scenario(&mut cluster)?;
-    assert_eq!(count_jumps(&cluster, 3), 1);
+    assert_eq!(count_fast_forwards(&cluster, 3), 1);
     assert!(cluster.get_view(3).unwrap().get_status().entries_applied < INTERVAL);
     assert_eq!(find_receipt(&cluster, 3, write), expected);
     Ok(())
 }
 
 #[test]
-fn a_device_keeps_its_writes_and_never_lacks_their_receipts_during_a_jump() -> TestResult {
+fn a_device_keeps_its_writes_and_never_lacks_their_receipts_during_a_fast_forward() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
     (0..3).for_each(|hub| cluster.block_direction(hub, 3));
     let skipped_write = confirm_write(&mut cluster, 3)?;
@@ -111,7 +111,7 @@ fn a_device_keeps_its_writes_and_never_lacks_their_receipts_during_a_jump() -> T
                 .all(|write| find_receipt(&cluster, 3, *write).is_some())
         );
     }
-    assert_eq!(count_jumps(&cluster, 3), 1);
+    assert_eq!(count_fast_forwards(&cluster, 3), 1);
     assert!(
         find_receipt(&cluster, 3, skipped_write)
             .unwrap()
@@ -128,7 +128,7 @@ fn a_device_that_missed_little_replays() -> TestResult {
     cluster.stop_node(3, false);
     write_history(&mut cluster, 40)?;
     finish_scenario(&mut cluster)?;
-    assert_eq!(count_jumps(&cluster, 3), 0);
+    assert_eq!(count_fast_forwards(&cluster, 3), 0);
     Ok(())
 }
 
@@ -145,7 +145,7 @@ fn a_device_bootstraps_from_another_with_no_hub() -> TestResult {
         read_view(&cluster, 4).digest(),
         read_view(&cluster, 0).digest()
     );
-    assert_eq!(count_jumps(&cluster, 4), 1);
+    assert_eq!(count_fast_forwards(&cluster, 4), 1);
     finish_scenario(&mut cluster)
 }
 
@@ -172,7 +172,7 @@ fn a_crash_at_any_call_of_a_bootstrap_leaves_a_state_that_completes_it() -> Test
 }
 
 #[test]
-fn a_full_disk_delays_a_jump_and_the_old_view_stays_readable() -> TestResult {
+fn a_full_disk_delays_a_fast_forward_and_the_old_view_stays_readable() -> TestResult {
     let mut cluster = start_cluster_with(create_config(1))?;
     cluster.isolate_nodes(&[3]);
     write_history(&mut cluster, 40)?;
@@ -181,11 +181,14 @@ fn a_full_disk_delays_a_jump_and_the_old_view_stays_readable() -> TestResult {
     cluster.heal_network();
     run_seconds(&mut cluster, 10)?;
     assert_eq!(
-        (count_jumps(&cluster, 3), read_view(&cluster, 3).length()),
+        (
+            count_fast_forwards(&cluster, 3),
+            read_view(&cluster, 3).length()
+        ),
         (0, 0)
     );
     finish_scenario(&mut cluster)?;
-    assert_eq!(count_jumps(&cluster, 3), 1);
+    assert_eq!(count_fast_forwards(&cluster, 3), 1);
     Ok(())
 }
 
@@ -222,12 +225,12 @@ fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everyth
 }
 
 #[test]
-fn a_wiped_confirmer_jumps_and_then_refills_its_history_and_outcomes() -> TestResult {
+fn a_wiped_confirmer_fast_forwards_and_then_refills_its_history_and_outcomes() -> TestResult {
     let mut cluster = start_with_history(0)?;
     cluster.wipe_disk(2);
     finish_scenario(&mut cluster)?;
     run_seconds(&mut cluster, 10)?;
-    assert_eq!(count_jumps(&cluster, 2), 1);
+    assert_eq!(count_fast_forwards(&cluster, 2), 1);
     assert_eq!(
         get_status(&cluster, 2).confirmer_state,
         Some(ConfirmerState::Current)
@@ -260,7 +263,8 @@ fn the_only_confirmer_recomputes_the_outcomes_that_it_had_pruned_as_a_device() -
 }
 
 #[test]
-fn a_confirmer_that_loses_its_manifest_after_a_jump_still_refills_its_outcomes() -> TestResult {
+fn a_confirmer_that_loses_its_manifest_after_a_fast_forward_still_refills_its_outcomes()
+-> TestResult {
     let mut cluster = start_with_history(0)?;
     cluster.wipe_disk(2);
     finish_scenario(&mut cluster)?;
@@ -285,7 +289,7 @@ fn a_power_loss_after_building_a_snapshot_skips_no_checkpoint() -> TestResult {
     assert!(get_status(&cluster, 1).snapshot_length > 0);
     (0..3).for_each(|hub| cluster.stop_node(hub, true));
     finish_scenario(&mut cluster)?;
-    assert!((0..3).all(|hub| count_jumps(&cluster, hub) == 0));
+    assert!((0..3).all(|hub| count_fast_forwards(&cluster, hub) == 0));
     Ok(())
 }
 
@@ -400,7 +404,7 @@ fn a_device_whose_view_stays_behind_the_newest_snapshot_prunes() -> TestResult {
         assert!(view_length < get_status(&cluster, 0).snapshot_length);
     }
     assert!(get_status(&cluster, 3).snapshot_length > 40 * 4);
-    assert_eq!(count_jumps(&cluster, 3), 0);
+    assert_eq!(count_fast_forwards(&cluster, 3), 0);
     cluster.set_view_delay(3, Duration::ZERO);
     finish_scenario(&mut cluster)
 }

@@ -1,7 +1,7 @@
 //! The confirmed history: certified checkpoints and their packs, in segment files.
 //!
 //! Each segment starts with the chain state before its first checkpoint. Opening therefore replays
-//! one segment, pruning removes whole files, and a snapshot jump is just a new segment.
+//! one segment, pruning removes whole files, and a fast-forward is just a new segment.
 
 mod reader;
 mod recovery;

@@ -259,7 +259,7 @@ impl HistoryReader {
         match damage.filter(|_| segments.any(|info| info.indexes.contains(&index))) {
             Some(error) => {
                 catalog.damaged_indexes.insert(index);
-                // A device never refetches what precedes a snapshot jump, so that counts as pruned.
+                // A device never refetches what precedes a fast-forward, so that counts as pruned.
                 let is_before_gap = index < find_last_gap(&catalog).end;
                 Err(if is_before_gap {
                     StoreError::MissingCheckpoint { index }

@@ -1,4 +1,4 @@
-//! Lookup, pruning, snapshot jumps and backfill.
+//! Lookup, pruning, fast-forwards and backfill.
 
 use kumo_store::StoreError;
 
@@ -54,7 +54,7 @@ fn pruning_removes_only_checkpoints_before_the_limit() {
 }
 
 #[test]
-fn a_snapshot_jump_keeps_unconfirmed_entries_and_its_gap_can_be_backfilled() {
+fn a_fast_forward_keeps_unconfirmed_entries_and_its_gap_can_be_backfilled() {
     let (disk, mut storage) = create_storage();
     save_checkpoints(&mut storage, 0..4);
     save_entries(&mut storage, 8..45);

@@ -379,7 +379,7 @@ impl Peers {
                     ..self.local
                 },
                 Access::Member => self.local,
-                // A node that catches up must not take the withheld count for its target.
+                // A node that catches up must not take the omitted count for its target.
                 access => Status {
                     needs_genesis: self.local.needs_genesis,
                     is_receiver_removed: access == Access::Removed,

@@ -28,7 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 pub struct Downloads {
     offers: BTreeMap<LinkId, Offer>,
     download: Option<Download>,
-    /// The target of a download that lost its last source. The next jump continues it, or a link that
+    /// The target of a download that lost its last source. The next fast-forward continues it, or a link that
     /// drops often would start again with every newer snapshot.
     interrupted: Option<SharedSnapshot>,
     /// The checkpoint count at which a recommendation was first passed over for replay, and when.
@@ -162,8 +162,8 @@ impl Downloads {
         self.download.is_some() || self.interrupted.is_some()
     }
 
-    /// Tells each peer that recommends a snapshot which this node has passed, because it withholds the
-    /// later checkpoints until it knows. Returns whether there was one.
+    /// Tells each peer that recommends a snapshot which this node has passed, because it pauses the
+    /// replay of later checkpoints until it knows. Returns whether there was one.
     pub fn report_passed_offers(&mut self, peers: &mut Peers, checkpoint_count: u64) -> bool {
         self.interrupted
             .take_if(|snapshot| get_count(snapshot) <= checkpoint_count);
@@ -199,27 +199,27 @@ impl Downloads {
         newest.filter(|snapshot| get_count(snapshot) >= min_count)
     }
 
-    /// The snapshot to jump to if one is recommended, unless a peer replays its checkpoints. The second
+    /// The snapshot to fast-forward to if one is recommended, unless a peer replays its checkpoints. The second
     /// value says when to ask again.
-    pub fn select_jump(
+    pub fn select_fast_forward(
         &mut self,
         now: Duration,
         peers: &Peers,
         checkpoint_count: u64,
     ) -> (Option<SharedSnapshot>, Duration) {
-        let is_jump = |offer: &Offer| {
+        let is_fast_forward = |offer: &Offer| {
             offer.supply != Supply::Available && get_count(&offer.snapshot) > checkpoint_count
         };
-        let jumps = self.offers.values().filter(|offer| is_jump(offer));
-        let retry_at = jumps
+        let recommendations = self.offers.values().filter(|offer| is_fast_forward(offer));
+        let retry_at = recommendations
             .clone()
             .map(|offer| offer.retry_at)
             .min()
             .unwrap_or(Duration::MAX);
-        let jumps = jumps
+        let recommendations = recommendations
             .filter(|offer| offer.retry_at <= now)
             .map(|offer| &offer.snapshot);
-        let Some(snapshot) = jumps.max_by_key(|snapshot| get_count(snapshot)) else {
+        let Some(snapshot) = recommendations.max_by_key(|snapshot| get_count(snapshot)) else {
             self.replay_progress = None;
             return (None, retry_at);
         };
@@ -228,7 +228,7 @@ impl Downloads {
                 && peer
                     .status
                     .is_some_and(|status| status.first_checkpoint_index <= checkpoint_count)
-                && !self.offers.get(&link).is_some_and(is_jump)
+                && !self.offers.get(&link).is_some_and(is_fast_forward)
         });
         self.replay_progress
             .take_if(|(count, _)| *count != checkpoint_count);
@@ -241,7 +241,7 @@ impl Downloads {
             true => (None, deadline),
             false => {
                 let is_forwarded =
-                    |offer: &Offer| is_jump(offer) && offer.supply == Supply::Forwarded;
+                    |offer: &Offer| is_fast_forward(offer) && offer.supply == Supply::Forwarded;
                 // A device follows the choice of its relay, and no peer supplies a later snapshot than
                 // the one that it offers.
                 let interrupted = self.interrupted.as_ref().filter(|interrupted| {

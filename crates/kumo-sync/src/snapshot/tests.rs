@@ -91,7 +91,7 @@ impl Supplier {
         let inventory = Inventory {
             newest: Some(snapshot),
             available: Some(snapshot),
-            jump_target: None,
+            fast_forward_target: None,
         };
         let estimate_bytes = |indexes: std::ops::Range<u64>| Some(indexes.end - indexes.start);
         self.uploads.advance(
@@ -121,7 +121,7 @@ fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
         supplier.set_device_count(0);
         assert_eq!(supplier.offer(&snapshot), [(checkpoint_count, supply)]);
         assert_eq!(
-            supplier.uploads.is_replay_withheld(DEVICE),
+            supplier.uploads.is_replay_paused(DEVICE),
             supply == Supply::Recommended
         );
         assert_eq!(supplier.offer(&snapshot), []);
@@ -129,7 +129,7 @@ fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
 }
 
 #[test]
-fn a_peer_that_jumps_keeps_its_snapshot_and_then_replays() {
+fn a_peer_that_fast_forwards_keeps_its_snapshot_and_then_replays() {
     let (mut supplier, newer) = (Supplier::default(), create_snapshot(1000));
     supplier.set_device_count(0);
     assert_eq!(
@@ -180,11 +180,11 @@ fn a_recommendation_is_followed_only_if_no_peer_replays() {
         Supply::Recommended,
         Duration::ZERO,
     );
-    let (jump, deadline) = downloads.select_jump(Duration::ZERO, &peers, 490);
-    assert_eq!(jump, None);
-    assert_eq!(downloads.select_jump(deadline, &peers, 491).0, None);
+    let (recommended, deadline) = downloads.select_fast_forward(Duration::ZERO, &peers, 490);
+    assert_eq!(recommended, None);
+    assert_eq!(downloads.select_fast_forward(deadline, &peers, 491).0, None);
     assert_eq!(
-        downloads.select_jump(deadline * 2, &peers, 491).0,
+        downloads.select_fast_forward(deadline * 2, &peers, 491).0,
         Some(snapshot)
     );
 }
@@ -255,7 +255,7 @@ fn download_over_dropping_links(retains_replaced: bool) -> Option<u64> {
         hub.offer(newest);
         add_peer(&mut peers, HUB, LinkKind::Upstream, 0..600);
         downloads.handle_offer(HUB, newest.clone(), Supply::Recommended, now);
-        let target = downloads.select_jump(now, &peers, 0).0?;
+        let target = downloads.select_fast_forward(now, &peers, 0).0?;
         downloads.start(target, &stored);
         downloads.advance(now, &mut peers, |_| true, build_request);
         let Some((_, SnapshotMessage::ChunkRequest(hashes))) = take_messages(&mut peers).pop()
@@ -311,7 +311,7 @@ fn an_interrupted_download_gives_way_to_an_older_snapshot_if_only_that_is_offere
     add_peer(&mut peers, HUB, LinkKind::Upstream, 0..550);
     let older = create_snapshot(500);
     downloads.handle_offer(HUB, older.clone(), Supply::Recommended, now);
-    assert_eq!(downloads.select_jump(now, &peers, 0).0, Some(older));
+    assert_eq!(downloads.select_fast_forward(now, &peers, 0).0, Some(older));
 }
 
 #[test]
@@ -324,7 +324,10 @@ fn a_refused_download_is_not_resumed() {
     downloads.advance(Duration::ZERO, &mut peers, |_| true, build_request);
     downloads.handle_refusal(Duration::ZERO, HUB);
     let retry_time = downloads.advance(Duration::ZERO, &mut peers, |_| true, build_request);
-    assert_eq!(downloads.select_jump(retry_time, &peers, 0).0, Some(newest));
+    assert_eq!(
+        downloads.select_fast_forward(retry_time, &peers, 0).0,
+        Some(newest)
+    );
 }
 
 #[test]
@@ -428,12 +431,12 @@ fn a_peer_of_protocol_version_1_gets_no_report_and_a_plain_request() {
 fn an_interrupted_download_continues_before_the_next_hub_has_made_its_offer() {
     let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
     downloads.presume_offer(HUB);
-    assert_eq!(downloads.select_jump(now, &peers, 0).0, None);
+    assert_eq!(downloads.select_fast_forward(now, &peers, 0).0, None);
     downloads.start(create_snapshot(500), &BTreeSet::new());
     downloads.advance(now, &mut peers, |_| true, build_request);
     downloads.presume_offer(HUB);
     assert_eq!(
-        downloads.select_jump(now, &peers, 0).0,
+        downloads.select_fast_forward(now, &peers, 0).0,
         Some(create_snapshot(500))
     );
 }

@@ -19,13 +19,13 @@ const RETENTION_TIME: Duration = Duration::from_secs(1800);
 /// The most snapshots that are kept for that reason.
 const MAX_RETAINED_COUNT: usize = 8;
 
-/// How much larger than a snapshot the checkpoints that it replaces must be, for a jump.
+/// How much larger than a snapshot the checkpoints that it replaces must be, for a fast-forward.
 #[derive(Clone, Copy, Debug)]
 pub struct ReplayLimits {
     /// For a peer that has just connected.
     pub margin_bytes: u64,
     /// For a confirmer, which must fetch the history anyway, and for a peer that already receives
-    /// checkpoints, which a burst of writes must not make jump.
+    /// checkpoints, which a burst of writes must not make fast-forward.
     pub streaming_margin_bytes: u64,
 }
 
@@ -36,8 +36,8 @@ pub struct Inventory<'a> {
     pub newest: Option<&'a SharedSnapshot>,
     /// The newest one that it stores or can build, and has all later checkpoints of.
     pub available: Option<&'a SharedSnapshot>,
-    /// The one that it is downloading in order to jump.
-    pub jump_target: Option<&'a SharedSnapshot>,
+    /// The one that it is downloading in order to fast-forward.
+    pub fast_forward_target: Option<&'a SharedSnapshot>,
 }
 
 /// What each peer was offered and has requested.
@@ -73,7 +73,7 @@ impl Uploads {
     }
 
     /// Whether the peer of `link` is to get a snapshot instead of its next checkpoints.
-    pub fn is_replay_withheld(&self, link: LinkId) -> bool {
+    pub fn is_replay_paused(&self, link: LinkId) -> bool {
         let offer = self
             .links
             .get(&link)
@@ -224,24 +224,24 @@ impl Uploads {
                 .lease
                 .clone()
                 .filter(|lease| lease.manifest.checkpoint_count > peer_count);
-            // A newer offer would make the peer jump twice, where replay usually costs less.
+            // A newer offer would make the peer fast-forward twice, where replay usually costs less.
             let inventory = Inventory {
                 available: lease.as_ref().or(inventory.available),
                 ..inventory
             };
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
-            let is_jump = offer.is_some_and(|(_, supply)| supply != Supply::Available);
-            upload.is_streaming |= !is_jump && next_index.is_some();
+            let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
+            upload.is_streaming |= !is_fast_forward && next_index.is_some();
             upload
                 .lease
-                .take_if(|_| !is_jump && upload.requested.is_empty());
+                .take_if(|_| !is_fast_forward && upload.requested.is_empty());
             if let Some((snapshot, Supply::Recommended)) = offer {
                 upload.lease.get_or_insert_with(|| snapshot.clone());
             }
             // A node's route to the hubs has newer snapshots than the node, unless it is behind.
             let is_useful = peer.kind != LinkKind::Upstream;
             let is_changed = upload.replace_offer(offer);
-            let offer = offer.filter(|_| is_changed && (is_useful || is_jump));
+            let offer = offer.filter(|_| is_changed && (is_useful || is_fast_forward));
             let announcement = inventory
                 .newest
                 .filter(|_| is_useful)
@@ -277,7 +277,7 @@ impl Upload {
     ) -> Option<(&'a SharedSnapshot, Supply)> {
         let is_ahead = |snapshot: &&SharedSnapshot| snapshot.manifest.checkpoint_count > peer_count;
         // Forwarding only away from the hubs keeps two downloaders from waiting for each other.
-        if let Some(target) = inventory.jump_target.filter(is_ahead)
+        if let Some(target) = inventory.fast_forward_target.filter(is_ahead)
             && peer.kind == LinkKind::Downstream
         {
             return Some((target, Supply::Forwarded));

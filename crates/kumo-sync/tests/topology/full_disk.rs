@@ -31,14 +31,14 @@ fn is_avoided(network: &Network, mut devices: Range<usize>, avoided: usize) -> b
 fn a_camp_leaves_a_relay_or_a_hub_whose_disk_is_full() {
     for seed in list_seeds(16) {
         for find_node in [find_relay, find_hub] {
-            let mut network = start_settled(seed, 5, 2, 10);
+            let mut network = start_converged(seed, 5, 2, 10);
             let node = find_node(&network, 5..15).unwrap();
             set_disk_full(&mut network, node, true);
             network.run_until(20.0, |network| is_avoided(network, 5..25, node));
             network.run_for(20 * MINUTE);
             assert!(is_avoided(&network, 5..25, node));
             set_disk_full(&mut network, node, false);
-            network.run_until(20.0, |network| is_settled(network, 5, 10));
+            network.run_until(20.0, |network| has_converged(network, 5, 10));
         }
     }
 }

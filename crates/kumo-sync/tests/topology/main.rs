@@ -49,23 +49,23 @@ fn find_hub(network: &Network, devices: Range<usize>) -> Option<usize> {
 }
 
 /// Whether the only links are the mesh, one uplink per camp, and a star in each camp.
-fn is_settled(network: &Network, hub_count: usize, camp_size: usize) -> bool {
+fn has_converged(network: &Network, hub_count: usize, camp_size: usize) -> bool {
     let link_count: usize = network.nodes.iter().map(|node| node.links.len()).sum();
     let mut camp_starts = (hub_count..network.nodes.len()).step_by(camp_size);
     link_count == hub_count * (hub_count - 1) + 2 * (network.nodes.len() - hub_count)
         && camp_starts.all(|start| find_hub(network, start..start + camp_size).is_some())
 }
 
-fn start_settled(seed: u64, hub_count: usize, camp_count: usize, camp_size: usize) -> Network {
+fn start_converged(seed: u64, hub_count: usize, camp_count: usize, camp_size: usize) -> Network {
     let mut network = Network::start(seed, hub_count, camp_count, camp_count * camp_size);
-    network.run_until(5.0, |network| is_settled(network, hub_count, camp_size));
+    network.run_until(5.0, |network| has_converged(network, hub_count, camp_size));
     network.run_for(MINUTE / 10);
     network
 }
 
 #[test]
 fn fleet_spreads_camps_over_hubs_and_then_is_silent() {
-    let mut network = start_settled(0, 15, 40, 30);
+    let mut network = start_converged(0, 15, 40, 30);
     let mut camp_counts = BTreeMap::new();
     for start in (15..1215).step_by(30) {
         *camp_counts
@@ -89,7 +89,7 @@ fn fleet_spreads_camps_over_hubs_and_then_is_silent() {
 #[test]
 fn another_hub_replaces_an_overdue_one_before_its_link_times_out() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 5, 2, 10);
+        let mut network = start_converged(seed, 5, 2, 10);
         let (relay, hub) = (find_relay(&network, 5..15), find_hub(&network, 5..15));
         network.crash(hub.unwrap());
         network.set_upstream_responsiveness(relay.unwrap(), Responsiveness::Overdue);
@@ -101,7 +101,7 @@ fn another_hub_replaces_an_overdue_one_before_its_link_times_out() {
 #[test]
 fn an_overdue_uplink_that_answers_first_is_kept() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 5, 2, 10);
+        let mut network = start_converged(seed, 5, 2, 10);
         let (relay, link_up_count) = (find_relay(&network, 5..15).unwrap(), network.link_up_count);
         network.set_upstream_responsiveness(relay, Responsiveness::Overdue);
         network.run_for(Duration::from_secs(1));
@@ -116,7 +116,7 @@ fn an_overdue_uplink_that_answers_first_is_kept() {
 #[test]
 fn a_silent_uplink_is_no_route_to_a_majority_and_is_kept_until_it_answers() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 3, 1, 6);
+        let mut network = start_converged(seed, 3, 1, 6);
         let (relay, link_up_count) = (find_relay(&network, 3..9).unwrap(), network.link_up_count);
         let count_majority_routes = |network: &Network| {
             let topologies = network.nodes[3..].iter().flat_map(|node| &node.topology);
@@ -139,7 +139,7 @@ fn a_silent_uplink_is_no_route_to_a_majority_and_is_kept_until_it_answers() {
 #[test]
 fn another_device_replaces_a_silent_relay() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 3, 2, 30);
+        let mut network = start_converged(seed, 3, 2, 30);
         let relay = find_relay(&network, 3..33).unwrap();
         network.crash(relay);
         network.run_until(7.0, |network| find_hub(network, 3..33).is_some());
@@ -158,7 +158,7 @@ fn another_device_replaces_a_silent_relay() {
 #[test]
 fn another_device_replaces_a_relay_that_alone_loses_its_uplink() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 3, 2, 30);
+        let mut network = start_converged(seed, 3, 2, 30);
         let relay = find_relay(&network, 3..33).unwrap();
         let is_cut = move |first, second| first == relay && !(3..33).contains(&second);
         network.set_reachability(move |first, second| {
@@ -171,7 +171,7 @@ fn another_device_replaces_a_relay_that_alone_loses_its_uplink() {
 #[test]
 fn relay_leaves_a_dead_hub_and_returns_to_it_later() {
     for seed in list_seeds(10) {
-        let mut network = start_settled(seed, 5, 5, 4);
+        let mut network = start_converged(seed, 5, 5, 4);
         let hub = find_hub(&network, 5..9).unwrap();
         network.crash(hub);
         network.run_until(8.0, |network| find_hub(network, 5..9).is_some());
@@ -184,7 +184,7 @@ fn relay_leaves_a_dead_hub_and_returns_to_it_later() {
 #[test]
 fn hub_that_loses_the_mesh_stays_connected_through_a_camp() {
     for seed in list_seeds(10) {
-        let mut network = start_settled(seed, 3, 3, 4);
+        let mut network = start_converged(seed, 3, 3, 4);
         let hub = find_hub(&network, 3..7).unwrap();
         network.set_reachability(move |first, second| {
             first.max(second) >= 3 || (first == hub) == (second == hub)
@@ -198,7 +198,7 @@ fn hub_that_loses_the_mesh_stays_connected_through_a_camp() {
 #[test]
 fn truck_groups_merge_into_one_before_an_uplink_opens() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 15, 2, 30);
+        let mut network = start_converged(seed, 15, 2, 30);
         let group_count = network.rng.random_range(3..=30);
         let sides: Vec<_> = (0..75)
             .map(|index| {
@@ -213,14 +213,14 @@ fn truck_groups_merge_into_one_before_an_uplink_opens() {
         network.set_reachability(|_, _| true);
         network.run_until(0.3, |network| find_relay(network, 15..45).is_some());
         network.run_until(2.0, |network| find_hub(network, 15..45).is_some());
-        network.run_until(3.0, |network| is_settled(network, 15, 30));
+        network.run_until(3.0, |network| has_converged(network, 15, 30));
     }
 }
 
 #[test]
 fn truck_groups_open_one_uplink_when_hubs_are_as_near_as_the_site() {
     for seed in list_seeds(8) {
-        let mut network = start_settled(seed, 3, 2, 30);
+        let mut network = start_converged(seed, 3, 2, 30);
         network.uplink_round_trip = Duration::from_millis(1);
         let get_side = |index| (3..33).contains(&index).then_some(index % 9);
         network.set_reachability(move |first, second| get_side(first) == get_side(second));
@@ -236,7 +236,7 @@ fn truck_groups_open_one_uplink_when_hubs_are_as_near_as_the_site() {
 #[test]
 fn each_side_of_random_partitions_connects() {
     for seed in list_seeds(60) {
-        let mut network = start_settled(seed, 3, 3, 4);
+        let mut network = start_converged(seed, 3, 3, 4);
         network.uplink_round_trip = Duration::from_millis(if seed % 2 == 0 { 1 } else { 600 });
         for _ in 0..8 {
             let index = network.rng.random_range(0..15);
@@ -261,14 +261,14 @@ fn each_side_of_random_partitions_connects() {
             }
         });
         network.set_reachability(|_, _| true);
-        network.run_until(15.0, |network| is_settled(network, 3, 4));
+        network.run_until(15.0, |network| has_converged(network, 3, 4));
     }
 }
 
 #[test]
 fn any_graph_of_reachable_pairs_connects_and_stops_changing() {
     for seed in list_seeds(40) {
-        let mut network = start_settled(seed, 3, 3, 3);
+        let mut network = start_converged(seed, 3, 3, 3);
         let is_open: Vec<bool> = (0..144).map(|_| network.rng.random_bool(0.25)).collect();
         network.set_reachability(move |first, second| {
             is_open[first.min(second) * 12 + first.max(second)]
@@ -284,7 +284,7 @@ fn any_graph_of_reachable_pairs_connects_and_stops_changing() {
 
 #[test]
 fn camps_with_no_hub_connect_with_bounded_probing() {
-    let mut network = start_settled(0, 15, 8, 30);
+    let mut network = start_converged(0, 15, 8, 30);
     (0..15).for_each(|hub| network.crash(hub));
     network.run_for(MINUTE / 2);
     assert!(network.is_connected());
@@ -300,7 +300,7 @@ fn camps_with_no_hub_connect_with_bounded_probing() {
 
 #[test]
 fn two_isolated_camps_find_each_other_among_all_addresses() {
-    let mut network = start_settled(1, 15, 40, 30);
+    let mut network = start_converged(1, 15, 40, 30);
     let get_side = |index: usize| (index >= 1155).then(|| (index - 1155) / 30);
     network.set_reachability(move |first, second| get_side(first) == get_side(second));
     network.run_for(MINUTE / 2);
@@ -313,7 +313,7 @@ fn two_isolated_camps_find_each_other_among_all_addresses() {
 #[test]
 fn two_isolated_pairs_that_meet_on_a_lan_connect_within_seconds() {
     const PAIRS: [[usize; 2]; 2] = [[20, 21], [1200, 1201]];
-    let mut network = start_settled(1, 15, 40, 30);
+    let mut network = start_converged(1, 15, 40, 30);
     let get_side = |index: usize| PAIRS.iter().position(|pair| pair.contains(&index));
     network.set_reachability(move |first, second| get_side(first) == get_side(second));
     network.run_for(MINUTE / 2);
@@ -333,7 +333,7 @@ fn two_isolated_pairs_that_meet_on_a_lan_connect_within_seconds() {
 fn ten_second_round_trip_connects() {
     let mut network = Network::start(0, 15, 2, 60);
     network.uplink_round_trip = Duration::from_secs(10);
-    network.run_until(45.0, |network| is_settled(network, 15, 30));
+    network.run_until(45.0, |network| has_converged(network, 15, 30));
 }
 
 #[test]
@@ -347,7 +347,7 @@ fn hub_is_the_relay_of_its_own_site() {
 
 #[test]
 fn promoted_device_joins_the_mesh_and_becomes_the_relay() {
-    let mut network = start_settled(0, 3, 2, 5);
+    let mut network = start_converged(0, 3, 2, 5);
     let mut members = network.members.clone();
     members.confirmers.insert(network.nodes[5].key);
     network.set_members(members);
@@ -360,7 +360,7 @@ fn promoted_device_joins_the_mesh_and_becomes_the_relay() {
 
 #[test]
 fn removed_relay_is_replaced_and_keeps_only_lateral_links() {
-    let mut network = start_settled(0, 3, 1, 5);
+    let mut network = start_converged(0, 3, 1, 5);
     let relay = find_relay(&network, 3..8).unwrap();
     let mut members = network.members.clone();
     members.members.remove(&network.nodes[relay].key);
@@ -373,7 +373,7 @@ fn removed_relay_is_replaced_and_keeps_only_lateral_links() {
 
 #[test]
 fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
-    let mut network = start_settled(0, 15, 2, 30);
+    let mut network = start_converged(0, 15, 2, 30);
     (7..15).for_each(|hub| network.crash(hub));
     network.run_for(8 * MINUTE);
     let handshake_count = network.handshake_count;
@@ -384,9 +384,9 @@ fn camps_with_a_minority_of_hubs_search_with_few_handshakes() {
 }
 
 #[test]
-fn slow_camps_that_lose_their_hubs_settle_on_a_minority_with_few_statuses() {
+fn slow_camps_that_lose_their_hubs_converge_on_a_minority_with_few_statuses() {
     for seed in list_seeds(4) {
-        let mut network = start_settled(seed, 15, 6, 30);
+        let mut network = start_converged(seed, 15, 6, 30);
         network.uplink_round_trip = Duration::from_millis(1);
         network.max_jitter = Duration::from_secs(1);
         network.status_count = 0;
@@ -411,7 +411,7 @@ fn bootstrapping_devices_leave_the_uplink_to_one_that_is_not() {
         (4..9).for_each(|index| network.set_bootstrapping(index, true));
         network.run_for(MINUTE / 10);
         network.set_reachability(|_, _| true);
-        network.run_until(30.0, |network| is_settled(network, 3, 6));
+        network.run_until(30.0, |network| has_converged(network, 3, 6));
         assert_eq!(find_relay(&network, 3..9), Some(3));
     }
 }
@@ -458,7 +458,7 @@ fn thirty_empty_devices_find_the_relay_among_them_before_they_link_to_a_hub() {
 
 #[test]
 fn camps_of_failed_hubs_spread_over_the_remaining_ones() {
-    let mut network = start_settled(0, 15, 90, 1);
+    let mut network = start_converged(0, 15, 90, 1);
     (8..15).for_each(|hub| network.crash(hub));
     network.run_for(MINUTE);
     let mut camp_counts = [0; 8];

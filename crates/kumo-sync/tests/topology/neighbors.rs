@@ -62,7 +62,7 @@ fn truck_shares_the_uplink_of_a_camp_that_it_discovers_early_or_late() {
             network.set_reachability(|first, second| {
                 first.min(second) < CAMP.start || CAMP.contains(&first) == CAMP.contains(&second)
             });
-            network.run_until(10.0, |network| is_settled(network, 3, 5));
+            network.run_until(10.0, |network| has_converged(network, 3, 5));
         }
     }
 }
@@ -107,6 +107,6 @@ fn each_site_keeps_its_uplink_if_all_links_are_fast() {
         network.set_reachability(|_, _| true);
         announce_all(&mut network);
         assert_silent(&mut network);
-        assert!(is_settled(&network, 3, 5));
+        assert!(has_converged(&network, 3, 5));
     }
 }

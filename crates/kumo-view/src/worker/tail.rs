@@ -15,7 +15,7 @@ use crate::{
 const MAX_BATCH_ENTRIES: usize = 65_536;
 /// After local writes have overtaken this many attempts to publish, they wait for the next one.
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
-/// A settled tail is spilled once its window exceeds the budget divided by this.
+/// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
 
 impl ViewWorker {

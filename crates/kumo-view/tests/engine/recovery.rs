@@ -217,7 +217,7 @@ fn install_capture(
 }
 
 #[test]
-fn a_jump_is_published_at_once_with_the_earlier_tail_and_without_new_backlogs() {
+fn a_fast_forward_is_published_at_once_with_the_earlier_tail_and_without_new_backlogs() {
     let (mut source, mut world) = (
         World::new(ViewConfig::default()),
         World::new(ViewConfig::default()),

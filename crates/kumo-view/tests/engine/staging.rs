@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// Returns a view with one checkpoint that its history lacks, and the snapshot after that checkpoint.
-fn prepare_jump() -> (World, ConfirmedCapture) {
+fn prepare_fast_forward() -> (World, ConfirmedCapture) {
     let [mut source, mut world] = [(); 2].map(|()| World::new(ViewConfig::default()));
     let observer = CaptureAtIndex::default();
     source.handle.set_observer(observer.clone());
@@ -63,14 +63,14 @@ fn install_capture(world: &mut World, capture: &ConfirmedCapture) -> bool {
 
 #[test]
 fn staged_rows_are_hidden_until_the_installation_which_does_not_read_them_again() {
-    let (mut world, capture) = prepare_jump();
+    let (mut world, capture) = prepare_fast_forward();
     stage_rows(&mut world, &capture, 0);
     assert!(!install_capture(&mut world, &capture));
 }
 
 #[test]
 fn an_installation_reads_every_row_if_the_staged_ones_are_incomplete() {
-    let (mut world, capture) = prepare_jump();
+    let (mut world, capture) = prepare_fast_forward();
     stage_rows(&mut world, &capture, 1);
     assert!(install_capture(&mut world, &capture));
 }
@@ -82,7 +82,7 @@ fn a_cancellation_or_a_flush_ends_the_staging_job() {
         |world| world.worker.flush().unwrap(),
     ];
     for interrupt_staging in interruptions {
-        let (mut world, capture) = prepare_jump();
+        let (mut world, capture) = prepare_fast_forward();
         stage_rows(&mut world, &capture, 0);
         interrupt_staging(&mut world);
         assert!(install_capture(&mut world, &capture));

@@ -25,7 +25,7 @@ fn join_beside_resident() -> (TestCluster, u64) {
 #[test]
 fn an_empty_device_downloads_from_its_camp_and_then_works_offline() {
     let (test, snapshot_bytes) = join_beside_resident();
-    assert_eq!(test.count_jumps(JOINER), 1);
+    assert_eq!(test.count_fast_forwards(JOINER), 1);
     let uplink_bytes = test.cluster.get_emulator().get_node_uplink_bytes(JOINER);
     assert!(uplink_bytes < snapshot_bytes / 10, "{uplink_bytes}");
 
@@ -51,7 +51,7 @@ fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
     for node in [RESIDENT, JOINER] {
         test.start_node(node);
         test.wait_for_same_view(node);
-        assert_eq!(test.count_jumps(node), 1);
+        assert_eq!(test.count_fast_forwards(node), 1);
     }
     let file_system = DiskFileSystem::open(test.get_data_path(RESIDENT, "")).unwrap();
     let store = SnapshotStore::new(Arc::new(file_system));
@@ -73,7 +73,7 @@ fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
         }
         test.start_node(JOINER);
         test.wait_for_same_view(JOINER);
-        assert_eq!(test.count_jumps(JOINER), 1);
+        assert_eq!(test.count_fast_forwards(JOINER), 1);
         wait_until("the resident has replaced its chunk", || {
             std::fs::read(&path).is_ok_and(|actual| actual == expected)
         });

@@ -36,7 +36,7 @@ fn a_device_replays_or_fetches_the_changed_chunks_whichever_has_fewer_bytes() {
         test.start_node(DEVICE);
         test.wait_for_same_view(DEVICE);
         let result = (
-            test.count_jumps(DEVICE),
+            test.count_fast_forwards(DEVICE),
             test.get_count(DEVICE, "/bytes_received"),
         );
         test.cluster.stop_nodes([DEVICE]);
@@ -45,8 +45,8 @@ fn a_device_replays_or_fetches_the_changed_chunks_whichever_has_fewer_bytes() {
     assert_eq!(rejoin().0, 1);
 
     test.write_until_snapshot(1, 1, WIDE_VALUE_DIGITS);
-    let (jump_count, received_bytes) = rejoin();
-    assert_eq!(jump_count, 1);
+    let (fast_forward_count, received_bytes) = rejoin();
+    assert_eq!(fast_forward_count, 1);
     assert!(received_bytes < snapshot_bytes / 2, "{received_bytes}");
     let last_build = test.find_log_lines(HUB, "built a snapshot").pop().unwrap();
     let (_, rest) = last_build.split_once("scanned_row_count=").unwrap();
@@ -54,8 +54,8 @@ fn a_device_replays_or_fetches_the_changed_chunks_whichever_has_fewer_bytes() {
     assert!(scanned_row_count < WIDE_KEY_COUNT / 2, "{last_build}");
 
     test.write_until_snapshot(1, 1, 1);
-    let (jump_count, received_bytes) = rejoin();
-    assert_eq!(jump_count, 0);
+    let (fast_forward_count, received_bytes) = rejoin();
+    assert_eq!(fast_forward_count, 0);
     assert!(received_bytes < snapshot_bytes / 2, "{received_bytes}");
 }
 
@@ -78,7 +78,11 @@ fn a_killed_download_resumes_and_every_restart_shows_the_old_view_or_the_new_one
     assert_eq!(restart_offline(), old_digest);
     assert!(wait_for_partial_download(&test, 0) >= stored_count);
 
-    for step in ["stored a snapshot", "jumped to", "installed a snapshot"] {
+    for step in [
+        "stored a snapshot",
+        "fast-forwarded to",
+        "installed a snapshot",
+    ] {
         let is_done = || test.get_confirmed_digest(DEVICE) == new_digest;
         wait_until(step, || {
             !test.find_log_lines(DEVICE, step).is_empty() || is_done()
@@ -94,7 +98,7 @@ fn a_killed_download_resumes_and_every_restart_shows_the_old_view_or_the_new_one
 }
 
 #[test]
-fn a_device_reads_and_writes_during_a_jump_and_each_of_its_writes_appears_once() {
+fn a_device_reads_and_writes_during_a_fast_forward_and_each_of_its_writes_appears_once() {
     let (test, _) = leave_device_behind();
     let emulator = test.cluster.get_emulator();
     let mut receipts = Vec::new();
@@ -124,13 +128,13 @@ fn a_device_reads_and_writes_during_a_jump_and_each_of_its_writes_appears_once()
     write_and_read();
     let length = test.write_until_snapshot(1, WIDE_KEY_COUNT, WIDE_VALUE_DIGITS);
     emulator.set_partition(&[]);
-    wait_until("the device has jumped", || {
+    wait_until("the device has fast-forwarded", || {
         write_and_read();
         test.get_count(DEVICE, "/confirmed_length") >= length
     });
     test.wait_for_same_view(DEVICE);
 
-    assert!(test.count_jumps(DEVICE) > 0);
+    assert!(test.count_fast_forwards(DEVICE) > 0);
     let row = test.get_json(HUB, "/v1/kv/count?view=confirmed").unwrap();
     assert_eq!(row["value"], receipts.len());
     for Receipt { id, .. } in &receipts {

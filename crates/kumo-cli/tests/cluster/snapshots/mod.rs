@@ -1,4 +1,4 @@
-//! Snapshots, jumps and pruning, with the default settings, on real processes behind emulated links.
+//! Snapshots, fast-forwards and pruning, with the default settings, on real processes behind emulated links.
 
 mod bootstrap;
 mod catch_up;
@@ -104,7 +104,7 @@ impl TestCluster {
         status.pointer(pointer).and_then(Value::as_u64).unwrap()
     }
 
-    fn count_jumps(&self, node: usize) -> u64 {
+    fn count_fast_forwards(&self, node: usize) -> u64 {
         self.get_count(node, "/counters/snapshot_jumps")
     }
 

@@ -11,17 +11,17 @@ fn read_history(test: &TestCluster, node: usize, position: u64) -> Result<String
 }
 
 /// One device is cut off until two more snapshots are certified, and replays. The other returns less often,
-/// and jumps. A device that replays builds a snapshot per four rounds.
+/// and fast-forwards. A device that replays builds a snapshot per four rounds.
 #[test]
-fn devices_that_lag_or_jump_prune_so_that_their_disk_does_not_grow() {
+fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
     const LAGGING: usize = 1;
-    const JUMPING: usize = 2;
+    const FAST_FORWARDING: usize = 2;
     const ROUNDS_PER_PERIOD: usize = 4;
     const VALUE_DIGITS: usize = 28;
     let test = TestCluster::start(1, 2, 2);
     let emulator = test.cluster.get_emulator();
     test.write_wide_view();
-    for device in [LAGGING, JUMPING] {
+    for device in [LAGGING, FAST_FORWARDING] {
         test.start_node(device);
         test.wait_for_same_view(device);
     }
@@ -30,27 +30,27 @@ fn devices_that_lag_or_jump_prune_so_that_their_disk_does_not_grow() {
     for _ in 0..3 {
         let start = test.get_confirmed_digest(HUB).length;
         for _ in 0..ROUNDS_PER_PERIOD {
-            emulator.set_partition(&[vec![LAGGING], vec![JUMPING]]);
+            emulator.set_partition(&[vec![LAGGING], vec![FAST_FORWARDING]]);
             emulator.disconnect_partitioned();
             test.write_until_snapshot(2, WIDE_KEY_COUNT / 100, VALUE_DIGITS);
-            emulator.set_partition(&[vec![JUMPING]]);
+            emulator.set_partition(&[vec![FAST_FORWARDING]]);
             test.wait_for_same_view(LAGGING);
         }
         emulator.set_partition(&[]);
-        test.wait_for_same_view(JUMPING);
-        for device in [LAGGING, JUMPING] {
+        test.wait_for_same_view(FAST_FORWARDING);
+        for device in [LAGGING, FAST_FORWARDING] {
             wait_until("the device has pruned the start of the period", || {
                 read_history(&test, device, start) == Err(GONE)
             });
         }
-        periods.push([HUB, LAGGING, JUMPING].map(measure_disk));
+        periods.push([HUB, LAGGING, FAST_FORWARDING].map(measure_disk));
     }
     assert_eq!(
-        [LAGGING, JUMPING].map(|node| test.count_jumps(node)),
+        [LAGGING, FAST_FORWARDING].map(|node| test.count_fast_forwards(node)),
         [1, 4]
     );
     let hub_growth = periods[2][HUB] - periods[0][HUB];
-    for device in [LAGGING, JUMPING] {
+    for device in [LAGGING, FAST_FORWARDING] {
         wait_until(&format!("the disk has not grown: {periods:?}"), || {
             measure_disk(device) < periods[0][device] + hub_growth / 3
         });
@@ -59,15 +59,15 @@ fn devices_that_lag_or_jump_prune_so_that_their_disk_does_not_grow() {
 }
 
 #[test]
-fn a_wiped_confirmer_jumps_and_then_refills_its_history() {
+fn a_wiped_confirmer_fast_forwards_and_then_refills_its_history() {
     const WIPED: usize = 2;
     let test = TestCluster::start(3, 0, 0);
-    // A confirmer jumps only over 16 MiB of history, since it must fetch that anyway.
+    // A confirmer fast-forwards only over 16 MiB of history, since it must fetch that anyway.
     let length = test.write_until_snapshot(1, 1, 640);
     test.wipe_node(WIPED);
     test.start_node(WIPED);
     test.wait_for_same_view(WIPED);
-    assert_eq!(test.count_jumps(WIPED), 1);
+    assert_eq!(test.count_fast_forwards(WIPED), 1);
     for position in [0, length / 2, length - 100] {
         let expected = read_history(&test, HUB, position);
         assert!(expected.is_ok());

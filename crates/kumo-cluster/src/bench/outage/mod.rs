@@ -233,7 +233,7 @@ impl Outage {
     /// Waits until `nodes` have one latest view twice in a row, and returns its digest.
     async fn wait_for_equal_views(&self, nodes: &[usize]) -> anyhow::Result<Digest> {
         /// Longer than a hub gathers work for an anchor.
-        const SETTLING_TIME: Duration = Duration::from_millis(1500);
+        const QUIESCENCE_DELAY: Duration = Duration::from_millis(1500);
         let mut previous = None;
         loop {
             let read = |client: NodeClient| async move { read_digest(&client).await };
@@ -245,8 +245,8 @@ impl Outage {
                 Some(&digests[0]).filter(|first| digests.iter().all(|other| other == *first));
             match common {
                 Some(digest) if previous.as_ref() == Some(digest) => return Ok(digest.clone()),
-                Some(_) => sleep(SETTLING_TIME).await,
-                None => sleep(SETTLING_TIME / 10).await,
+                Some(_) => sleep(QUIESCENCE_DELAY).await,
+                None => sleep(QUIESCENCE_DELAY / 10).await,
             }
             previous = common.cloned();
         }

@@ -13,7 +13,7 @@ use crate::check::recorder::MALFORMED_RESPONSE;
 const RESTART_SECONDS: f64 = 15.0;
 /// The documented time within which `no_quorum` arrives.
 const NO_QUORUM_SECONDS: f64 = 10.0;
-/// A node that jumped to a snapshot must have its own outcomes this long after the end of a fault.
+/// A node that fast-forwarded to a snapshot must have its own outcomes this long after the end of a fault.
 const OUTCOME_SECONDS: f64 = 60.0;
 /// In the message of a `catching_up` that is about one such outcome, and not about the view.
 pub(super) const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";

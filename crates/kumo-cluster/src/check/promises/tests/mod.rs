@@ -423,7 +423,7 @@ fn refusal_that_does_not_fit_its_request_violates_p5() {
 }
 
 #[test]
-fn retry_whose_outcome_a_jump_skipped_may_be_postponed_briefly_but_not_refused() {
+fn retry_whose_outcome_a_fast_forward_skipped_may_be_postponed_briefly_but_not_refused() {
     let fail_retry = |status, code: &'static str, fault_end| {
         move |record: &mut Record| {
             record.add_fault(FaultKind::Partition, 110.0, fault_end);
