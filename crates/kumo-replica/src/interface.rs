@@ -65,6 +65,13 @@ pub enum Input {
         /// Its round trip with empty queues.
         round_trip: Duration,
     },
+    /// Nothing has arrived on an open link for several round trips, or that has ended.
+    LinkSilenceChanged {
+        /// The link.
+        link: LinkId,
+        /// Whether it is silent.
+        is_silent: bool,
+    },
     /// A link closed.
     LinkDown {
         /// The link.
@@ -88,7 +95,7 @@ pub enum Input {
     KeysObserved(ObservedKeys),
     /// The outstanding [`Output::Sync`] finished.
     Synced(SyncResult),
-    /// The view engine published a view.
+    /// The view engine published a view, or finished the installation of a snapshot.
     ViewPublished,
     /// A [`Job`] finished.
     JobFinished(JobResult),

@@ -114,7 +114,7 @@ pub(crate) fn is_in_hub_contact(storage: &ChainStorage, peers: &Peers) -> bool {
 pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool {
     peers
         .iter()
-        .any(|(_, peer)| storage.is_confirmer(&peer.key))
+        .any(|(_, peer)| !peer.is_silent && storage.is_confirmer(&peer.key))
 }
 
 /// A node that is no member itself keeps its links, since it waits to be enrolled.

@@ -161,6 +161,10 @@ impl Replica {
             Input::LinkMeasured { link, round_trip } => {
                 self.peers.handle_round_trip(link, round_trip)
             }
+            Input::LinkSilenceChanged { link, is_silent } => {
+                self.peers.set_silent(link, is_silent);
+                self.replicator.recheck_offers();
+            }
             Input::LinkDown { link } => self.remove_link(link),
             Input::Message { link, bytes } => match Message::decode(&bytes) {
                 Ok(message) => self.route_message(link, message),

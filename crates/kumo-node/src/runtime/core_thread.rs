@@ -192,7 +192,9 @@ impl Core {
             Event::LinkMeasured { link, round_trip } => {
                 self.handle_input(Input::LinkMeasured { link, round_trip })
             }
-            Event::LinkSilenceChanged { .. } => {}
+            Event::LinkSilenceChanged { link, is_silent } => {
+                self.handle_input(Input::LinkSilenceChanged { link, is_silent })
+            }
             Event::KeysObserved(keys) => self.handle_input(Input::KeysObserved(keys)),
             Event::BulkDrained { link, byte_count } => {
                 self.handle_input(Input::BulkDrained { link, byte_count })

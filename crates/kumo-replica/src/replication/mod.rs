@@ -105,6 +105,10 @@ impl Replicator {
         self.checkpoint_supply.remove_link(link);
     }
 
+    pub fn recheck_offers(&mut self) {
+        self.exchange.recheck_offers();
+    }
+
     pub fn handle_chain_change(&mut self) {
         self.entry_intake.handle_chain_change();
         self.exchange.recheck_offers();
