@@ -1,9 +1,6 @@
 //! Moving the chain, and then the view, to the committed snapshot.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
 use kumo_log::codec;
 use kumo_sync::snapshot::SharedSnapshot;
@@ -19,9 +16,7 @@ use crate::{
     storage::ChainStorage,
 };
 
-/// A failed installation publishes no view, so its result is polled.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
+/// The view's worker sets it, and then notifies its listener.
 type SharedResult = Arc<OnceLock<Result<(), ViewError>>>;
 
 pub(crate) struct Installation {
@@ -178,7 +173,6 @@ impl Installation {
             keeps_outcomes: !candidates.needs_repair(),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
-        env.wake_at(env.now() + POLL_INTERVAL);
     }
 
     /// Takes the result of the running installation. Returns whether another one may start.
@@ -192,7 +186,6 @@ impl Installation {
             return true;
         };
         let Some(result) = result.get() else {
-            env.wake_at(env.now() + POLL_INTERVAL);
             return false;
         };
         self.running = None;

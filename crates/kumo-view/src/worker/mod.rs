@@ -206,6 +206,7 @@ impl ViewWorker {
                     self.share_status();
                 }
                 (import.handle_result)(result);
+                self.shared.notify_listener();
             }
             Command::ImportOutcomes(first, outcomes) => {
                 // Outcomes past the confirmed end are saved with the snapshot that confirms them.
