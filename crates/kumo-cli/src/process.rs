@@ -1,11 +1,9 @@
 //! The resources of this process.
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// What the process has used. The memory figures are 0 on a system without `/proc`.
+/// What the process has used. A figure is 0 if the system does not report it.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct ResourceUsage {
     /// User and system time of all threads.
@@ -16,34 +14,11 @@ pub struct ResourceUsage {
 
 impl ResourceUsage {
     pub fn measure() -> Self {
-        let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-        let read_bytes = |name: &str| {
-            let text = status
-                .lines()
-                .find_map(|line| line.strip_prefix(name)?.strip_suffix("kB"));
-            text.and_then(|text| text.trim().parse::<u64>().ok())
-                .unwrap_or(0)
-                * 1024
-        };
-        let time = clock_gettime(ClockId::ProcessCPUTime);
+        let usage = kumo_platform::measure_process_usage();
         Self {
-            cpu_seconds: time.tv_sec as f64 + time.tv_nsec as f64 / 1e9,
-            rss_bytes: read_bytes("VmRSS:"),
-            peak_rss_bytes: read_bytes("VmHWM:"),
+            cpu_seconds: usage.cpu_time.as_secs_f64(),
+            rss_bytes: usage.rss_bytes,
+            peak_rss_bytes: usage.peak_rss_bytes,
         }
-    }
-}
-
-/// Raises the limit on open files to the hard limit. The usual 1,024 is too few for a hub.
-pub fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    ) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
     }
 }

@@ -1,13 +1,10 @@
 //! The files of one node.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-
-use tempfile::NamedTempFile;
 
 use crate::marker;
 use crate::{DEFAULT_API_ADDRESS, Identity, Settings, SetupError, generate_random_bytes};
@@ -56,13 +53,13 @@ impl DataDirectory {
         self.path.join(DATA_DIRECTORY)
     }
 
-    /// Creates `data/` with mode 0700, or restricts an existing one to that, and returns its path.
+    /// Creates `data/` for this user only, or restricts an existing one to that, and returns its path.
     pub(crate) fn prepare_data_path(&self) -> Result<PathBuf, SetupError> {
         let path = self.data_path();
         create_private_directory(&path)?;
-        // This fails if another user owns the directory, or its file system has no modes.
-        if let Err(error) = fs::set_permissions(&path, fs::Permissions::from_mode(0o700)) {
-            tracing::warn!(path = %path.display(), "cannot set mode 0700: {error}");
+        // This fails if another user owns the directory, or its file system has no permissions.
+        if let Err(error) = kumo_platform::restrict_directory(&path) {
+            tracing::warn!(path = %path.display(), "cannot restrict the directory to this user: {error}");
         }
         Ok(path)
     }
@@ -189,12 +186,9 @@ impl DataDirectory {
 
     /// Takes the directory's exclusive lock, which lasts until the file is closed or the process ends.
     pub(crate) fn lock(&self) -> Result<File, SetupError> {
-        let file = File::open(&self.path).map_err(SetupError::for_file(&self.path))?;
-        match file.try_lock() {
-            Ok(()) => Ok(file),
-            Err(TryLockError::WouldBlock) => Err(SetupError::Locked(self.path.clone())),
-            Err(TryLockError::Error(cause)) => Err(SetupError::for_file(&self.path)(cause)),
-        }
+        kumo_platform::try_lock_path(&self.path)
+            .map_err(SetupError::for_file(&self.path))?
+            .ok_or_else(|| SetupError::Locked(self.path.clone()))
     }
 
     fn read_file(&self, name: &str) -> Result<(PathBuf, String), SetupError> {
@@ -214,26 +208,21 @@ pub fn is_valid_token(token: &str) -> bool {
     token.bytes().all(|byte| (b' '..=b'~').contains(&byte))
 }
 
-/// Creates `path` and its missing parents with mode 0700.
+/// Creates `path` and its missing parents for this user only.
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), SetupError> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(path)
-        .map_err(SetupError::for_file(path))
+    kumo_platform::create_private_directory(path).map_err(SetupError::for_file(path))
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), SetupError> {
-    File::open(path)
-        .and_then(|directory| directory.sync_all())
-        .map_err(SetupError::for_file(path))
+    kumo_platform::sync_directory(path).map_err(SetupError::for_file(path))
 }
 
-/// Replaces the file at `path` atomically and durably. Its mode is 0600.
+/// Replaces the file at `path` atomically and durably. Only this user can access it.
 pub(crate) fn write_private_file(path: &Path, text: &str) -> Result<(), SetupError> {
     let directory = path.parent().unwrap_or(Path::new("."));
     let write = || {
-        let mut file = NamedTempFile::new_in(directory)?;
+        let mut file =
+            tempfile::Builder::new().make_in(directory, kumo_platform::create_private_file)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
@@ -245,8 +234,6 @@ pub(crate) fn write_private_file(path: &Path, text: &str) -> Result<(), SetupErr
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     fn create_directory() -> (tempfile::TempDir, DataDirectory, Identity) {
@@ -265,7 +252,9 @@ mod tests {
     #[test]
     fn initialize_writes_private_files_that_read_back() {
         let (_root, directory, identity) = create_directory();
+        #[cfg(unix)]
         for name in [IDENTITY_FILE, TOKEN_FILE] {
+            use std::os::unix::fs::PermissionsExt;
             let mode = fs::metadata(directory.path().join(name))
                 .unwrap()
                 .permissions()

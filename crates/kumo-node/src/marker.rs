@@ -3,15 +3,16 @@
 //! The marker is named after the key and not the data directory, so a backup that is restored to
 //! another path is still recognized as old.
 
-use std::fs::{File, TryLockError};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
+use std::fs::File;
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 use std::{env, fs, io};
 
+use kumo_platform::{get_user_runtime_directory, read_path_identity};
 use kumo_store::{BootMarker, FileBootMarker, MemoryBootMarker};
 
 use crate::directory::{create_private_directory, sync_directory, write_private_file};
-use crate::{Identity, SetupError};
+use crate::{Identity, SetupError, generate_random_bytes};
 
 /// An empty file in `data/` that exists from the creation of a key to its first use.
 const UNUSED_KEY_FILE: &str = "unused-key";
@@ -23,26 +24,21 @@ const INODE_EXTENSION: &str = "inode";
 /// `XDG_RUNTIME_DIR`, or else a directory of this user in shared memory or the temporary directory.
 pub(crate) fn get_default_runtime_directory() -> PathBuf {
     let path = env::var_os("XDG_RUNTIME_DIR").filter(|path| !path.is_empty());
-    path.map_or_else(get_user_directory, PathBuf::from)
+    path.map_or_else(get_user_runtime_directory, PathBuf::from)
 }
 
-fn get_user_directory() -> PathBuf {
-    let shared_memory = Path::new("/dev/shm");
-    let parent = if shared_memory.is_dir() {
-        shared_memory.to_owned()
-    } else {
-        env::temp_dir()
-    };
-    parent.join(format!("kumo-{}", rustix::process::geteuid().as_raw()))
-}
-
-/// The name includes the kernel's boot id, so a reboot hides the marker even if `runtime_directory`
+/// The name includes the boot id, so a reboot hides the marker even if `runtime_directory`
 /// is on a disk.
 pub(crate) fn get_marker_path(runtime_directory: &Path, identity: &Identity) -> PathBuf {
-    let boot_id = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    static BOOT_ID: LazyLock<String> = LazyLock::new(|| {
+        kumo_platform::read_boot_id().unwrap_or_else(|error| {
+            tracing::warn!("cannot read the boot id, so every start counts as a reboot: {error}");
+            hex::encode(generate_random_bytes::<16>())
+        })
+    });
     runtime_directory
         .join("kumo")
-        .join(format!("{}.{}", identity.public_key(), boot_id.trim()))
+        .join(format!("{}.{}", identity.public_key(), *BOOT_ID))
 }
 
 /// Creates the marker's directory, and returns the marker's path.
@@ -52,10 +48,8 @@ pub(crate) fn prepare_marker_path(
 ) -> Result<PathBuf, SetupError> {
     let directory = runtime_directory.join("kumo");
     create_private_directory(&directory)?;
-    let owner = fs::metadata(&directory)
-        .map_err(SetupError::for_file(&directory))?
-        .uid();
-    if owner != rustix::process::geteuid().as_raw() {
+    let owner = kumo_platform::find_foreign_owner(&directory);
+    if let Some(owner) = owner.map_err(SetupError::for_file(&directory))? {
         let message =
             format!("it belongs to user {owner}; set XDG_RUNTIME_DIR to a directory of this user");
         return Err(SetupError::for_file(&directory)(io::Error::other(message)));
@@ -127,12 +121,12 @@ fn matches_inode_record(path: &Path) -> bool {
 }
 
 fn describe_inode(path: &Path) -> io::Result<String> {
-    let metadata = fs::metadata(path)?;
+    let file = read_path_identity(path)?;
     Ok(format!(
         "{} {}.{:09}\n",
-        metadata.ino(),
-        metadata.ctime(),
-        metadata.ctime_nsec()
+        file.file_id,
+        file.changed_at.as_secs(),
+        file.changed_at.subsec_nanos()
     ))
 }
 
@@ -145,28 +139,19 @@ pub(crate) fn open_marker(
     identity: &Identity,
     durable_directory: Option<&Path>,
 ) -> Result<(Box<dyn BootMarker>, Option<File>), SetupError> {
-    let file = File::options()
-        .write(true)
-        .create(true)
-        .truncate(false)
-        .mode(0o600)
-        .open(path)
-        .map_err(SetupError::for_file(path))?;
-    match file.try_lock() {
-        Ok(()) => {}
-        Err(TryLockError::WouldBlock) => {
-            tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
-            return Ok((Box::new(MemoryBootMarker::new()), None));
-        }
-        Err(TryLockError::Error(cause)) => return Err(SetupError::for_file(path)(cause)),
-    }
+    let file = kumo_platform::open_marker_file(path).map_err(SetupError::for_file(path))?;
+    let Some(lock) = kumo_platform::try_lock_path(path).map_err(SetupError::for_file(path))? else {
+        tracing::warn!(marker = %path.display(), "another process runs a copy of this node");
+        return Ok((Box::new(MemoryBootMarker::new()), None));
+    };
     let mut marker = FileBootMarker::new(path).with_growth_record(find_growth_path(identity));
     let is_used = marker
         .read_marker()
         .is_some_and(|content| !content.is_empty());
     let path = fs::canonicalize(path).map_err(SetupError::for_file(path))?;
-    let link = get_marker_path(&get_user_directory(), identity).with_added_extension("latest");
-    let is_superseded = fs::read_link(&link).is_ok_and(|latest| latest != path);
+    let link =
+        get_marker_path(&get_user_runtime_directory(), identity).with_added_extension("latest");
+    let is_superseded = kumo_platform::read_marker_link(&link).is_some_and(|latest| latest != path);
     if !is_used && !is_superseded && matches_inode_record(&data_path.join(UNUSED_KEY_FILE)) {
         marker
             .write_marker(&[])
@@ -180,7 +165,7 @@ pub(crate) fn open_marker(
     if let Some(directory) = durable_directory {
         marker = marker.with_durable_copy(get_durable_path(directory, data_path, identity)?);
     }
-    Ok((Box::new(marker), Some(file)))
+    Ok((Box::new(marker), Some(lock)))
 }
 
 /// The growth record is outside the node's directory, so that a restore of that or of its volume leaves it.
@@ -201,11 +186,8 @@ fn supersede_other_markers(
     link: &Path,
     identity: &Identity,
 ) -> Result<(), SetupError> {
-    prepare_marker_path(&get_user_directory(), identity)?;
-    if link.is_symlink() {
-        fs::remove_file(link).map_err(SetupError::for_file(link))?;
-    }
-    symlink(path, link).map_err(SetupError::for_file(link))
+    prepare_marker_path(&get_user_runtime_directory(), identity)?;
+    kumo_platform::write_marker_link(link, path).map_err(SetupError::for_file(link))
 }
 
 /// A marker on the data's file system would be restored together with the data.
@@ -215,8 +197,8 @@ fn get_durable_path(
     identity: &Identity,
 ) -> Result<PathBuf, SetupError> {
     let read_device = |path: &Path| {
-        let metadata = fs::metadata(path).map_err(SetupError::for_file(path));
-        metadata.map(|metadata| metadata.dev())
+        let file = read_path_identity(path).map_err(SetupError::for_file(path));
+        file.map(|file| file.device_id)
     };
     if read_device(directory)? == read_device(data_path)? {
         let message = "durable_marker_directory is on the file system of the data directory; mount another medium there";

@@ -6,11 +6,14 @@
 use std::fmt::Debug;
 use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use kumo_platform::{
+    FileIdentity, create_private_directory, matches_marker_record, open_marker_file,
+    read_file_identity, read_path_identity, record_marker_content, write_all_at,
+};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -106,11 +109,13 @@ impl BootMarker for FileBootMarker {
             io::Error::new(error.kind(), format!("{}: {error}", path.display()))
         };
         if let Some(path) = &self.durable_path {
-            open_for_writing(path)
+            open_marker_file(path)
                 .and_then(|file| write_file(&file, content).and_then(|()| file.sync_data()))
                 .map_err(|error| add_path(path, error))?;
         }
-        let result = self.open_file().and_then(|file| write_file(file, content));
+        let result = record_marker_content(&self.path, content)
+            .and_then(|()| self.open_file())
+            .and_then(|file| write_file(file, content));
         result.map_err(|error| add_path(&self.path, error))
     }
 
@@ -129,34 +134,30 @@ impl BootMarker for FileBootMarker {
         write_file(&file, &confirmed_length.to_le_bytes())?;
         file.sync_data()?;
         let mut directories = path.ancestors().skip(1).take(created_count);
-        directories.try_for_each(|directory| fs::File::open(directory)?.sync_all())
+        directories.try_for_each(kumo_platform::sync_directory)
     }
 }
 
 fn open_with_directory(path: &Path) -> io::Result<fs::File> {
-    match (open_for_writing(path), path.parent()) {
+    match (open_marker_file(path), path.parent()) {
         (Err(error), Some(directory)) if error.kind() == io::ErrorKind::NotFound => {
-            let mut builder = fs::DirBuilder::new();
-            let result = builder.recursive(true).mode(0o700).create(directory);
-            result.and_then(|()| open_for_writing(path))
+            create_private_directory(directory).and_then(|()| open_marker_file(path))
         }
         (result, _) => result,
     }
-}
-
-fn open_for_writing(path: &Path) -> io::Result<fs::File> {
-    let mut options = fs::OpenOptions::new();
-    options.write(true).create(true).mode(0o600).open(path)
 }
 
 fn read_file(path: &Path) -> Option<Vec<u8>> {
     let bytes: [u8; FILE_LENGTH] = fs::read(path).ok()?.try_into().ok()?;
     let (body, checksum) = bytes.split_last_chunk::<8>()?;
     let written_at_ms = i64::from_le_bytes(*body.last_chunk()?);
-    let is_valid = body[0] == FORMAT_VERSION
-        && xxh3_64(body).to_le_bytes() == *checksum
-        && (written_at_ms == 0 || is_original(&fs::metadata(path).ok()?, written_at_ms));
     let content = body[2..TIME_OFFSET].get(..usize::from(body[1]))?;
+    let is_last_write = match matches_marker_record(path, content) {
+        Some(is_match) => is_match,
+        None => written_at_ms == 0 || is_original(read_path_identity(path).ok()?, written_at_ms),
+    };
+    let is_valid =
+        body[0] == FORMAT_VERSION && xxh3_64(body).to_le_bytes() == *checksum && is_last_write;
     is_valid.then(|| content.to_vec())
 }
 
@@ -172,8 +173,8 @@ fn write_file(file: &fs::File, content: &[u8]) -> io::Result<()> {
         bytes.resize(TIME_OFFSET, 0);
         bytes.extend(now_ms.to_le_bytes());
         bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        file.write_all_at(&bytes, 0)?;
-        if is_original(&file.metadata()?, now_ms) {
+        write_all_at(file, &bytes, 0)?;
+        if is_original(read_file_identity(file)?, now_ms) {
             break;
         }
     }
@@ -181,8 +182,8 @@ fn write_file(file: &fs::File, content: &[u8]) -> io::Result<()> {
 }
 
 /// A copy can keep a file's content and modification time, but not its change time.
-fn is_original(metadata: &fs::Metadata, written_at_ms: i64) -> bool {
-    let changed_at_ms = metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000;
+fn is_original(identity: FileIdentity, written_at_ms: i64) -> bool {
+    let changed_at_ms = identity.changed_at.as_millis() as i64;
     changed_at_ms <= written_at_ms.saturating_add(MAX_WRITE_DELAY_MS)
 }
 

@@ -13,15 +13,16 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
+use kumo_platform::tcp;
+pub(crate) use kumo_platform::tcp::bind_listener as listen;
 use kumo_sync::topology::Address;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
-    net::{TcpListener, TcpSocket, TcpStream, lookup_host},
+    net::{TcpStream, lookup_host},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
-const LISTEN_BACKLOG: u32 = 1024;
 /// How often an urgent dial sends its SYN from a new socket, since the kernel's retries back off.
 const SYN_RESTART_INTERVAL: Duration = Duration::from_secs(4);
 /// The most addresses of one host name that are tried, all at once.
@@ -74,35 +75,14 @@ impl Socket {
     /// soon after a short outage. It has no effect before Linux 6.15, or on other systems.
     pub fn cap_retransmission_timeout(&self, round_trip: Duration) {
         let timeout = (3 * round_trip).max(MIN_RETRANSMISSION_CAP);
-        if let Err(error) = set_max_retransmission_timeout(&self.stream, timeout) {
+        if let Err(error) = tcp::set_max_retransmission_timeout(&self.stream, timeout) {
             tracing::debug!(%error, ?timeout, "cannot cap the retransmission timeout");
         }
     }
 
     /// The kernel's smoothed round trip. It ends at a proxy that terminates TCP, if there is one.
-    #[cfg(target_os = "linux")]
     pub fn query_round_trip(&self) -> Option<Duration> {
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.stream);
-        // SAFETY: `tcp_info` holds only integers, and the kernel writes at most `length` bytes of it.
-        #[allow(unsafe_code)]
-        unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            let (value, mut length) = ((&raw mut info).cast(), size_of::<libc::tcp_info>() as _);
-            let result = libc::getsockopt(
-                descriptor,
-                libc::IPPROTO_TCP,
-                libc::TCP_INFO,
-                value,
-                &mut length,
-            );
-            (result == 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
-        }
-    }
-
-    /// Only Linux reports the kernel's round trip.
-    #[cfg(not(target_os = "linux"))]
-    pub fn query_round_trip(&self) -> Option<Duration> {
-        None
+        tcp::query_round_trip(&self.stream)
     }
 
     fn poll_read_ahead(&mut self, context: &mut Context<'_>) -> Poll<io::Result<usize>> {
@@ -116,11 +96,9 @@ impl Socket {
 }
 
 /// Requests BBR and a short send queue. A connection works without them.
-#[cfg(target_os = "linux")]
 fn request_low_latency(stream: &TcpStream) {
     const MAX_UNSENT_BYTES: u32 = 64 << 10;
-    let socket = socket2::SockRef::from(stream);
-    if let Err(error) = socket.set_tcp_congestion(b"bbr") {
+    if let Err(error) = tcp::request_bbr(stream) {
         static WARNING: Once = Once::new();
         WARNING.call_once(|| {
             tracing::warn!(
@@ -130,49 +108,7 @@ fn request_low_latency(stream: &TcpStream) {
             );
         });
     }
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES).ok();
-}
-
-#[cfg(not(target_os = "linux"))]
-fn request_low_latency(_: &TcpStream) {}
-
-#[cfg(target_os = "linux")]
-fn set_max_retransmission_timeout(stream: &TcpStream, timeout: Duration) -> io::Result<()> {
-    const TCP_RTO_MAX_MS: libc::c_int = 44;
-    let descriptor = std::os::fd::AsRawFd::as_raw_fd(stream);
-    let timeout_ms = timeout.as_millis() as libc::c_int;
-    let (value, length) = (
-        (&raw const timeout_ms).cast(),
-        size_of_val(&timeout_ms) as _,
-    );
-    // SAFETY: `stream` keeps the descriptor open, and `value` points to `length` readable bytes.
-    #[allow(unsafe_code)]
-    let result =
-        unsafe { libc::setsockopt(descriptor, libc::IPPROTO_TCP, TCP_RTO_MAX_MS, value, length) };
-    (result == 0)
-        .then_some(())
-        .ok_or_else(io::Error::last_os_error)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn set_max_retransmission_timeout(_: &TcpStream, _: Duration) -> io::Result<()> {
-    Ok(())
-}
-
-fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
-    let socket = match address {
-        SocketAddr::V4(_) => TcpSocket::new_v4()?,
-        SocketAddr::V6(_) => TcpSocket::new_v6()?,
-    };
-    Ok(socket)
-}
-
-pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = create_socket(address)?;
-    #[cfg(unix)]
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    tcp::limit_unsent_bytes(stream, MAX_UNSENT_BYTES).ok();
 }
 
 /// Replaces a wildcard IP with the IP of each interface that other machines can use, if there is
@@ -250,13 +186,10 @@ pub(crate) fn is_assigned(ip: IpAddr) -> bool {
 }
 
 async fn connect_once(remote: SocketAddr, source: IpAddr) -> io::Result<TcpStream> {
-    let socket = create_socket(remote)?;
-    if let Some(source) = select_source_ip(source, remote) {
-        // With this option, the port does not stop a restarted node from listening on it.
-        #[cfg(unix)]
-        socket.set_reuseaddr(true)?;
-        socket.bind((source, 0).into())?;
-    }
+    let socket = match select_source_ip(source, remote) {
+        Some(source) => tcp::bind_socket((source, 0).into())?,
+        None => tcp::create_socket(remote)?,
+    };
     socket.connect(remote).await
 }
 

@@ -83,7 +83,7 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
     }
     file.as_file().sync_all()?;
     file.persist(&path)?;
-    std::fs::File::open(directory)?.sync_all()?;
+    kumo_platform::sync_directory(directory)?;
     Ok(progress.position())
 }
 

@@ -9,24 +9,21 @@ use anyhow::{Context, Result, anyhow};
 use axum::serve::ListenerExt;
 use kumo_ledger::Ledger;
 use kumo_node::{DEFAULT_API_ADDRESS, DataDirectory, Node, NodeOptions, Settings, resolve_address};
+use kumo_platform::tcp::bind_listener;
 use kumo_view::ViewKind;
 use serde_json::json;
-use tokio::net::{TcpListener, TcpSocket};
 use tokio::runtime::{Builder, Runtime};
-use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::http::status::convert_clock_offset;
 use crate::http::{build_router, divide_blocking_pool, serve_connections};
 use crate::output::print_json;
-use crate::process::raise_file_limit;
 
 /// How long responses in progress may take after the node has stopped.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a starting node holds requests back before it answers `catching_up`.
 const STARTUP_TIMEOUT: Duration = Duration::from_millis(250);
-const LISTEN_BACKLOG: u32 = 1024;
 /// A hub serves many links, so it uses up to this many network threads. A device uses one.
 const MAX_HUB_NETWORK_THREADS: usize = 4;
 
@@ -130,7 +127,9 @@ pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
             .with(filter)
             .init(),
     }
-    raise_file_limit();
+    if let Err(error) = kumo_platform::raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     let directory = DataDirectory::new(arguments.data_dir);
     let options = NodeOptions {
         settings: arguments.network.into_settings()?,
@@ -177,17 +176,6 @@ pub fn build_runtime(thread_count: Option<u16>, is_hub: bool) -> Result<Runtime>
         .context("cannot start the network threads")
 }
 
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() {
-        TcpSocket::new_v4()
-    } else {
-        TcpSocket::new_v6()
-    }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
-}
-
 /// Binds the API's address. The returned future answers requests until `node` stops.
 pub fn serve_api(
     node: &Node,
@@ -218,10 +206,7 @@ pub fn serve_api(
 }
 
 async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
-    // With a handler, a write beyond the file size limit fails like a full disk instead of killing the process.
-    let _file_size_signal = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
+    let shutdown_request = kumo_platform::listen_for_shutdown()?;
     let node = Node::start(directory, Ledger, options)?;
     let (address, server) = serve_api(&node, directory)?;
     // A node with data is readable within milliseconds, so its first requests wait instead of failing.
@@ -235,8 +220,7 @@ async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool
     }
     let server = tokio::spawn(server);
     tokio::select! {
-        _ = interrupt.recv() => {}
-        _ = terminate.recv() => {}
+        _ = shutdown_request => {}
         _ = node.wait_until_stopped() => {}
     }
     let result = node.shutdown().await;

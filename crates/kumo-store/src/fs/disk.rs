@@ -2,7 +2,6 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -57,7 +56,7 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        fs::File::open(self.root.join(directory))?.sync_all()
+        kumo_platform::sync_directory(&self.root.join(directory))
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>> {
@@ -89,11 +88,11 @@ impl File for DiskFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_exact_at(buffer, offset)
+        kumo_platform::read_exact_at(&self.0, buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        kumo_platform::write_all_at(&self.0, bytes, offset)
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
@@ -101,11 +100,8 @@ impl File for DiskFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        // Linux keeps the pages that it failed to write, and marks them clean. The next process would
-        // read them, sync without an error, and take them for durable.
         self.0.sync_data().inspect_err(|_| {
-            #[cfg(target_os = "linux")]
-            if let Err(error) = rustix::fs::fadvise(&self.0, 0, None, rustix::fs::Advice::DontNeed) {
+            if let Err(error) = kumo_platform::drop_cached_pages(&self.0) {
                 tracing::error!("cannot drop cached pages after a failed sync; reboot before the next start: {error}");
             }
         })
@@ -121,5 +117,5 @@ fn create_durable_directory(path: &Path) -> io::Result<()> {
         create_durable_directory(parent)?;
     }
     fs::create_dir_all(path)?;
-    fs::File::open(parent)?.sync_all()
+    kumo_platform::sync_directory(parent)
 }

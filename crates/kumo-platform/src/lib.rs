@@ -1,0 +1,66 @@
+//! The calls that differ between Linux, macOS and Windows. `docs/platforms.md` compares them.
+//!
+//! The standard library already covers two: [`File::sync_data`] is `fdatasync`, `F_FULLFSYNC` or
+//! `FlushFileBuffers`, and [`std::fs::rename`] replaces its target on each system.
+
+#[cfg_attr(unix, path = "unix/mod.rs")]
+#[cfg_attr(windows, path = "windows/mod.rs")]
+mod system;
+#[cfg(feature = "tokio")]
+pub mod tcp;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+pub use system::boot::{
+    get_user_runtime_directory, matches_marker_record, read_boot_id, read_marker_link,
+    record_marker_content, write_marker_link,
+};
+pub use system::file::{
+    drop_cached_pages, read_exact_at, read_file_identity, read_path_identity, sync_directory,
+    write_all_at,
+};
+pub use system::permissions::{
+    create_private_directory, create_private_file, find_foreign_owner, open_marker_file,
+    restrict_directory,
+};
+#[cfg(feature = "tokio")]
+pub use system::process::listen_for_shutdown;
+pub use system::process::{lower_thread_priority, measure_process_usage, raise_file_limit};
+
+/// What distinguishes a file from its copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileIdentity {
+    /// Identifies the file system.
+    pub device_id: u64,
+    /// The inode number, or the file index on Windows.
+    pub file_id: u64,
+    /// The last change of the content or the metadata, as the time since 1970.
+    pub changed_at: Duration,
+}
+
+/// What this process has used. A figure is 0 if the system does not report it.
+#[derive(Clone, Copy, Debug)]
+pub struct ProcessUsage {
+    /// User and system time of all threads.
+    pub cpu_time: Duration,
+    /// The resident memory.
+    pub rss_bytes: u64,
+    /// The maximum of `rss_bytes`.
+    pub peak_rss_bytes: u64,
+}
+
+/// Takes an exclusive, advisory lock on the existing file or directory at `path`. It lasts until the
+/// returned file is closed or the process ends. Returns `None` if it is already taken.
+pub fn try_lock_path(path: &Path) -> io::Result<Option<File>> {
+    let file = system::file::open_lock_file(path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(Some(file)),
+        Err(TryLockError::WouldBlock) => Ok(None),
+        Err(TryLockError::Error(cause)) => Err(cause),
+    }
+}

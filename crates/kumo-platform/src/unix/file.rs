@@ -1,0 +1,54 @@
+//! Positional access, durability and identity of files.
+
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+use std::time::Duration;
+
+use crate::FileIdentity;
+
+/// Fills `buffer` from `offset`, or fails with [`io::ErrorKind::UnexpectedEof`].
+pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    file.read_exact_at(buffer, offset)
+}
+
+/// Writes all of `bytes` at `offset`.
+pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
+    file.write_all_at(bytes, offset)
+}
+
+/// Makes earlier creations, renames and removals in the directory at `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    File::open(path)?.sync_all()
+}
+
+/// Call it after a failed sync. Linux keeps the pages that it failed to write, and marks them clean.
+/// The next process would read them, sync without an error, and take them for durable.
+pub fn drop_cached_pages(_file: &File) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(_file, 0, None, rustix::fs::Advice::DontNeed)?;
+    Ok(())
+}
+
+/// Returns the identity of an open file.
+pub fn read_file_identity(file: &File) -> io::Result<FileIdentity> {
+    file.metadata().map(convert_metadata)
+}
+
+/// Returns the identity of the file or directory at `path`.
+pub fn read_path_identity(path: &Path) -> io::Result<FileIdentity> {
+    fs::metadata(path).map(convert_metadata)
+}
+
+pub fn open_lock_file(path: &Path) -> io::Result<File> {
+    File::open(path)
+}
+
+fn convert_metadata(metadata: Metadata) -> FileIdentity {
+    FileIdentity {
+        device_id: metadata.dev(),
+        file_id: metadata.ino(),
+        changed_at: Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32),
+    }
+}
