@@ -116,6 +116,7 @@ impl Cluster {
             );
             plan.secret.clone_from(&stored.plan.secret);
             plan.has_single_founder = stored.plan.has_single_founder;
+            plan.states_planned_count = stored.plan.states_planned_count;
             plan.rules_version = stored.plan.rules_version;
         }
         let subnet = Subnet::claim(stored.as_ref().map(|stored| stored.subnet_number))?;
@@ -362,6 +363,12 @@ impl Cluster {
             format!("--clock-offset-seconds={offset_seconds}").into(),
         ];
         let executable = self.executables.lock()[index].clone();
+        if self.plan.confirmer_count == 1
+            && !self.plan.states_planned_count
+            && executable == std::env::current_exe()?
+        {
+            node.set_single_hub_plan()?;
+        }
         let log_path = self.directory.get_log_path(&node.name);
         let result = self.processes.spawn(
             index,

@@ -33,7 +33,6 @@ pub struct Node {
     pub client: NodeClient,
     pub(crate) keypair: Keypair,
     pub(super) addresses: Addresses,
-    hub_count: Option<NonZeroU8>,
     pub(super) clock_offset: Arc<ClockOffset>,
     /// The CPU affinity of its next processes, unless that is the launcher's.
     pub(super) cores: Mutex<Option<CpuSet>>,
@@ -58,7 +57,6 @@ impl Node {
             data_directory,
             keypair: plan.derive_keypair(index),
             addresses,
-            hub_count: NonZeroU8::new(plan.confirmer_count as u8),
             clock_offset: Arc::default(),
             cores: Mutex::new(None),
         }
@@ -93,8 +91,6 @@ impl Node {
             peers_file: Some(peers_path.to_owned()),
             discovery: Some(false),
             configured_peers_only: self.addresses.is_confined.then_some(true),
-            // A genesis record with one confirmer would be taken for the start of a larger deployment.
-            planned_hubs: self.hub_count.filter(|_| genesis.members.len() == 1),
             ..Settings::default()
         };
         if !directory.is_initialized() {
@@ -110,6 +106,17 @@ impl Node {
         let stored_settings = directory.read_settings()?;
         let settings = settings.merge(stored_settings.clone());
         if settings != stored_settings {
+            directory.write_settings(&settings)?;
+        }
+        Ok(())
+    }
+
+    /// Sets `planned_hubs = 1`, so that the only hub resumes by itself. Release 0.1.0 refuses that setting.
+    pub(super) fn set_single_hub_plan(&self) -> anyhow::Result<()> {
+        let directory = DataDirectory::new(&self.data_directory);
+        let mut settings = directory.read_settings()?;
+        if settings.planned_hubs.is_none() {
+            settings.planned_hubs = Some(NonZeroU8::MIN);
             directory.write_settings(&settings)?;
         }
         Ok(())

@@ -24,6 +24,10 @@ pub struct ClusterPlan {
     /// Whether the genesis record names only `hub-00`, so that the other hubs need enrolment.
     #[serde(default)]
     pub has_single_founder: bool,
+    /// Whether a genesis record with one confirmer states `confirmer_count` as its planned count. That of
+    /// release 0.1.0 does not.
+    #[serde(default)]
+    pub states_planned_count: bool,
     /// Every key and API token derives from it.
     pub secret: String,
     /// The version of the ledger's rules in the genesis record.
@@ -63,6 +67,7 @@ impl ClusterPlan {
             device_count,
             trucks: Vec::new(),
             has_single_founder: false,
+            states_planned_count: true,
             secret,
             rules_version: Ledger.rules_version(),
         })
@@ -122,12 +127,16 @@ impl ClusterPlan {
         } else {
             self.confirmer_count
         };
-        Genesis {
+        let mut genesis = Genesis {
             nonce: std::array::from_fn(|index| nonce[index]),
             application: Ledger.name().to_owned(),
             rules_version: self.rules_version,
             members: (0..founder_count).map(create_member).collect(),
+        };
+        if founder_count == 1 && self.states_planned_count {
+            genesis.set_planned_confirmer_count(self.confirmer_count as u8);
         }
+        genesis
     }
 
     fn derive_secret(&self, purpose: &str, name: &str) -> Hash {
