@@ -122,6 +122,23 @@ fn a_founder_restored_from_before_the_other_hubs_does_not_resume_its_epoch() {
 
 #[test]
 fn three_restored_hubs_of_seven_do_not_resume_their_epoch_under_the_default_plan() {
+    check_restore_of_three_hubs_of_seven(|hub| {
+        restore_backup(hub, "node");
+        // As on a new machine, only the inodes show the restore.
+        fs::remove_dir_all(hub.get_path("state")).unwrap();
+    });
+}
+
+#[test]
+fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_under_the_default_plan() {
+    check_restore_of_three_hubs_of_seven(|hub| {
+        restore_backup(hub, "node");
+        // As in an image of the volume or a backup of release 0.1.0, no inode shows the restore.
+        fs::remove_file(hub.data_directory().join("data/origin.inode")).unwrap();
+    });
+}
+
+fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
     let founder = TestNode::start_founder();
     let [second, third] = add_two_hubs(&founder);
     let mut first_hubs = [founder, second, third];
@@ -150,10 +167,18 @@ fn three_restored_hubs_of_seven_do_not_resume_their_epoch_under_the_default_plan
             .contains("planned_hubs = 7")
     );
 
+    wait_until("the first hubs have recorded the growth", || {
+        first_hubs.iter().all(|hub| {
+            let mut files = fs::read_dir(hub.get_path("state/kumo"))
+                .into_iter()
+                .flatten();
+            files.any(|file| file.unwrap().metadata().unwrap().len() > 0)
+        })
+    });
     later_hubs.iter_mut().for_each(TestNode::kill);
     first_hubs.iter_mut().for_each(power_off);
     for (index, hub) in first_hubs.iter_mut().enumerate() {
-        restore_backup(hub, "node");
+        restore_disk(hub);
         // The loss must still be known after another reboot.
         start_hub(hub, index);
         power_off(hub);

@@ -148,6 +148,7 @@ impl TestNode {
             .arg("--data-dir")
             .arg(self.data_directory());
         command.env("XDG_RUNTIME_DIR", self.get_path(self.runtime_name));
+        command.env("XDG_STATE_HOME", self.get_path("state"));
         command
     }
 
