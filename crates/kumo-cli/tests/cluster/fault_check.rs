@@ -32,3 +32,17 @@ fn running_nodes_are_driven_and_a_false_fault_declaration_fails() {
     std::fs::write(sandbox.get_path("faults"), fault).unwrap();
     sandbox.assert_command_fails("check --load-record record --faults faults", "violations");
 }
+
+#[test]
+fn the_replay_follows_an_upgrade_of_the_rules_under_load() {
+    let sandbox = Sandbox::new();
+    std::os::unix::fs::symlink(env!("CARGO_BIN_EXE_kumo"), sandbox.get_path("old")).unwrap();
+    let report = sandbox.run_json(
+        "check --upgrade-from ./old --seconds 4 --confirmers 1 --camps 1 --devices 2 --rate 100",
+    );
+    assert_eq!(report["violation_count"], 0, "{report}");
+    let [old_count, entry_count] =
+        ["entries_under_old_rules", "entries"].map(|name| report["counts"][name].as_u64().unwrap());
+    assert!((1..entry_count).contains(&old_count), "{report}");
+    sandbox.assert_clean();
+}
