@@ -43,6 +43,6 @@ The upload bypasses the entry exchange, which cannot offer entries behind a lost
 
 ## Checker changes
 
-The three exemptions are gone. Three more were narrowed: `may_be_lost` now needs a reported WAL loss, the own view's allowance
+The three exemptions are gone. Three more were narrowed: `may_be_lost` now needs a listed loss of writes, the own view's allowance
 for missing dependencies covers only entries that are staged, and a fork no longer clears what a node has shown. That allowance now
 also applies after a fork, since own writes stay in the view. The inputs are in `causal_order.rs` and `waivers.rs`.

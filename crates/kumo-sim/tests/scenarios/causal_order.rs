@@ -43,8 +43,11 @@ fn save_change(cluster: &mut Cluster, admin: NodeId) -> Result<WriteId, Violatio
 
 #[test]
 fn a_damaged_node_shows_no_staged_write_of_its_clone() -> TestResult {
-    let (mut cluster, device) = (start_cluster_with(create_config(2, 1))?, 2);
-    confirm_writes(&mut cluster, 5)?;
+    let mut config = create_config(2, 1);
+    // The last segment also has the checkpoint that `own` follows.
+    config.storage.history_segment_checkpoints = 8;
+    let (mut cluster, device) = (start_cluster_with(config)?, 2);
+    confirm_writes(&mut cluster, 11)?;
     let clone = cluster.clone_node(device);
     cluster.start_node(clone)?;
     cluster.set_clock_offset(clone, -HOUR_MS);
@@ -59,7 +62,9 @@ fn a_damaged_node_shows_no_staged_write_of_its_clone() -> TestResult {
     })?;
     cluster.isolate_nodes(&[device]);
     restart_without_history(&mut cluster, device)?;
-    assert!(find_receipt(&cluster, device, own).is_some());
+    let status = get_status(&cluster, device);
+    assert!(is_staged_in_view(&cluster, device, own), "{status:?}");
+    assert_eq!(status.own_unconfirmed_count, 2);
     assert!(find_receipt(&cluster, device, cloned).is_none());
     finish_scenario(&mut cluster)
 }
