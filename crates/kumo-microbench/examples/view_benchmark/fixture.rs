@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result, ensure};
 use kumo_chain::{ChainState, Checkpoint, Genesis, Member, Role};
 use kumo_ledger::Ledger;
 use kumo_log::{
-    EntriesBuilder, EntryFields, Head, Keypair, LogId, LogWriter, Payload, Slice,
+    EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, Slice,
     batch::{Batch, split_runs},
     pack,
 };
@@ -88,27 +88,13 @@ impl Fixture {
 
     /// Appends JSON operations with their timestamps. They depend on the confirmed entries only.
     pub fn append_operations(&mut self, writer: usize, operations: &[(i64, String)]) -> Result<()> {
-        self.append_with_heads(writer, operations, |_| Vec::new())
-    }
-
-    pub fn get_log(&self, writer: usize) -> LogId {
-        self.writers[writer].head().log
-    }
-
-    /// Like [`Self::append_operations`]. An entry also depends on `list_heads(timestamp_ms)`.
-    pub fn append_with_heads(
-        &mut self,
-        writer: usize,
-        operations: &[(i64, String)],
-        mut list_heads: impl FnMut(i64) -> Vec<Head>,
-    ) -> Result<()> {
         for chunk in operations.chunks(MAX_APPEND_ENTRIES) {
             let mut builder = EntriesBuilder::default();
             for (timestamp_ms, json) in chunk {
                 builder.push(&EntryFields {
                     timestamp_ms: *timestamp_ms,
                     checkpoint_count: self.graph.chain().checkpoint_count(),
-                    heads: &list_heads(*timestamp_ms),
+                    heads: &[],
                     payload: Payload::Operation {
                         bytes: &kumo_ledger::parse_operation(json.as_bytes())?,
                         writer_applied: true,
@@ -205,11 +191,13 @@ pub fn read_cpu_ms() -> f64 {
 
 /// The value in MiB of a memory field of `/proc/self/status`, such as `VmHWM`.
 pub fn read_memory_mib(field: &str) -> Result<f64> {
-    let status = std::fs::read_to_string("/proc/self/status")?;
-    let line = status.lines().find(|line| line.starts_with(field));
-    let kib = line.and_then(|line| line.split_whitespace().nth(1));
-    Ok(kib
-        .with_context(|| format!("{field} is missing"))?
-        .parse::<f64>()?
-        / 1024.0)
+    Ok(read_process_counter("status", field)? / 1024.0)
+}
+
+/// The number after `field` in the file `/proc/self/{file_name}`.
+pub fn read_process_counter(file_name: &str, field: &str) -> Result<f64> {
+    let text = std::fs::read_to_string(format!("/proc/self/{file_name}"))?;
+    let line = text.lines().find(|line| line.starts_with(field));
+    let number = line.and_then(|line| line.split_whitespace().nth(1));
+    Ok((number.with_context(|| format!("{field} is missing"))?).parse()?)
 }

@@ -3,36 +3,36 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use kumo_chain::{ChainState, Checkpoint};
-use kumo_log::{Head, codec};
+use kumo_log::codec;
 use kumo_order::{Graph, TailSnapshot};
+use kumo_store::{DiskFileSystem, Storage, StorageConfig};
 use kumo_view::{Digest, ViewConfig, ViewKind};
-use rand::{RngExt, SeedableRng, seq::IndexedRandom};
-use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    fixture::{Fixture, History, read_cpu_ms, read_memory_mib, verify_view},
+    fixture::{History, read_cpu_ms, read_memory_mib, read_process_counter, verify_view},
     open_disk_view, run_until_idle,
 };
 
-const TRUCK_DEVICE_COUNT: usize = 30;
-const SYNC_GROUP_DEVICE_COUNT: usize = 6;
 const SCENARIO_FILE: &str = "scenario";
+/// Longer than every timer of the view.
+const IDLE_DURATION: Duration = Duration::from_secs(1000);
 
-/// Writes the flushed view of a workload's setup, and the checkpoints of its last 30 devices.
+/// Writes the last checkpoints of a hub, and the flushed view before them.
 #[derive(clap::Args)]
 pub struct PrepareArguments {
-    /// A workload directory, as `kumo bench workload` writes it.
-    workload_directory: PathBuf,
+    /// The directory of a stopped hub, as `kumo bench merge --directory` leaves it.
+    hub_directory: PathBuf,
     output_directory: PathBuf,
-    /// Entries per checkpoint.
-    #[arg(long, default_value_t = 131_072)]
-    checkpoint_entries: usize,
+    /// The least number of entries in those checkpoints.
+    #[arg(long, default_value_t = 240_000)]
+    entries: u64,
 }
 
 /// Applies the checkpoints that `prepare-merge` wrote, in a fresh process.
@@ -58,99 +58,39 @@ struct Scenario {
     expected: Digest,
 }
 
-fn read_operations(
-    path: &Path,
-    mut next_timestamp: impl FnMut() -> i64,
-) -> Result<Vec<(i64, String)>> {
-    let text = fs::read_to_string(path)?;
-    Ok(text
-        .lines()
-        .map(|line| (next_timestamp(), line.to_owned()))
-        .collect())
-}
-
-pub fn list_device_files(workload_directory: &Path) -> Result<Vec<PathBuf>> {
-    let files = fs::read_dir(workload_directory.join("devices"))?;
-    let mut paths = files
-        .map(|file| Ok(file?.path()))
-        .collect::<Result<Vec<_>>>()?;
-    paths.sort();
-    Ok(paths)
-}
-
-/// Appends four days of each truck device's operations. An entry has up to three heads in its sync group.
-fn append_backlog(fixture: &mut Fixture, workload_directory: &Path) -> Result<()> {
-    let paths = list_device_files(workload_directory)?;
-    let mut random = ChaCha8Rng::seed_from_u64(1);
-    let mut logs = Vec::new();
-    for path in &paths[paths.len().saturating_sub(TRUCK_DEVICE_COUNT)..] {
-        let mut timestamp_ms = 1_800_000_000_000;
-        let operations = read_operations(path, || {
-            timestamp_ms += random.random_range(0..86_000);
-            timestamp_ms
-        })?;
-        logs.push((logs.len() + 1, fixture.get_log(logs.len() + 1), operations));
-    }
-    for group in logs.chunks(SYNC_GROUP_DEVICE_COUNT) {
-        for (writer, own_log, operations) in group {
-            fixture.append_with_heads(*writer, operations, |timestamp_ms| {
-                let count = random.random_range(1..=3);
-                let heads = group
-                    .sample(&mut random, count)
-                    .map(|(_, log, others)| Head {
-                        log: *log,
-                        length: others.partition_point(|other| other.0 < timestamp_ms) as u64,
-                    });
-                heads
-                    .filter(|head| head.log != *own_log && head.length > 0)
-                    .collect()
-            })?;
-        }
-    }
-    Ok(())
-}
-
 pub fn prepare_merge(arguments: &PrepareArguments) -> Result<()> {
-    let mut fixture = Fixture::new(TRUCK_DEVICE_COUNT as u8 + 1)?;
-    fixture.confirm_setup(&arguments.workload_directory)?;
-    let (handle, mut worker) = open_disk_view(
-        &arguments.output_directory,
-        ViewConfig::default(),
-        &fixture.history,
-    )?;
-    handle.set_target(fixture.graph.snapshot());
-    run_until_idle(&mut worker, Duration::ZERO);
-    run_until_idle(&mut worker, Duration::from_secs(1000));
-    let chain = fixture.graph.chain().clone();
+    let file_system = DiskFileSystem::open(arguments.hub_directory.join("data"))?;
+    let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
+    let (reader, history) = (storage.history(), History::default());
+    for index in 0..reader.checkpoint_count() {
+        let record = reader.read_record(index)?;
+        (history.0.write().unwrap()).push((record.checkpoint, record.pack.to_vec()));
+    }
+    let last_chain = storage.chain().context("hub_directory has no database")?;
+    let position = (last_chain.confirmed_length()).saturating_sub(arguments.entries);
+    let first_index = reader.find_checkpoint_index(position)?;
+    let first_index = first_index.context("--entries selects no checkpoint")?;
+    let chain = reader.read_chain_state(first_index)?;
 
-    append_backlog(&mut fixture, &arguments.workload_directory)?;
-    while fixture.confirm_entries(arguments.checkpoint_entries)? {}
-    let stores = kumo_view::ViewStores::in_memory();
-    let application = std::sync::Arc::new(kumo_ledger::Ledger);
-    let (handle, mut worker) = kumo_view::open_view(
-        ViewConfig::default(),
-        application,
-        stores,
-        fixture.history.clone(),
-    );
-    handle.set_target(fixture.graph.snapshot());
+    let directory = tempfile::tempdir()?;
+    let (handle, mut worker) = open_disk_view(directory.path(), ViewConfig::default(), &history)?;
+    handle.set_target(TailSnapshot::empty(&chain));
     run_until_idle(&mut worker, Duration::ZERO);
-    let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
-    println!(
-        "verified; {} operations are rejected",
-        verify_view(&reader)?
-    );
-    let checkpoints =
-        fixture.history.0.read().unwrap()[chain.checkpoint_count() as usize..].to_vec();
+    worker.flush()?;
+    run_until_idle(&mut worker, IDLE_DURATION);
+    copy_directory(directory.path(), &arguments.output_directory)?;
+
+    handle.set_target(TailSnapshot::empty(last_chain));
+    run_until_idle(&mut worker, IDLE_DURATION);
+    let view = handle.read(ViewKind::Latest).expect("the worker is idle");
+    println!("verified; {} operations are rejected", verify_view(&view)?);
     let scenario = Scenario {
         chain,
-        checkpoints,
-        expected: reader.digest(),
+        checkpoints: history.0.read().unwrap()[first_index as usize..].to_vec(),
+        expected: view.digest(),
     };
-    Ok(fs::write(
-        arguments.output_directory.join(SCENARIO_FILE),
-        codec::encode(&scenario),
-    )?)
+    let path = arguments.output_directory.join(SCENARIO_FILE);
+    Ok(fs::write(path, codec::encode(&scenario))?)
 }
 
 pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
@@ -187,6 +127,8 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
     };
     apply_target(graph.snapshot(), Duration::ZERO);
     let (initial_mib, mut apply_ms, mut target_count) = (read_memory_mib("VmRSS")?, 0.0, 0);
+    let read_io_bytes = || ["rchar", "wchar"].map(|field| read_process_counter("io", field));
+    let [initial_read_bytes, initial_written_bytes] = read_io_bytes();
     for records in history.0.read().unwrap()[first_index..].chunks(arguments.checkpoints_per_target)
     {
         for (checkpoint, pack) in records {
@@ -198,17 +140,20 @@ pub fn run_merge(arguments: &MergeArguments) -> Result<()> {
     }
     let end = interval * target_count + Duration::from_millis(500);
     apply_ms += apply_target(graph.snapshot(), end);
-    let flush_ms = apply_target(graph.snapshot(), end + Duration::from_secs(1000));
+    let flush_ms = apply_target(graph.snapshot(), end + IDLE_DURATION);
     let reader = handle.read(ViewKind::Latest).expect("the worker is idle");
     ensure!(
         reader.digest() == expected,
         "the digest is not that of the plain replay"
     );
+    let [read_bytes, written_bytes] = read_io_bytes();
     println!(
         "apply {apply_ms:.1} ms in {target_count} targets, flush {flush_ms:.1} ms; RSS {initial_mib:.1} MiB before, \
-         {:.1} peak, {:.1} after",
+         {:.1} peak, {:.1} after; read {:.1} MB, wrote {:.1} MB",
         read_memory_mib("VmHWM")?,
         read_memory_mib("VmRSS")?,
+        (read_bytes? - initial_read_bytes?) / 1e6,
+        (written_bytes? - initial_written_bytes?) / 1e6,
     );
     Ok(())
 }

@@ -62,7 +62,7 @@ impl Stage {
 pub fn run_tail(arguments: &TailArguments) -> Result<()> {
     let mut fixture = Fixture::new(WRITER_COUNT as u8 + 1)?;
     fixture.confirm_setup(&arguments.workload_directory)?;
-    let paths = crate::merge::list_device_files(&arguments.workload_directory)?;
+    let paths = list_device_files(&arguments.workload_directory)?;
     let texts = paths
         .iter()
         .map(fs::read_to_string)
@@ -120,4 +120,13 @@ pub fn run_tail(arguments: &TailArguments) -> Result<()> {
         "the rebuilt digest differs"
     );
     verify_view(&view.0.read(ViewKind::Latest).expect("the worker is idle")).map(drop)
+}
+
+fn list_device_files(workload_directory: &std::path::Path) -> Result<Vec<PathBuf>> {
+    let files = fs::read_dir(workload_directory.join("devices"))?;
+    let mut paths = files
+        .map(|file| Ok(file?.path()))
+        .collect::<Result<Vec<_>>>()?;
+    paths.sort();
+    Ok(paths)
 }
