@@ -161,12 +161,14 @@ impl Fixture {
     }
 }
 
-/// Checks every outcome and the digest of `reader` against a plain replay. Returns the rejected count.
+/// Checks every outcome and the digest of `reader` against a plain replay with the last roles. Returns the
+/// rejected count.
 pub fn verify_view(reader: &ViewReader) -> Result<u64> {
     let (mut replay, mut position, mut rejected_count) = (Replay::new(&Ledger), 0, 0);
     while position < reader.length() {
         for item in reader.read_history(position, 100_000)? {
-            let writer = Writer::from_membership(reader.chain().membership(), item.writer, 0);
+            let chain = reader.chain();
+ let writer = Writer::from_membership(chain.membership(), item.writer, chain.checkpoint_count());
             let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
             ensure!(
                 item.outcome == expected,
