@@ -415,3 +415,47 @@ fn compaction_deletes_the_pages_that_a_large_ingestion_replaced() {
         );
     }
 }
+
+/// The name and the size of each table file.
+fn list_tables(directory: &Path) -> BTreeMap<PathBuf, u64> {
+    let files = list_files(&directory.join("tables")).into_iter();
+    (files.map(|path| (path.clone(), path.metadata().unwrap().len()))).collect()
+}
+
+#[test]
+fn scattered_updates_write_a_few_times_their_size_and_survive_restarts() {
+    const UPDATE_COUNT: u32 = 50;
+    let (directory, mut rows) = (tempdir().unwrap(), Rows::new());
+    let (mut written_tables, mut base_bytes) = (BTreeMap::new(), None);
+    for round in 0..=UPDATE_COUNT {
+        let mut store = DiskViewStore::open_with_page_size(directory.path(), 512).unwrap();
+        assert_eq!(store.discarded_corruption(), None);
+        let value = (round % 7 != 6).then(|| vec![round as u8; 100]);
+        let changes = (0..10_000_u32)
+            .filter(|index| round == 0 || index % UPDATE_COUNT == round - 1 || index % 997 == 0)
+            .map(|index| (index.to_be_bytes().to_vec(), value.clone()));
+        ingest_changes(
+            &mut store,
+            &mut rows,
+            IngestionMode::Update,
+            &changes.collect(),
+        );
+        written_tables.extend(list_tables(directory.path()));
+        while store.compact().unwrap() {}
+        let tables = list_tables(directory.path());
+        assert!(
+            tables.len() <= 5,
+            "{} tables in round {round}",
+            tables.len()
+        );
+        written_tables.extend(tables);
+        base_bytes.get_or_insert(store.size_bytes());
+        assert_eq!(read_all(&*store.snapshot()).unwrap(), rows, "round {round}");
+    }
+    // The updates together change each row once.
+    let written_bytes: u64 = written_tables.values().sum();
+    assert!(
+        written_bytes < 7 * base_bytes.unwrap(),
+        "{written_bytes} bytes for a base of {base_bytes:?}"
+    );
+}

@@ -12,7 +12,7 @@ use kumo_store::{
 pub struct ViewConfig {
     /// Unconfirmed entries spill to disk once their records in memory exceed this size.
     pub overlay_bytes: usize,
-    /// Confirmed changes are committed to the store once they exceed this size, or half of it in an idle view.
+    /// Confirmed changes are committed to the store once they exceed this size, or a quarter of it in an idle view.
     pub unflushed_bytes: usize,
     /// An idle view also commits them once a restart would replay this many small entries, or the equivalent in
     /// checkpoints and bytes. A busy view allows twice as many.

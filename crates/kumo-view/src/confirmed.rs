@@ -7,7 +7,7 @@ use std::{
 
 use kumo_log::{DecodeError, Hash, codec};
 use kumo_order::EntryLocation;
-use kumo_store::view_store::{ViewStore, ViewStoreError};
+use kumo_store::view_store::{IngestionMode, ViewStore, ViewStoreError};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
@@ -174,22 +174,6 @@ impl ConfirmedView {
         self.executor.table.memory_bytes()
     }
 
-    /// Frees the unflushed rows that later ones have replaced. No flush may be running.
-    pub fn merge_layers(&mut self) {
-        assert_eq!(self.flushing_count, 0);
-        self.join_released_captures();
-        self.uncached_rows = None;
-        self.layers.merge_layers();
-        let mut stack = RowStack::from_store(self.store.snapshot());
-        for changes in &mut self.captured {
-            changes.layers.merge_layers();
-            stack = stack.with_layers(&changes.layers);
-            if let Some(rows) = changes.rows.upgrade() {
-                *rows.write() = stack.clone();
-            }
-        }
-    }
-
     pub fn drop_cache(&mut self) {
         self.executor = self.executor.clone_empty();
         self.uncached_rows = None;
@@ -230,8 +214,7 @@ impl ConfirmedView {
             let slots = declared.iter_slots(offset);
             let (context, payload) = (batch.get_context(item), batch.get_payload(item));
             outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
-            self.tracker
-                .record_accesses(&executor.table, executor.accesses());
+            executor.record_changes(&mut self.tracker);
         }
         let table = &executor.table;
         Ok(self
@@ -306,7 +289,7 @@ impl ConfirmedView {
     }
 
     /// Returns a job that commits the changes atomically and durably, and then compacts the store. It ends at
-    /// the newest capture if there is one, because a commit for each would rewrite the same pages.
+    /// the newest capture if there is one, because a commit for each would write many rows repeatedly.
     pub fn create_flush_job(&mut self) -> StoreJob {
         self.join_released_captures();
         if self.captured.is_empty() {
@@ -398,9 +381,7 @@ fn commit_layers(
     layers: &LayerList,
     point: Option<&ConfirmedPoint>,
 ) -> StoreResult {
-    let rows = layers.layers().iter().flat_map(|layer| layer.iter());
-    let mode = store.select_update_mode(&mut rows.map(|(key, _)| key));
-    let mut ingestion = store.begin_ingestion(mode)?;
+    let mut ingestion = store.begin_ingestion(IngestionMode::Update)?;
     layers.visit_rows(|key, value| ingestion.write(key, value))?;
     if let Some(point) = point {
         ingestion.write(METADATA_KEY, Some(&point.encode()))?;

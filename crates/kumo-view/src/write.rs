@@ -176,8 +176,7 @@ impl<'a> WriteGuard<'a> {
         let code =
             self.executor
                 .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;
-        self.tracker
-            .record_accesses(&self.executor.table, self.executor.accesses());
+        self.executor.record_changes(&mut self.tracker);
         if !code.is_applied() && self.shared.application.may_use_escrow(operation) {
             self.escrow_rejections.push(self.outcomes.len() as u64);
         }

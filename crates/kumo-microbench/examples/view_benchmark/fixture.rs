@@ -168,7 +168,8 @@ pub fn verify_view(reader: &ViewReader) -> Result<u64> {
     while position < reader.length() {
         for item in reader.read_history(position, 100_000)? {
             let chain = reader.chain();
- let writer = Writer::from_membership(chain.membership(), item.writer, chain.checkpoint_count());
+            let writer =
+                Writer::from_membership(chain.membership(), item.writer, chain.checkpoint_count());
             let expected = replay.apply_entry(item.id, &writer, item.bytes())?;
             ensure!(
                 item.outcome == expected,

@@ -77,6 +77,7 @@ impl Chunk {
             });
         }
         let (mut chunk, mut remaining_bytes) = (Self::default(), MAX_CONTENT_BYTES);
+        let mut decompressor = zstd::bulk::Decompressor::default();
         while !input.is_empty() {
             check_limit(
                 "column_count",
@@ -89,7 +90,7 @@ impl Chunk {
             remaining_bytes -= length;
             let column = match stored_length == length {
                 true => Some(stored.to_vec()),
-                false => zstd::bulk::decompress(stored, length).ok(),
+                false => decompressor.decompress(stored, length).ok(),
             };
             chunk
                 .columns

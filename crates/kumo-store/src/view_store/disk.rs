@@ -1,36 +1,42 @@
 //! The view store on disk: pages of rows in an `lsm-tree`, with no journal and no threads.
 //!
 //! The library has no multi-get, and one of its lookups costs as much as scanning a page, so each of
-//! its values holds a page of consecutive rows. `journal/view-store.md` has the measurements.
+//! its values holds a page of consecutive rows. Scattered changes touch most pages, so a commit writes only
+//! the changed rows, as a delta. `journal/view-store.md` and `journal/view-flush.md` have the measurements.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, PinningPolicy};
 use lsm_tree::{
     AbstractTree, AnyTree, Cache, CompressionType, Config, SeqNo, SequenceNumberCounter,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::generations::Generations;
 use super::ingestion::PageIngestion;
-use super::pages::{Pages, get_generation_start};
+use super::pages::get_generation_start;
 use super::{Ingestion, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError};
 
 const DEFAULT_PAGE_BYTES: usize = 8192;
 /// The operating system caches the files, and the view engine keeps hot rows.
 const CACHE_BYTES: u64 = 256 << 10;
-const TABLE_BYTES: u64 = 8 << 20;
-/// The number of uncompacted ingestions at which the next one compacts first.
-const MAX_UNCOMPACTED_COUNT: usize = 12;
+/// A read searches every delta.
+const MAX_DELTA_COUNT: usize = 4;
+/// A delta of at most this many pages is merged into the next one.
+const SMALL_DELTA_PAGES: u64 = 32;
+/// Once the deltas have this percentage of the base's size, the next update writes a new base.
+const UPDATE_MERGE_PERCENT: u64 = 40;
+/// If one update takes them past this percentage, compaction does not wait for the next.
+const COMPACTION_MERGE_PERCENT: u64 = 60;
 
 /// A [`ViewStore`] in a directory of its own. Every commit is durable.
 pub struct DiskViewStore {
     directory: PathBuf,
     page_bytes: usize,
     tree: AnyTree,
-    current: Pages,
+    current: Generations,
     discarded_corruption: Option<String>,
 }
 
@@ -69,11 +75,63 @@ impl DiskViewStore {
         self.discarded_corruption.as_deref()
     }
 
-    /// Whether a quarter of the tree's items is dead once `replaced_page_count` more pages are replaced.
-    fn needs_full_compaction(&self, replaced_page_count: usize) -> bool {
-        // Each page has two items: itself and its boundary.
-        let live_item_count = 2 * self.current.boundaries().len();
-        3 * (self.tree.approximate_len() + 2 * replaced_page_count) > 4 * live_item_count
+    /// Whether the deltas are larger than `percent` of the base.
+    fn are_deltas_above(&self, percent: u64) -> bool {
+        (self.current.list.split_first()).is_some_and(|(base, deltas)| {
+            let delta_bytes: u64 = deltas.iter().map(|delta| delta.size_bytes()).sum();
+            100 * delta_bytes > percent * base.size_bytes()
+        })
+    }
+
+    /// The number of generations that an update leaves as they are. It merges the newer ones into its own.
+    fn count_kept_generations(&self) -> usize {
+        if self.are_deltas_above(UPDATE_MERGE_PERCENT) {
+            return 0;
+        }
+        let small_bytes = SMALL_DELTA_PAGES * self.page_bytes as u64;
+        let (mut kept, mut merged_bytes) = (&self.current.list[..], 0);
+        while let [_, .., newest] = kept
+            && (kept.len() > MAX_DELTA_COUNT
+                || newest.size_bytes() <= small_bytes.max(merged_bytes + merged_bytes / 2))
+        {
+            merged_bytes += newest.size_bytes();
+            kept = &kept[..kept.len() - 1];
+        }
+        kept.len()
+    }
+
+    fn begin_generation(
+        &mut self,
+        kept_count: usize,
+        mode: IngestionMode,
+    ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError> {
+        Ok(Box::new(PageIngestion::begin(
+            &self.directory,
+            self.page_bytes,
+            &self.tree,
+            &mut self.current,
+            kept_count,
+            mode == IngestionMode::Update,
+        )?))
+    }
+
+    /// Removes the tables of replaced generations, and returns whether there were any. It reads no table, so
+    /// it also removes corrupt ones.
+    fn remove_replaced_tables(&mut self) -> Result<bool, ViewStoreError> {
+        let (version, mut start) = (self.tree.current_version(), get_generation_start(0));
+        for pages in &self.current.list {
+            let end = get_generation_start(pages.generation());
+            if version.iter_tables().any(|table| {
+                let keys = &table.metadata.key_range;
+                start[..] <= **keys.min() && **keys.max() < end[..]
+            }) {
+                self.tree.drop_range(start..end)?;
+            }
+            start = get_generation_start(pages.generation().saturating_add(1));
+        }
+        // A snapshot holds its own tables, so the tree need keep no old version.
+        (self.tree.get_version_history_lock()).maintenance(&self.directory, SeqNo::MAX)?;
+        Ok(self.tree.current_version().id() != version.id())
     }
 }
 
@@ -86,75 +144,19 @@ impl ViewStore for DiskViewStore {
         &mut self,
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError> {
-        if mode == IngestionMode::Update && self.tree.l0_run_count() >= MAX_UNCOMPACTED_COUNT {
-            self.compact()?;
+        if mode == IngestionMode::Replace {
+            return self.begin_generation(0, mode);
         }
-        let Self {
-            directory,
-            page_bytes,
-            tree,
-            current,
-            ..
-        } = self;
-        Ok(Box::new(PageIngestion::begin(
-            directory,
-            *page_bytes,
-            tree,
-            current,
-            mode,
-        )?))
-    }
-
-    fn select_update_mode(&self, keys: &mut dyn Iterator<Item = &[u8]>) -> IngestionMode {
-        let boundaries = self.current.boundaries();
-        if boundaries.is_empty() {
-            return IngestionMode::Update;
-        }
-        let (mut is_changed, mut index) = (vec![false; boundaries.len()], 0);
-        for key in keys {
-            let first_index = if *boundaries[index].key <= *key {
-                index
-            } else {
-                0
-            };
-            index = self.current.find_page(first_index, key);
-            is_changed[index] = true;
-        }
-        match self.needs_full_compaction(is_changed.into_iter().filter(|&flag| flag).count()) {
-            true => IngestionMode::Rewrite,
-            false => IngestionMode::Update,
-        }
+        self.remove_replaced_tables()?;
+        self.begin_generation(self.count_kept_generations(), mode)
     }
 
     fn compact(&mut self) -> Result<bool, ViewStoreError> {
-        let version = self.tree.current_version().id();
-        let mut replaced = self.tree.range(
-            ..get_generation_start(self.current.generation()),
-            SeqNo::MAX,
-            None,
-        );
-        if replaced.next().is_some() {
-            // This reads no table, so it also removes those of a corrupt generation.
-            self.tree
-                .drop_range(..get_generation_start(self.current.generation()))?;
+        let needs_base = self.are_deltas_above(COMPACTION_MERGE_PERCENT);
+        if needs_base {
+            self.begin_generation(0, IngestionMode::Update)?.commit()?;
         }
-        // One ingestion can rewrite every page. It stays beside the older tables only if it is small.
-        let is_large = 4 * self.tree.current_version().l0().size() >= self.tree.disk_space();
-        let strategy = Leveled::default()
-            .with_l0_threshold(if is_large { 1 } else { 2 })
-            .with_table_target_size(TABLE_BYTES);
-        // A snapshot holds its own tables, so the tree need keep no old value or version.
-        // The strategy may never merge a large table with the pages that it replaces.
-        if self.needs_full_compaction(0) {
-            self.tree.major_compact(TABLE_BYTES, SeqNo::MAX)?;
-        } else {
-            self.tree.compact(Arc::new(strategy), SeqNo::MAX)?;
-        }
-        self.tree
-            .get_version_history_lock()
-            .maintenance(&self.directory, SeqNo::MAX)?;
-        self.current.follow_tree(&self.tree);
-        Ok(self.tree.current_version().id() != version)
+        Ok(self.remove_replaced_tables()? || needs_base)
     }
 
     fn size_bytes(&self) -> u64 {
@@ -162,22 +164,26 @@ impl ViewStore for DiskViewStore {
     }
 }
 
-fn open_tree(directory: &Path, page_bytes: usize) -> Result<(AnyTree, Pages), ViewStoreError> {
+fn open_tree(
+    directory: &Path,
+    page_bytes: usize,
+) -> Result<(AnyTree, Generations), ViewStoreError> {
     verify_table_list(directory)?;
     let (sequence, visible_sequence) = <(SequenceNumberCounter, SequenceNumberCounter)>::default();
     let tree = Config::new(directory, sequence.clone(), visible_sequence)
         .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
         .data_block_size_policy(BlockSizePolicy::all(page_bytes as u32 / 2))
         .data_block_compression_policy(CompressionPolicy::all(CompressionType::None))
+        // Every lookup is for a page that exists, so tables need no filter.
+        .expect_point_read_hits(true)
         .filter_block_pinning_policy(PinningPolicy::all(true))
         .index_block_pinning_policy(PinningPolicy::all(true))
-        // The library pins nothing of an ingested table, so a lookup would read its whole index and filter.
-        .filter_block_partitioning_policy(PinningPolicy::all(true))
+        // The library pins nothing of an ingested table, so a lookup would read its whole index.
         .index_block_partitioning_policy(PinningPolicy::all(true))
         .open()?;
     sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-    let pages = Pages::load(&tree)?;
-    Ok((tree, pages))
+    let generations = Generations::load(&tree)?;
+    Ok((tree, generations))
 }
 
 /// Checks the checksum of the tree's list of tables, which the library writes but does not read.

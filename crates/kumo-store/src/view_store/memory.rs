@@ -34,7 +34,7 @@ impl ViewStore for MemoryViewStore {
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError> {
         let rows = match mode {
-            IngestionMode::Update | IngestionMode::Rewrite => self.rows.clone(),
+            IngestionMode::Update => self.rows.clone(),
             IngestionMode::Replace => Rows::new(),
         };
         Ok(Box::new(MemoryIngestion {

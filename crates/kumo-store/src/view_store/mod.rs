@@ -7,6 +7,7 @@
 
 mod boundary;
 mod disk;
+mod generations;
 mod ingestion;
 mod memory;
 mod page;
@@ -20,6 +21,7 @@ pub use disk::DiskViewStore;
 pub use memory::MemoryViewStore;
 #[cfg(feature = "fuzzing")]
 pub use page::check_page;
+pub use page::compare_keys;
 
 /// Maximum key length in bytes.
 pub const MAX_KEY_BYTES: usize = 4096;
@@ -35,16 +37,10 @@ pub trait ViewStore: Send {
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError>;
 
-    /// Returns the mode that writes fewer bytes for changes of `keys`, compaction included. `keys` may have any
-    /// order, but ascending runs are faster.
-    fn select_update_mode(&self, _keys: &mut dyn Iterator<Item = &[u8]>) -> IngestionMode {
-        IngestionMode::Update
-    }
-
     /// Runs one step of compaction, then [`Self::sync`], and returns whether there was any work.
     ///
     /// The store has no threads of its own: call this after ingestions, when idle, until it
-    /// returns `false`. Reads get slower with each ingestion that is not compacted.
+    /// returns `false`. It frees the space of replaced rows.
     fn compact(&mut self) -> Result<bool, ViewStoreError>;
 
     /// Makes all committed ingestions durable. Call it before pruning the history behind them.
@@ -66,8 +62,6 @@ pub trait ViewStore: Send {
 pub enum IngestionMode {
     /// They stay.
     Update,
-    /// They stay, and are copied, so that compaction deletes the older tables instead of merging them.
-    Rewrite,
     /// They are deleted in the same atomic step. The commit waits until it is durable.
     Replace,
 }
@@ -146,4 +140,19 @@ pub fn check_next_key(previous_key: &[u8], key: &[u8]) -> Result<(), ViewStoreEr
         });
     }
     Ok(())
+}
+
+/// Encodes a row's new value, or its deletion, as the value of a row that overrides it.
+#[inline]
+pub fn encode_change<'a>(value: Option<&[u8]>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+    buffer.clear();
+    buffer.push(u8::from(value.is_some()));
+    buffer.extend_from_slice(value.unwrap_or_default());
+    buffer
+}
+
+/// Reverses [`encode_change`].
+#[inline]
+pub fn decode_change(stored: &[u8]) -> Option<&[u8]> {
+    stored.strip_prefix(&[1])
 }

@@ -1,5 +1,6 @@
 //! A page: consecutive rows whose keys omit the prefix shared with the previous key.
 
+use std::cmp::Ordering;
 use std::ops::Range;
 
 use lsm_tree::Slice;
@@ -283,16 +284,14 @@ impl<'a> PageSearch<'a> {
         })
     }
 
-    /// Whether the previous key sorts after every row.
-    pub fn is_at_end(&self) -> bool {
-        self.unread_rows.is_empty()
-    }
-
     /// `key` must not sort before the key of the previous call.
     #[inline]
     pub fn find_value(&mut self, key: &'a [u8]) -> Result<Option<&'a [u8]>, ViewStoreError> {
         let mut prefix = &self.previous_key[..self.matched_length];
-        if let Some((skipped_key, row_end)) = self.index.skip_entries(|other| other < key) {
+        if let Some((skipped_key, row_end)) = self
+            .index
+            .skip_entries(|other| compare_keys(other, key).is_lt())
+        {
             prefix = skipped_key;
             self.unread_rows = self.rows.get(row_end..).ok_or_else(report_malformed_row)?;
         }
@@ -350,6 +349,22 @@ fn seek_row<'a>(
         matched_length,
         row: found,
     })
+}
+
+/// Like `left.cmp(right)`, without a call to `memcmp` if both have at least 8 bytes.
+#[inline(always)]
+pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
+    let length = left.len().min(right.len());
+    let (left_prefix, right_prefix) = (&left[..length], &right[..length]);
+    let Some(last_words) = left_prefix.last_chunk().zip(right_prefix.last_chunk()) else {
+        return left.cmp(right);
+    };
+    let mut words = std::iter::zip(left_prefix.as_chunks().0, right_prefix.as_chunks().0);
+    let (left_word, right_word) = words
+        .find(|(left, right)| left != right)
+        .unwrap_or(last_words);
+    (u64::from_be_bytes(*left_word), left.len())
+        .cmp(&(u64::from_be_bytes(*right_word), right.len()))
 }
 
 #[inline]

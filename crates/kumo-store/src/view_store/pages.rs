@@ -1,16 +1,16 @@
-//! One immutable state of the disk store: the page boundaries and the tables that hold the pages.
+//! One generation of the disk store: its page boundaries, and the tables that hold its pages.
 //!
-//! A tree key is a 4-byte generation, a kind and the lowest key that the page may hold. Replacing all
-//! rows starts a new generation.
+//! A tree key is a 4-byte generation, a kind and the lowest key that the page may hold. Each commit
+//! writes a new generation.
 
 use std::sync::Arc;
 
 use lsm_tree::table::filter::standard_bloom::Builder as Filter;
-use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice};
+use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice, Table};
 
 use super::boundary::Boundary;
 use super::page::{PageReader, PageSearch};
-use super::{Row, RowCursor, StoreSnapshot, ViewStoreError};
+use super::{ViewStoreError, compare_keys, decode_change};
 
 #[derive(Clone, Copy)]
 pub(super) enum KeyKind {
@@ -20,14 +20,15 @@ pub(super) enum KeyKind {
     Boundary = 1,
 }
 
-type Lookup = dyn Fn(&[u8]) -> lsm_tree::Result<Option<Slice>> + Send + Sync;
-
-#[derive(Clone)]
 pub(super) struct Pages {
     generation: u32,
-    /// The first has an empty key, unless there is no page.
-    boundaries: Arc<[Boundary]>,
-    lookup: Arc<Lookup>,
+    /// For a delta, the generation whose rows it changes. Its values are from
+    /// [`encode_change`](super::encode_change).
+    parent: Option<u32>,
+    /// There is at least one, and the first has an empty key.
+    boundaries: Vec<Boundary>,
+    /// Newest first, since release 0.1.0 replaced pages within a generation.
+    tables: Vec<Table>,
 }
 
 pub(super) fn get_generation_start(generation: u32) -> [u8; 4] {
@@ -44,52 +45,56 @@ pub(super) fn build_tree_key(generation: u32, kind: KeyKind, boundary: &[u8]) ->
 }
 
 impl Pages {
-    /// Takes the tree's current tables, which stay on disk until the result is dropped.
+    /// Takes the generation's tables, which stay on disk until the result is dropped.
     ///
     /// A snapshot by sequence number would also keep every table that is written meanwhile.
-    pub fn new(tree: &AnyTree, generation: u32, boundaries: Arc<[Boundary]>) -> Self {
+    pub fn new(
+        tree: &AnyTree,
+        generation: u32,
+        parent: Option<u32>,
+        boundaries: Vec<Boundary>,
+    ) -> Self {
+        let [start, end] = [generation, generation.saturating_add(1)].map(get_generation_start);
         let version = tree.current_version();
-        let lookup = move |key: &[u8]| {
-            let hash = Filter::get_hash(key);
-            let runs = version.iter_levels().flat_map(|level| level.iter());
-            let mut tables = runs.filter_map(|run| run.get_for_key(key));
-            let item = tables.find_map(|table| table.get(key, SeqNo::MAX, hash).transpose());
-            Ok(item
-                .transpose()?
-                .filter(|item| !item.is_tombstone())
-                .map(|item| item.value))
-        };
+        let tables = version.iter_tables().filter(|table| {
+            let keys = &table.metadata.key_range;
+            **keys.min() < end[..] && start[..] <= **keys.max()
+        });
         Self {
             generation,
+            parent,
             boundaries,
-            lookup: Arc::new(lookup),
+            tables: tables.cloned().collect(),
         }
     }
 
-    /// Reads the boundaries of the newest generation.
-    pub fn load(tree: &AnyTree) -> Result<Self, ViewStoreError> {
-        let last_key = tree
-            .last_key_value(SeqNo::MAX, None)
-            .map(Guard::key)
-            .transpose()?;
-        let generation = last_key
-            .and_then(|key| key.first_chunk().copied())
-            .map_or(0, u32::from_be_bytes);
+    /// Reads the boundaries of `generation`.
+    pub fn load(tree: &AnyTree, generation: u32) -> Result<Self, ViewStoreError> {
         let prefix = build_tree_key(generation, KeyKind::Boundary, &[]);
-        let boundaries = tree.prefix(&prefix, SeqNo::MAX, None).map(|item| {
+        let (mut boundaries, mut parent) = (Vec::new(), None);
+        for item in tree.prefix(&prefix, SeqNo::MAX, None) {
             let (key, value) = item.into_inner()?;
-            Boundary::decode(&key[prefix.len()..], &value)
-        });
-        Ok(Self::new(
-            tree,
-            generation,
-            boundaries.collect::<Result<_, _>>()?,
-        ))
+            let boundary;
+            (boundary, parent) = Boundary::decode(&key[prefix.len()..], &value)?;
+            boundaries.push(boundary);
+        }
+        if boundaries.is_empty() || parent >= Some(generation) {
+            return Err(ViewStoreError::Corrupt(format!(
+                "generation {generation} has {} pages and the parent {parent:?}",
+                boundaries.len()
+            )));
+        }
+        Ok(Self::new(tree, generation, parent, boundaries))
     }
 
-    /// Reads the same pages from the tree's current tables.
-    pub fn follow_tree(&mut self, tree: &AnyTree) {
-        *self = Self::new(tree, self.generation, self.boundaries.clone());
+    pub fn parent(&self) -> Option<u32> {
+        self.parent
+    }
+
+    /// The size of the generation's files.
+    pub fn size_bytes(&self) -> u64 {
+        let tables = self.tables.iter();
+        tables.map(|table| table.metadata.file_size).sum()
     }
 
     pub fn generation(&self) -> u32 {
@@ -104,80 +109,68 @@ impl Pages {
     pub fn find_page(&self, first_index: usize, key: &[u8]) -> usize {
         let later = self.boundaries.get(first_index + 1..).unwrap_or_default();
         // The keys of a batch are close together, so the search widens from the last page.
+        let is_reached = |boundary: &Boundary| compare_keys(&boundary.key, key).is_le();
         let mut limit = 1;
-        while later
-            .get(limit - 1)
-            .is_some_and(|boundary| *boundary.key <= *key)
-        {
+        while later.get(limit - 1).is_some_and(is_reached) {
             limit *= 2;
         }
         let (start, end) = (limit / 2, (limit - 1).min(later.len()));
-        first_index + start + later[start..end].partition_point(|boundary| *boundary.key <= *key)
+        first_index + start + later[start..end].partition_point(is_reached)
     }
 
     /// The stored page at `index`, which must exist.
     pub fn read_page(&self, index: usize) -> Result<Slice, ViewStoreError> {
         let key = build_tree_key(self.generation, KeyKind::Page, &self.boundaries[index].key);
-        let page = (self.lookup)(&key)?;
+        let hash = Filter::get_hash(&key);
+        let item = (self.tables.iter())
+            .filter(|table| table.metadata.key_range.contains_key(&key))
+            .find_map(|table| table.get(&key, SeqNo::MAX, hash).transpose());
+        let item = item.transpose()?.filter(|item| !item.is_tombstone());
+        let page = item.map(|item| item.value);
         page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
     }
 
-    /// The page at `index`, unless it is known to have no row with `key`.
-    fn read_page_for_key(&self, index: usize, key: &[u8]) -> Result<Option<Slice>, ViewStoreError> {
-        match self.boundaries.get(index) {
-            Some(boundary) if boundary.may_contain(key)? => self.read_page(index).map(Some),
-            _ => Ok(None),
-        }
-    }
-}
-
-impl StoreSnapshot for Pages {
-    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, ViewStoreError> {
-        let Some(page) = self.read_page_for_key(self.find_page(0, key), key)? else {
-            return Ok(None);
-        };
-        Ok(PageSearch::new(&page)?.find_value(key)?.map(<[u8]>::to_vec))
-    }
-
-    fn get_sorted(
+    /// Calls `visit` with the index and the value of each of the ascending `keys` that has a row or a deletion.
+    #[inline]
+    pub fn get_sorted<'a>(
         &self,
-        keys: &[&[u8]],
-        visit: &mut dyn FnMut(usize, &[u8]),
+        keys: impl Iterator<Item = (usize, &'a [u8])>,
+        mut visit: impl FnMut(usize, Option<&[u8]>),
     ) -> Result<(), ViewStoreError> {
-        let (mut keys, mut page_index) = (keys.iter().enumerate().peekable(), 0);
+        let (mut keys, mut page_index) = (keys.peekable(), 0);
         while let Some((_, first_key)) = keys.peek() {
             page_index = self.find_page(page_index, first_key);
-            let Some(page) = self.read_page_for_key(page_index, first_key)? else {
+            if !self.boundaries[page_index].may_contain(first_key)? {
                 keys.next();
                 continue;
-            };
+            }
+            let page = self.read_page(page_index)?;
             let end = self.boundaries.get(page_index + 1);
-            let mut search = PageSearch::new(&page)?;
-            while let Some(&(index, key)) = keys.peek() {
-                match search.find_value(key)? {
-                    Some(value) => visit(index, value),
-                    None if search.is_at_end() && end.is_some_and(|end| *end.key <= **key) => break,
-                    None => {}
+            let is_in_page =
+                |(_, key): &(_, &[u8])| end.is_none_or(|end| compare_keys(key, &end.key).is_lt());
+            let (mut search, mut next) = (PageSearch::new(&page)?, keys.next());
+            while let Some((index, key)) = next {
+                if let Some(stored) = search.find_value(key)? {
+                    visit(index, self.decode_value(stored));
                 }
-                keys.next();
+                next = keys.next_if(is_in_page);
             }
         }
         Ok(())
     }
 
-    fn range(&self, start: &[u8], end: Option<&[u8]>) -> Box<dyn RowCursor> {
-        Box::new(PageCursor {
-            pages: self.clone(),
-            next_index: self.find_page(0, start),
-            reader: PageReader::default(),
-            start: start.to_vec(),
-            end: end.map(<[u8]>::to_vec),
-        })
+    #[inline]
+    fn decode_value<'a>(&self, stored: &'a [u8]) -> Option<&'a [u8]> {
+        match self.parent {
+            Some(_) => decode_change(stored),
+            None => Some(stored),
+        }
     }
 }
 
-struct PageCursor {
-    pages: Pages,
+/// Reads the rows of one generation in a range of keys.
+pub(super) struct PageCursor {
+    pages: Arc<Pages>,
     next_index: usize,
     reader: PageReader,
     /// Empty once the first page is open. Every later page sorts after it.
@@ -185,24 +178,41 @@ struct PageCursor {
     end: Option<Vec<u8>>,
 }
 
-impl RowCursor for PageCursor {
-    fn next_row(&mut self) -> Result<Option<Row<'_>>, ViewStoreError> {
-        let is_in_range = |key: &[u8]| self.end.as_deref().is_none_or(|end| key < end);
-        loop {
-            if self.reader.advance()? {
-                return Ok(Some(self.reader.row()).filter(|(key, _)| is_in_range(key)));
-            } else if self
-                .pages
-                .boundaries
-                .get(self.next_index)
-                .is_some_and(|boundary| is_in_range(&boundary.key))
-            {
-                let page = self.pages.read_page(self.next_index)?;
-                self.reader.open(page, std::mem::take(&mut self.start))?;
-                self.next_index += 1;
-            } else {
-                return Ok(None);
-            }
+impl PageCursor {
+    pub fn new(pages: Arc<Pages>, start: &[u8], end: Option<&[u8]>) -> Self {
+        Self {
+            next_index: pages.find_page(0, start),
+            pages,
+            reader: PageReader::default(),
+            start: start.to_vec(),
+            end: end.map(<[u8]>::to_vec),
         }
+    }
+
+    pub fn generation(&self) -> u32 {
+        self.pages.generation
+    }
+
+    /// The current key, and its value unless the row is deleted.
+    #[inline]
+    pub fn get_change(&self) -> (&[u8], Option<&[u8]>) {
+        let (key, stored) = self.reader.row();
+        (key, self.pages.decode_value(stored))
+    }
+
+    /// Moves to the next row, and returns whether there is one.
+    #[inline]
+    pub fn advance(&mut self) -> Result<bool, ViewStoreError> {
+        let is_in_range = |key: &[u8]| self.end.as_deref().is_none_or(|end| key < end);
+        while !self.reader.advance()? {
+            let next = self.pages.boundaries.get(self.next_index);
+            if !next.is_some_and(|boundary| is_in_range(&boundary.key)) {
+                return Ok(false);
+            }
+            let page = self.pages.read_page(self.next_index)?;
+            self.reader.open(page, std::mem::take(&mut self.start))?;
+            self.next_index += 1;
+        }
+        Ok(is_in_range(self.reader.row().0))
     }
 }

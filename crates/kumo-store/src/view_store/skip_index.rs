@@ -51,13 +51,13 @@ impl SkipIndexBuilder {
     }
 }
 
-/// The entries that a search has not passed yet.
+/// The index of a page, and the position of a search in it.
 #[derive(Default)]
 pub(super) struct SkipIndex<'a> {
     keys: &'a [u8],
     entries: &'a [Pair],
-    /// The offset in `keys` of the first entry's key.
-    key_start: usize,
+    /// The number of entries that the search has passed.
+    passed_count: usize,
 }
 
 impl<'a> SkipIndex<'a> {
@@ -73,7 +73,7 @@ impl<'a> SkipIndex<'a> {
             let index = Self {
                 keys,
                 entries: entries.as_chunks().0,
-                key_start: 0,
+                passed_count: 0,
             };
             Some((rows, index))
         };
@@ -83,15 +83,24 @@ impl<'a> SkipIndex<'a> {
     /// Passes the entries whose key `is_before` accepts, and returns the key and row end of the last of them.
     #[inline(always)]
     pub fn skip_entries(&mut self, is_before: impl Fn(&[u8]) -> bool) -> Option<(&'a [u8], usize)> {
-        let mut last = None;
-        while let Some((entry, rest)) = self.entries.split_first() {
-            let (row_end, key_end) = decode_pair(entry);
-            let key = self.keys.get(self.key_start..key_end);
-            let Some(key) = key.filter(|key| is_before(key)) else {
-                break;
-            };
-            (last, self.entries, self.key_start) = (Some((key, row_end)), rest, key_end);
+        // Dense keys pass no entry, so the binary search starts at the next one.
+        let (mut last, mut probe, mut end) = (None, self.passed_count, self.entries.len());
+        while self.passed_count < end {
+            match self.get_entry(probe).filter(|(key, _)| is_before(key)) {
+                entry @ Some(_) => (last, self.passed_count) = (entry, probe + 1),
+                None => end = probe,
+            }
+            probe = self.passed_count.midpoint(end);
         }
         last
+    }
+
+    /// The key and the row end of entry `index`, unless it is malformed.
+    #[inline(always)]
+    fn get_entry(&self, index: usize) -> Option<(&'a [u8], usize)> {
+        let previous = self.entries.get(index.wrapping_sub(1));
+        let key_start = previous.map_or(0, |entry| decode_pair(entry).1);
+        let (row_end, key_end) = decode_pair(self.entries.get(index)?);
+        Some((self.keys.get(key_start..key_end)?, row_end))
     }
 }

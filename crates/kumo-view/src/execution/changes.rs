@@ -1,5 +1,7 @@
 //! Turns changed slots into a sorted layer.
 
+use kumo_store::view_store::compare_keys;
+
 use super::{Access, PREFETCH_DISTANCE, SlotId, SlotTable, Value};
 use crate::{AdditiveHash, rows::Layer};
 
@@ -23,9 +25,21 @@ pub(crate) struct ChangeTracker {
 }
 
 impl ChangeTracker {
-    /// Records the writes of the entry that made `accesses`.
+    /// Records the writes of the entry that made `accesses`. Only a slot's original and current values stay
+    /// valid, so that a row that many entries write takes no more memory.
     #[inline]
-    pub fn record_accesses(&mut self, table: &SlotTable, accesses: &[Access]) {
+    pub fn record_accesses(&mut self, table: &mut SlotTable, accesses: &[Access]) {
+        for access in accesses.iter().rev() {
+            let (index, bit) = locate_bit(access.slot);
+            if access.before.is_buffered()
+                && self
+                    .is_changed
+                    .get(index)
+                    .is_some_and(|word| word & bit != 0)
+            {
+                table.reuse_space(access.slot, access.before);
+            }
+        }
         for access in accesses {
             if table.get_value(access.slot) != access.before {
                 self.record_change(access.slot, access.before);
@@ -104,7 +118,9 @@ pub(crate) fn build_layer(
     for _ in 0..row_count {
         let [first, second] = [0, 1].map(|side| lists[side].get(indexes[side]));
         let side = match first.zip(second) {
-            Some((&first, &second)) => usize::from(table.get_key(second) < table.get_key(first)),
+            Some((&first, &second)) => {
+                usize::from(compare_keys(table.get_key(second), table.get_key(first)).is_lt())
+            }
             None => usize::from(first.is_none()),
         };
         let (slots, index) = (lists[side], indexes[side]);

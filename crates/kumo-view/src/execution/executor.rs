@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use kumo_log::Payload;
 
-use super::{KeyKind, SlotId, SlotTable, Value};
+use super::{ChangeTracker, KeyKind, SlotId, SlotTable, Value};
 use crate::{
     Application, Conflict, Context, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode, Reason, Slot,
     Transaction, ViewError, rows::RowStack,
@@ -110,6 +110,12 @@ impl Executor {
     #[inline]
     pub fn accesses(&self) -> &[Access] {
         &self.accesses
+    }
+
+    /// Passes the writes of the last executed entry to `tracker`.
+    #[inline]
+    pub fn record_changes(&mut self, tracker: &mut ChangeTracker) {
+        tracker.record_accesses(&mut self.table, &self.accesses);
     }
 
     /// Executes an entry whose `declared` slots are loaded. Other keys are read from `base`.

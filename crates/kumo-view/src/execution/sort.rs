@@ -3,6 +3,8 @@
 //! Keys share long prefixes, so a comparison sort over the bytes would spend its time in `memcmp` and
 //! cache misses. This one sorts integers, and loads the next eight bytes only of the keys that tie.
 
+use kumo_store::view_store::compare_keys;
+
 /// Below this many items, comparing whole keys is faster than loading their chunks.
 const MIN_CHUNKED_ITEMS: usize = 8;
 
@@ -20,8 +22,9 @@ pub(super) fn sort_by_key_bytes<'a>(
     get_key: impl Fn(u32) -> &'a [u8],
     prefetch: impl Fn(&[ChunkedItem], usize),
 ) {
+    let compare_items = |left, right| compare_keys(get_key(left), get_key(right));
     if items.len() < MIN_CHUNKED_ITEMS {
-        return items.sort_unstable_by_key(|&item| get_key(item));
+        return items.sort_unstable_by(|&left, &right| compare_items(left, right));
     }
     let mut list: Vec<_> = (items.iter().map(|&item| ChunkedItem { chunk: 0, item })).collect();
     // Groups are sorted from first to last, so that prefetches past the end of one serve the next.
@@ -38,7 +41,7 @@ pub(super) fn sort_by_key_bytes<'a>(
         }
         let group = &mut list[range.clone()];
         if !has_bytes {
-            group.sort_unstable_by_key(|item| get_key(item.item));
+            group.sort_unstable_by(|left, right| compare_items(left.item, right.item));
             continue;
         }
         group.sort_unstable_by_key(|item| item.chunk);

@@ -1,6 +1,9 @@
 //! Interns keys as slots, each with one current value.
 
-use std::hash::{BuildHasher, Hasher};
+use std::{
+    hash::{BuildHasher, Hasher},
+    ops::Range,
+};
 
 use prefetch_index::prefetch_index;
 
@@ -37,9 +40,25 @@ impl Value {
                 .rfold(0, |bits, &byte| bits << 8 | u64::from(byte));
             return Self((bits | length << 56).to_le_bytes());
         }
-        let start = u32::try_from(buffer.len()).expect("a slot table's values are below 4 GiB");
         buffer.extend_from_slice(bytes);
-        Self((u64::from(start) | length << 32 | u64::from(BUFFERED_TAG) << 56).to_le_bytes())
+        Self::from_range(buffer.len() - bytes.len(), bytes.len())
+    }
+
+    #[inline]
+    fn from_range(start: usize, length: usize) -> Self {
+        let start = u32::try_from(start).expect("a slot table's values are below 4 GiB");
+        Self(
+            (u64::from(start) | (length as u64) << 32 | u64::from(BUFFERED_TAG) << 56)
+                .to_le_bytes(),
+        )
+    }
+
+    /// The range of a buffered value.
+    #[inline]
+    fn get_range(self) -> Range<usize> {
+        let bits = u64::from_le_bytes(self.0);
+        let start = bits as u32 as usize;
+        start..start.wrapping_add((bits >> 32) as usize & 0xff_ffff)
     }
 
     /// The inline length, or what the value is instead.
@@ -49,7 +68,7 @@ impl Value {
     }
 
     #[inline]
-    fn is_buffered(self) -> bool {
+    pub fn is_buffered(self) -> bool {
         self.get_tag() == BUFFERED_TAG
     }
 }
@@ -106,7 +125,7 @@ impl SlotTable {
         self.slots.len()
     }
 
-    /// The size of the buffer of values that are not inline. It never shrinks.
+    /// The size of the buffer of values that are not inline.
     #[inline]
     pub fn value_bytes(&self) -> usize {
         self.values.len()
@@ -304,12 +323,28 @@ impl SlotTable {
         bytes.map_or(Value::ABSENT, |bytes| Value::new(bytes, &mut self.values))
     }
 
+    /// Moves the slot's value into the space of `replaced`, which nothing may use any more, if it fits and is the
+    /// last one in the buffer.
+    #[inline]
+    pub fn reuse_space(&mut self, slot: SlotId, replaced: Value) {
+        let value = self.get_value(slot);
+        let (source, destination) = (value.get_range(), replaced.get_range());
+        if replaced.is_buffered()
+            && value.is_buffered()
+            && source.end == self.values.len()
+            && source.start >= destination.end
+            && source.len() <= destination.len()
+        {
+            self.values.copy_within(source.clone(), destination.start);
+            self.values.truncate(source.start);
+            self.set_value(slot, Value::from_range(destination.start, source.len()));
+        }
+    }
+
     #[inline]
     pub fn read_value<'a>(&'a self, value: &'a Value) -> Option<&'a [u8]> {
         if value.is_buffered() {
-            let bits = u64::from_le_bytes(value.0);
-            let length = (bits >> 32) as usize & 0xff_ffff;
-            return Some(&self.values[bits as u32 as usize..][..length]);
+            return Some(&self.values[value.get_range()]);
         }
         value.0[..MAX_INLINE_BYTES].get(..usize::from(value.get_tag()))
     }

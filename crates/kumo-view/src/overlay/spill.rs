@@ -10,7 +10,7 @@ use kumo_log::{DecodeError, codec};
 use kumo_order::OrderMark;
 use kumo_store::{
     FileSystem, blob,
-    view_store::{IngestionMode, ViewStore, ViewStoreError},
+    view_store::{IngestionMode, ViewStore, ViewStoreError, encode_change},
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ use super::segment::Segment;
 use crate::{
     Digest, OutcomeCode, ViewError, Writer,
     execution::RowChanges,
-    rows::{Layer, METADATA_KEY, RowStack, SEGMENT_PREFIX, encode_overlay_value},
+    rows::{Layer, METADATA_KEY, RowStack, SEGMENT_PREFIX},
 };
 
 const FORMAT_VERSION: u8 = 2;
@@ -235,7 +235,7 @@ impl Spill {
         let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
         let mut buffer = Vec::new();
         for (key, value) in layer.iter() {
-            ingestion.write(key, Some(encode_overlay_value(value, &mut buffer)))?;
+            ingestion.write(key, Some(encode_change(value, &mut buffer)))?;
         }
         if let Some((bounds, outcomes)) = outcomes {
             ingestion.write(&bounds.encode_outcomes_key(), outcomes)?;

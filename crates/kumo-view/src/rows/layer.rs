@@ -2,6 +2,8 @@
 
 use std::{cmp::Ordering, sync::Arc};
 
+use kumo_store::view_store::compare_keys;
+
 /// Two adjacent layers are merged once the older has at most this many times the rows of the newer.
 const MERGE_RATIO: usize = 2;
 /// A layer with this many rows is merged only to keep the list at [`MAX_LAYER_COUNT`]. A flush usually
@@ -77,7 +79,7 @@ impl Layer {
     /// The index of the row with `key`, or of the first row after it.
     pub fn search(&self, key: &[u8]) -> Result<usize, usize> {
         self.rows
-            .binary_search_by(|&row| self.read_key(row).cmp(key))
+            .binary_search_by(|&row| compare_keys(self.read_key(row), key))
     }
 
     /// Like [`search`](Self::search) for a key at or after `start`, in time logarithmic in the distance.
@@ -86,14 +88,15 @@ impl Layer {
         let mut stride = 1;
         let end = loop {
             let probe = start + stride - 1;
-            match self.get_key(probe).map(|other| other.cmp(key)) {
+            match self.get_key(probe).map(|other| compare_keys(other, key)) {
                 None => break self.rows.len(),
                 Some(Ordering::Greater) => break probe,
                 Some(Ordering::Equal) => return Ok(probe),
                 Some(Ordering::Less) => (start, stride) = (probe + 1, stride * 2),
             }
         };
-        let result = self.rows[start..end].binary_search_by(|&row| self.read_key(row).cmp(key));
+        let result =
+            self.rows[start..end].binary_search_by(|&row| compare_keys(self.read_key(row), key));
         result
             .map(|index| start + index)
             .map_err(|index| start + index)
@@ -177,18 +180,6 @@ impl LayerList {
         Self(lists.flat_map(Self::layers).cloned().collect())
     }
 
-    /// Replaces the layers by one, which has only the newest change of each key.
-    pub fn merge_layers(&mut self) {
-        if self.0.len() > 1 {
-            let mut merged = Layer::default();
-            let Ok(()) = self.visit_rows(|key, value| {
-                merged.push(key, value);
-                Ok::<_, std::convert::Infallible>(())
-            });
-            self.0 = vec![Arc::new(merged)];
-        }
-    }
-
     /// Puts the layers of `older` below these.
     pub fn prepend(&mut self, older: Self) {
         self.0.splice(..0, older.0);
@@ -222,7 +213,9 @@ impl LayerList {
             }
             if let Some(key) = layer.get_key(index + 1) {
                 let cursor = (key, age, index + 1);
-                let larger = cursors.iter().rposition(|other| *other > cursor);
+                let larger = cursors
+                    .iter()
+                    .rposition(|other| compare_keys(other.0, key).then(other.1.cmp(&age)).is_gt());
                 cursors.insert(larger.map_or(0, |larger| larger + 1), cursor);
             }
         }

@@ -7,7 +7,7 @@ mod layer;
 mod stack;
 
 pub(crate) use layer::{Layer, LayerList};
-pub(crate) use stack::{RowStack, encode_overlay_value};
+pub(crate) use stack::RowStack;
 
 /// The keys of a view, conflicts included, sort before this one. The others are local to a node.
 pub(crate) const VIEW_KEY_END: &[u8] = &[crate::FIRST_RESERVED_KEY_BYTE + 1];

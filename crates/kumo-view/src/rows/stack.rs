@@ -2,7 +2,7 @@
 
 use std::{ops::ControlFlow, sync::Arc};
 
-use kumo_store::view_store::{MAX_KEY_BYTES, RowCursor, StoreSnapshot};
+use kumo_store::view_store::{MAX_KEY_BYTES, RowCursor, StoreSnapshot, decode_change};
 
 use super::{Layer, LayerList, VIEW_KEY_END};
 use crate::{RowVisitor, Rows, ViewError};
@@ -18,25 +18,16 @@ enum Level {
     Memory(Arc<Layer>),
     Store {
         snapshot: Arc<dyn StoreSnapshot>,
-        /// Whether the values are from [`encode_overlay_value`], and so can record a deletion.
+        /// Whether the values are encoded changes, which can record a deletion.
         is_overlay: bool,
     },
 }
 
-/// Encodes a change to a row for a store that is stacked on other rows.
-pub(crate) fn encode_overlay_value<'a>(value: Option<&[u8]>, buffer: &'a mut Vec<u8>) -> &'a [u8] {
-    buffer.clear();
-    buffer.push(u8::from(value.is_some()));
-    buffer.extend_from_slice(value.unwrap_or_default());
-    buffer
-}
-
 #[inline]
 fn decode_stored_value(stored: &[u8], is_overlay: bool) -> Option<&[u8]> {
-    match stored {
-        _ if !is_overlay => Some(stored),
-        [1, value @ ..] => Some(value),
-        _ => None,
+    match is_overlay {
+        true => decode_change(stored),
+        false => Some(stored),
     }
 }
 

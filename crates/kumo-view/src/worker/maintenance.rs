@@ -30,7 +30,6 @@ pub(super) struct Maintenance {
     idle_time: Option<Duration>,
     /// The entries applied since `idle_time` was reset.
     recent_entry_count: usize,
-    has_unmerged_layers: bool,
     is_store_compacted: bool,
     /// Whether the spilled overlay is compacted, and reusable after a restart.
     is_overlay_saved: bool,
@@ -42,7 +41,6 @@ impl Maintenance {
         self.recent_entry_count += entry_count;
         if self.recent_entry_count >= BUSY_ENTRY_COUNT {
             (self.idle_time, self.recent_entry_count) = (None, 0);
-            self.has_unmerged_layers = true;
         }
     }
 
@@ -181,10 +179,7 @@ impl ViewWorker {
 
     /// Starts the most urgent write, and returns whether there was one.
     fn start_write(&mut self, now: Duration, is_idle: bool) -> Result<bool, ViewError> {
-        if is_idle && std::mem::take(&mut self.maintenance.has_unmerged_layers) {
-            self.confirmed.merge_layers();
-            self.publish_again();
-        } else if self.is_flush_due(is_idle) {
+        if self.is_flush_due(is_idle) {
             let job = self.confirmed.create_flush_job();
             self.start_job(job, now)?;
         } else if !is_idle || self.tracker.is_none() {
@@ -206,10 +201,18 @@ impl ViewWorker {
     }
 
     fn is_flush_due(&self, is_idle: bool) -> bool {
-        let factor = if is_idle { 1 } else { 2 };
-        self.confirmed.unflushed_bytes() > self.config.unflushed_bytes / 2 * factor
-            || self.confirmed.unflushed_replay_cost()
-                > self.config.replay_entry_count * factor as u64
+        let (byte_limit, cost_limit) = match is_idle {
+            true => (
+                self.config.unflushed_bytes / 4,
+                self.config.replay_entry_count,
+            ),
+            false => (
+                self.config.unflushed_bytes,
+                self.config.replay_entry_count * 2,
+            ),
+        };
+        self.confirmed.unflushed_bytes() > byte_limit
+            || self.confirmed.unflushed_replay_cost() > cost_limit
     }
 
     fn is_history_durable(&self) -> bool {
