@@ -44,7 +44,7 @@ impl StoreSnapshot for Generations {
         visit: &mut dyn FnMut(usize, &[u8]),
     ) -> Result<(), ViewStoreError> {
         let is_found = vec![std::cell::Cell::new(false); keys.len()];
-        for (depth, pages) in self.list.iter().enumerate().rev() {
+        for pages in self.list.iter().rev() {
             let keys = keys.iter().copied().enumerate();
             let missing = keys.filter(|&(index, _)| !is_found[index].get());
             pages.get_sorted(missing, |index, value| {

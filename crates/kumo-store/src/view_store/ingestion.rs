@@ -234,7 +234,9 @@ impl Ingestion for PageIngestion<'_> {
     fn sync_written(&mut self) -> Result<(), ViewStoreError> {
         // The library has synced the earlier tables.
         let path = self.unfinished_tables.iter_paths().next_back();
-        let result = path.map_or(Ok(()), |path| fs::File::open(path)?.sync_data());
+        let result = path.map_or(Ok(()), |path| {
+            fs::File::options().write(true).open(path)?.sync_data()
+        });
         Ok(result.inspect_err(|_| self.has_failed = true)?)
     }
 
