@@ -97,7 +97,7 @@ pub fn check_records(mut input: &[u8]) {
         _ => {
             let genesis = create_genesis(DEFAULT_CONFIRMER_COUNT);
             let snapshot = check_record::<CertifiedSnapshot>(input);
-            _ = snapshot.map(|snapshot| snapshot.verify(&genesis, &genesis.compute_id()));
+            _ = snapshot.map(|snapshot| snapshot.verify(&genesis, &genesis.compute_id(), &[]));
         }
     }
 }

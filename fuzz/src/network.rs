@@ -138,6 +138,7 @@ impl Network {
             keypair: get_keypair(node).clone(),
             database: self.database,
             genesis: Some(create_genesis(self.confirmer_count)),
+            accepted_takeovers: Vec::new(),
             is_data_copied: false,
             planned_confirmer_count: Some(1),
             seed: [self.start_count; 32],

@@ -5,6 +5,8 @@ use kumo_log::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::Checkpoint;
+
 /// The confirmers of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ConfirmerSet {
@@ -98,6 +100,9 @@ pub enum CertificateError {
     /// A signature is invalid, or its signer index is.
     #[error("a confirmer's signature is invalid")]
     Signature,
+    /// The certificate is that of a takeover which this node's operator has not accepted.
+    #[error("checkpoint {0} is a takeover that this node has not accepted")]
+    Takeover(u64),
 }
 
 impl ConfirmerSet {
@@ -126,6 +131,39 @@ impl ConfirmerSet {
 }
 
 impl Certificate {
+    /// The certificate of a **takeover**: a checkpoint with which an operator ends `epoch` without its
+    /// confirmers. It has no signature, and is valid only on nodes that are given the checkpoint's hash.
+    pub fn from_takeover(epoch: u64, checkpoint: &Checkpoint) -> Self {
+        let vote = Vote {
+            epoch,
+            ballot: Ballot::default(),
+            index: checkpoint.index,
+            hash: checkpoint.compute_hash(),
+        };
+        Self {
+            vote,
+            signatures: Vec::new(),
+        }
+    }
+
+    /// Like [`Self::verify`], but also accepts the takeovers with the hashes in `takeovers`.
+    pub fn verify_with_takeovers(
+        &self,
+        database: &DatabaseId,
+        confirmers: &ConfirmerSet,
+        takeovers: &[Hash],
+    ) -> Result<(), CertificateError> {
+        match self.verify(database, confirmers) {
+            Err(CertificateError::NoMajority(0)) if self.vote.ballot == Ballot::default() => {
+                let is_accepted = takeovers.contains(&self.vote.hash);
+                is_accepted
+                    .then_some(())
+                    .ok_or(CertificateError::Takeover(self.vote.index))
+            }
+            result => result,
+        }
+    }
+
     /// Checks that a majority of `confirmers` signed the vote in their epoch.
     pub fn verify(
         &self,

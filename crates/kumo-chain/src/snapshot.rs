@@ -100,8 +100,13 @@ pub enum SnapshotError {
 impl CertifiedSnapshot {
     /// Follows the confirmer set from `genesis`, whose id is `database`, to the manifest's epoch, and
     /// checks that a majority of that set signed the manifest.
-    pub fn verify(&self, genesis: &Genesis, database: &DatabaseId) -> Result<(), SnapshotError> {
-        let confirmers = verify_epoch_proofs(genesis, database, &self.epoch_proofs)?;
+    pub fn verify(
+        &self,
+        genesis: &Genesis,
+        database: &DatabaseId,
+        takeovers: &[Hash],
+    ) -> Result<(), SnapshotError> {
+        let confirmers = verify_epoch_proofs(genesis, database, &self.epoch_proofs, takeovers)?;
         if confirmers.epoch != self.manifest.epoch {
             return Err(SnapshotError::EpochProof(confirmers.epoch));
         }
@@ -111,10 +116,12 @@ impl CertifiedSnapshot {
 }
 
 /// Follows the confirmer set from `genesis`, whose id is `database`, through one epoch per proof.
+/// `takeovers` has the hashes of the checkpoints that need no signatures.
 pub fn verify_epoch_proofs(
     genesis: &Genesis,
     database: &DatabaseId,
     proofs: &[EpochProof],
+    takeovers: &[Hash],
 ) -> Result<ConfirmerSet, SnapshotError> {
     let mut keys_by_name = BTreeMap::new();
     for member in &genesis.members {
@@ -126,7 +133,7 @@ pub fn verify_epoch_proofs(
         certificate,
     } in proofs
     {
-        certificate.verify(database, &confirmers)?;
+        certificate.verify_with_takeovers(database, &confirmers, takeovers)?;
         checkpoint
             .effects
             .iter()

@@ -205,6 +205,17 @@ impl ChainState {
         self.logs.get(log).map_or(0, |state| state.length)
     }
 
+    /// Whether the logs of `later` can result from further checkpoints. If not, it is of another chain.
+    pub fn can_lead_to(&self, later: &Self) -> bool {
+        self.logs.iter().all(|(log, state)| {
+            later.logs.get(log).is_some_and(|next| {
+                next == state
+                    || (next.checkpoint_index >= self.checkpoint_count
+                        && next.length >= state.length)
+            })
+        })
+    }
+
     /// Encodes the state as pieces that decode as their concatenation.
     ///
     /// The logs are sorted by their last change, and a piece ends at a log that its id selects. Old logs

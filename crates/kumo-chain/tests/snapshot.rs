@@ -113,7 +113,10 @@ fn a_snapshot_verifies_across_complete_replacements_of_the_confirmers() {
     let (chain, [first, _, last]) = create_chain();
     assert_eq!(chain.membership().list_epoch_starts(), [1, 3]);
     let snapshot = sign_snapshot(&chain, 2, &[&first, &last]);
-    assert_eq!(snapshot.verify(chain.genesis(), chain.database()), Ok(()));
+    assert_eq!(
+        snapshot.verify(chain.genesis(), chain.database(), &[]),
+        Ok(())
+    );
 }
 
 #[test]
@@ -133,7 +136,9 @@ fn a_snapshot_with_wrong_signers_proofs_or_content_is_refused() {
     ];
     for (index, snapshot) in snapshots.iter().enumerate() {
         assert!(
-            snapshot.verify(chain.genesis(), chain.database()).is_err(),
+            snapshot
+                .verify(chain.genesis(), chain.database(), &[])
+                .is_err(),
             "snapshot {index}"
         );
     }

@@ -217,7 +217,15 @@ impl Confirmer {
 
     /// Stops all voting, because two certificates conflict.
     pub fn halt(&mut self) {
-        self.stop_voting(WaitReason::Halted);
+        self.stop_voting(self.halt_reason.unwrap_or(WaitReason::Halted));
+    }
+
+    /// Ends [`Self::halt`], after an operator has chosen this chain. The node's votes are unchanged.
+    pub fn resume(&mut self) {
+        if self.halt_reason == Some(WaitReason::Halted) {
+            self.halt_reason = None;
+            self.own_index = self.confirmers.find_index(&self.key);
+        }
     }
 
     /// Stops voting if `certificate` has a signature of this `current` node that it does not remember.

@@ -45,6 +45,11 @@ impl Confirmer {
         self.own_index.is_some()
     }
 
+    /// Whether this process has stopped voting.
+    pub fn is_halted(&self) -> bool {
+        self.halt_reason.is_some()
+    }
+
     /// Whether this node is sure that it has forgotten no vote. Otherwise it is `recovering`.
     pub fn is_current(&self) -> bool {
         self.acceptor.is_current()

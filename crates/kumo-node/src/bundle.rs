@@ -95,10 +95,36 @@ impl Node {
 
     /// Verifies and saves a bundle's records, and returns their number. What the node already has is
     /// skipped, so a repeated or interrupted import is harmless.
-    pub async fn import_bundle(
-        &self,
-        mut input: impl AsyncRead + Unpin,
-    ) -> Result<u64, BundleError> {
+    pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
+        let mut bundle = BundleReader::open(input, self.database()).await?;
+        let mut is_chain_imported = false;
+        while let Some(record) = bundle.read_record().await? {
+            let reply = self
+                .send_request(Request::ImportRecord(record.into()))
+                .await?;
+            is_chain_imported |= matches!(
+                reply,
+                Reply::Imported {
+                    has_checkpoints: true
+                }
+            );
+        }
+        if is_chain_imported {
+            self.send_request(Request::FinishImport).await?;
+        }
+        Ok(bundle.record_count)
+    }
+}
+
+/// Reads the records of a bundle.
+pub(crate) struct BundleReader<R> {
+    input: R,
+    record_count: u64,
+}
+
+impl<R: AsyncRead + Unpin> BundleReader<R> {
+    /// Reads the header, which must name `database`.
+    pub async fn open(mut input: R, database: DatabaseId) -> Result<Self, BundleError> {
         let mut magic = [0; MAGIC.len()];
         if input.read_exact(&mut magic).await.is_err() || magic != MAGIC {
             return Err(BundleError::NotABundle);
@@ -109,32 +135,23 @@ impl Node {
         }
         let mut actual = DatabaseId::default();
         input.read_exact(&mut actual.0).await?;
-        if actual != self.database() {
+        if actual != database {
             return Err(BundleError::Database {
-                expected: self.database(),
+                expected: database,
                 actual,
             });
         }
-        let (mut record_count, mut is_chain_imported) = (0, false);
-        loop {
-            let record = read_record(&mut input, record_count).await?;
-            if record.is_empty() {
-                if is_chain_imported {
-                    self.send_request(Request::FinishImport).await?;
-                }
-                return Ok(record_count);
-            }
-            let reply = self
-                .send_request(Request::ImportRecord(record.into()))
-                .await?;
-            is_chain_imported |= matches!(
-                reply,
-                Reply::Imported {
-                    has_checkpoints: true
-                }
-            );
-            record_count += 1;
-        }
+        Ok(Self {
+            input,
+            record_count: 0,
+        })
+    }
+
+    /// The next record, or `None` at the bundle's end.
+    pub async fn read_record(&mut self) -> Result<Option<Vec<u8>>, BundleError> {
+        let record = read_record(&mut self.input, self.record_count).await?;
+        self.record_count += u64::from(!record.is_empty());
+        Ok(Some(record).filter(|record| !record.is_empty()))
     }
 }
 

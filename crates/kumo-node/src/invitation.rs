@@ -91,6 +91,15 @@ pub struct Invitation {
     credential: Credential,
 }
 
+/// The inviter's answer.
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Enrolled,
+    Refused(String),
+    /// The new member needs these codes to verify the chain.
+    EnrolledAfterTakeovers(Vec<Hash>),
+}
+
 impl Terms {
     fn compute_authenticator(&self, inviter: &Keypair, database: &DatabaseId) -> [u8; 16] {
         let parts = [&inviter.seed()[..], &database.0, &codec::encode(self)];
@@ -157,9 +166,14 @@ impl Invitation {
         )
         .await
         .map_err(InvitationError::Unreachable)?;
-        codec::decode::<Result<(), String>>("enrolment response", &response)
-            .unwrap_or_else(|error| Err(error.to_string()))
-            .map_err(InvitationError::Refused)?;
+        match codec::decode("enrolment response", &response) {
+            Ok(Response::Enrolled) => {}
+            Ok(Response::EnrolledAfterTakeovers(codes)) => {
+                settings.accepted_takeovers.extend(codes)
+            }
+            Ok(Response::Refused(cause)) => return Err(InvitationError::Refused(cause)),
+            Err(error) => return Err(InvitationError::Refused(error.to_string())),
+        }
 
         settings.peers.push(address.to_string());
         directory.update_settings(settings)?;
@@ -269,7 +283,11 @@ impl Node {
             Ok(()) => tracing::info!(%key, "an invitation was used"),
             Err(cause) => tracing::debug!(%key, cause, "an invitation was refused"),
         }
-        codec::encode(&result)
+        codec::encode(&match (result, &self.settings().accepted_takeovers[..]) {
+            (Err(cause), _) => Response::Refused(cause),
+            (Ok(()), []) => Response::Enrolled,
+            (Ok(()), codes) => Response::EnrolledAfterTakeovers(codes.to_vec()),
+        })
     }
 
     async fn redeem_invitation(&self, key: PublicKey, request: &[u8]) -> Result<(), String> {
@@ -330,7 +348,7 @@ pub fn check_invitation(content: &[u8]) {
         assert_eq!(codec::encode(&reparsed), codec::encode(&invitation));
     }
     _ = codec::decode::<Credential>("credential", content);
-    _ = codec::decode::<Result<(), String>>("enrolment response", content);
+    _ = codec::decode::<Response>("enrolment response", content);
 }
 
 #[cfg(test)]

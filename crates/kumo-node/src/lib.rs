@@ -49,6 +49,7 @@ mod inspection;
 mod invitation;
 mod marker;
 mod node;
+mod recovery;
 mod runtime;
 mod settings;
 
@@ -63,11 +64,12 @@ pub use identity::{Identity, create_genesis, generate_keypair, generate_random_b
 pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
-    BlockedWriter, ChangeOptions, ConfirmerState, Idempotency, PeerStatus, RequestError,
-    SnapshotProgress, Status,
+    BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, Idempotency, PeerStatus,
+    RequestError, SnapshotProgress, Status,
 };
 pub use kumo_transport::is_hub_site;
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};
+pub use recovery::{FollowSummary, MergeSummary, RecoveryError, Takeover, follow_chain};
 pub use runtime::allocator::release_thread_memory;
 #[cfg(feature = "mimalloc")]
 pub use runtime::allocator::{Allocator, configure_allocator};

@@ -204,5 +204,26 @@ fn get_durable_path(
         let message = "durable_marker_directory is on the file system of the data directory; mount another medium there";
         return Err(SetupError::for_file(directory)(io::Error::other(message)));
     }
-    Ok(directory.join(format!("{}.marker", identity.public_key())))
+    Ok(directory.join(format_durable_name(identity)))
+}
+
+fn format_durable_name(identity: &Identity) -> String {
+    format!("{}.marker", identity.public_key())
+}
+
+/// Deletes the marker at `path` and its durable copy, so that the next start is as after a reboot.
+pub(crate) fn remove_markers(
+    path: &Path,
+    identity: &Identity,
+    durable_directory: Option<&Path>,
+) -> Result<(), SetupError> {
+    let durable_path = durable_directory.map(|path| path.join(format_durable_name(identity)));
+    for path in [path]
+        .into_iter()
+        .chain(durable_path.as_deref())
+        .filter(|path| path.exists())
+    {
+        fs::remove_file(path).map_err(SetupError::for_file(path))?;
+    }
+    durable_directory.map_or(Ok(()), sync_directory)
 }

@@ -81,6 +81,7 @@ struct Inner {
     database: DatabaseId,
     keypair: Keypair,
     settings: Settings,
+    unmerged_bundles: Vec<std::path::PathBuf>,
 }
 
 impl Node {
@@ -96,14 +97,32 @@ impl Node {
     ) -> Result<Self, SetupError> {
         let identity = directory.read_identity()?;
         let settings = options.settings.merge(directory.read_settings()?);
+        Self::start_with(
+            directory,
+            identity,
+            Arc::new(application),
+            settings,
+            options.clock_offset_ms,
+        )
+    }
+
+    /// Starts the node without reading `identity.json` or `kumo.toml`.
+    pub(crate) fn start_with(
+        directory: &DataDirectory,
+        identity: crate::Identity,
+        application: Arc<dyn Application>,
+        settings: Settings,
+        clock_offset_ms: i64,
+    ) -> Result<Self, SetupError> {
         let runtime = start_runtime(
             directory,
             &identity,
-            Arc::new(application),
+            application,
             &settings,
-            options.clock_offset_ms,
+            clock_offset_ms,
         )?;
         let inner = Inner {
+            unmerged_bundles: directory.list_unmerged_bundles(),
             runtime,
             database: identity.database,
             keypair: identity.keypair,
@@ -199,7 +218,13 @@ impl Node {
     /// Returns the state of replication and confirmation.
     pub async fn get_status(&self) -> Result<Status, NodeError> {
         match self.send_request(Request::GetStatus).await? {
-            Reply::Status(status) => Ok(*status),
+            Reply::Status(mut status) => {
+                let paths = self.inner.unmerged_bundles.iter();
+                (status.problems).extend(
+                    paths.filter_map(|path| crate::recovery::describe_unmerged_bundle(path)),
+                );
+                Ok(*status)
+            }
             _ => unreachable!("the reply to GetStatus is a status"),
         }
     }

@@ -1,10 +1,12 @@
 //! The content of `kumo.toml`.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::num::NonZeroU8;
 use std::path::PathBuf;
 
+use kumo_log::Hash;
 use kumo_transport::{Address, MAX_SITE_BYTES, ParsePeerError, PeerHint, parse_address};
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -65,10 +67,13 @@ pub struct Settings {
     /// default, because it needs that medium and adds a sync of it to every vote. Turn it on where hubs
     /// often lose power together. See `journal/readiness.md`.
     pub durable_marker_directory: Option<PathBuf>,
+    /// The codes of the takeovers that this node follows; see [`Takeover`](crate::Takeover).
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub accepted_takeovers: Vec<Hash>,
 }
 
 impl Settings {
-    /// Returns these settings with each unset one taken from `fallback`. Both lists of peers are kept.
+    /// Returns these settings with each unset one taken from `fallback`. Lists are joined.
     pub fn merge(self, fallback: Self) -> Self {
         Self {
             listen: self.listen.or(fallback.listen),
@@ -86,6 +91,11 @@ impl Settings {
             durable_marker_directory: self
                 .durable_marker_directory
                 .or(fallback.durable_marker_directory),
+            accepted_takeovers: BTreeSet::from_iter(
+                [self.accepted_takeovers, fallback.accepted_takeovers].concat(),
+            )
+            .into_iter()
+            .collect(),
         }
     }
 

@@ -5,6 +5,7 @@
 //! - [`Graph`] stores unconfirmed runs, and holds entries once their dependencies are met.
 //! - [`TailSnapshot`] is an immutable copy of a graph, which another thread can read.
 //! - [`OrderTracker`] follows successive snapshots and maintains their [`TailOrder`].
+//! - [`recovery`] builds the checkpoints that an operator requests beyond the fault model.
 
 #![deny(clippy::disallowed_methods)]
 
@@ -13,6 +14,7 @@ mod anchor_sequence;
 mod graph;
 mod log_tail;
 mod merge;
+pub mod recovery;
 pub mod reference;
 mod run_index;
 mod segment;

@@ -7,6 +7,7 @@ use kumo_log::{EntryId, Head, LogHeader, LogId, Slice, extend_chain};
 
 use crate::{
     merge::{EntrySource, LogRange, Merger},
+    recovery::has_marker,
     waiver::collect_waived_logs,
 };
 
@@ -82,7 +83,8 @@ pub fn order_checkpoint(checkpoint: &Checkpoint, slices: &[Slice]) -> Vec<EntryL
 }
 
 /// Checks that `slices` are the content of `checkpoint`, which follows `base`: their ranges and chain
-/// hashes, their writers' roles, the closure of each cut, and the effects.
+/// hashes, their writers' roles, the closure of each cut, and the effects. The last three do not apply
+/// to a [recovery](crate::recovery) checkpoint, whose entries follow another chain.
 ///
 /// The caller checks `pack_hash`, and that `base.apply(checkpoint)` succeeds.
 pub fn verify_slices(
@@ -93,6 +95,7 @@ pub fn verify_slices(
     if slices.len() != checkpoint.logs.len() {
         return Err(SliceError::Ranges(checkpoint.index));
     }
+    let is_recovery = has_marker(base, checkpoint);
     for (slice, update) in slices.iter().zip(&checkpoint.logs) {
         let header = find_header(base, update).ok_or(SliceError::Ranges(checkpoint.index))?;
         let (start, hash) = match base.logs().get(&update.log) {
@@ -105,6 +108,9 @@ pub fn verify_slices(
         if extend_chain(hash, &slice.entries) != update.hash {
             return Err(SliceError::ChainHash(update.log));
         }
+        if is_recovery {
+            continue;
+        }
         for (offset, entry) in slice.entries.iter().enumerate() {
             let roles = base
                 .membership()
@@ -114,7 +120,13 @@ pub fn verify_slices(
             }
         }
     }
-    verify_cuts_and_effects(base, checkpoint, slices)
+    if !is_recovery {
+        return verify_cuts_and_effects(base, checkpoint, slices);
+    }
+    let is_ordered = order_checkpoint(checkpoint, slices).len() == count_entries(slices);
+    is_ordered
+        .then_some(())
+        .ok_or(SliceError::NotClosed(checkpoint.index))
 }
 
 /// The part of [`verify_slices`] that remains for entries that a graph holds.

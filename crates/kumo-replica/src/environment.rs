@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use kumo_log::{DatabaseId, Keypair, PublicKey};
+use kumo_log::{DatabaseId, Hash, Keypair, PublicKey};
 use kumo_store::{RemovedFiles, Storage};
 use kumo_sync::topology::LinkId;
 use rand::SeedableRng;
@@ -21,6 +21,7 @@ pub(crate) struct Environment {
     keypair: Keypair,
     key: PublicKey,
     database: DatabaseId,
+    accepted_takeovers: Vec<Hash>,
     min_job_entries: u64,
     time: Time,
     deadline: Duration,
@@ -36,6 +37,7 @@ impl Environment {
             keypair: config.keypair.clone(),
             key: config.keypair.public_key(),
             database: config.database,
+            accepted_takeovers: config.accepted_takeovers.clone(),
             min_job_entries: DEFAULT_MIN_JOB_ENTRIES,
             time,
             deadline: time.monotonic,
@@ -56,6 +58,10 @@ impl Environment {
 
     pub fn database(&self) -> DatabaseId {
         self.database
+    }
+
+    pub fn accepted_takeovers(&self) -> &[Hash] {
+        &self.accepted_takeovers
     }
 
     /// The fewest entries that are verified or packed in a job.

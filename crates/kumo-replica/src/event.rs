@@ -16,6 +16,8 @@ pub(crate) enum Event {
     CommitAttempted,
     /// A valid certificate contradicts the chain.
     CertificateConflicted(Certificate),
+    /// The peer of this link supplied a takeover that the operator has not accepted.
+    TakeoverRefused(LinkId),
     /// The stored entries changed.
     EntriesChanged,
     /// Storage maintenance moved entries out of memory.

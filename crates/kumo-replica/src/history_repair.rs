@@ -293,7 +293,7 @@ fn store_history(
     let chain = storage.chain();
     items
         .iter()
-        .try_for_each(|item| verify_past_certificate(chain, item))?;
+        .try_for_each(|item| verify_past_certificate(chain, item, env))?;
     let to_record = |item: CheckpointItem| HistoryRecord {
         checkpoint: item.checkpoint,
         pack: item.pack,
@@ -310,7 +310,11 @@ fn store_history(
 
 /// Checks the certificate that this node will pass on with `item`. A checkpoint that may end an
 /// epoch must have one, and so must the last of the chain.
-fn verify_past_certificate(chain: &ChainState, item: &CheckpointItem) -> Result<(), IntakeError> {
+fn verify_past_certificate(
+    chain: &ChainState,
+    item: &CheckpointItem,
+    env: &Environment,
+) -> Result<(), IntakeError> {
     let Checkpoint {
         index, ref effects, ..
     } = item.checkpoint;
@@ -340,5 +344,9 @@ fn verify_past_certificate(chain: &ChainState, item: &CheckpointItem) -> Result<
         first_index,
         keys,
     };
-    Ok(certificate.verify(chain.database(), &confirmers)?)
+    Ok(certificate.verify_with_takeovers(
+        chain.database(),
+        &confirmers,
+        env.accepted_takeovers(),
+    )?)
 }

@@ -24,6 +24,8 @@ pub struct ReplicaConfig {
     pub planned_confirmer_count: Option<u8>,
     /// Whether the stored files are known to be copies, as after a restore from a backup.
     pub is_data_copied: bool,
+    /// The hashes of the takeover checkpoints that the operator has accepted.
+    pub accepted_takeovers: Vec<Hash>,
     /// Randomness that is new for each process. Log and ballot nonces derive from it.
     pub seed: [u8; 32],
 }
@@ -173,6 +175,8 @@ pub enum Request {
     /// Sends an admin's word to the rebooted confirmers with these names. Repeat it while it is
     /// answered with [`RequestError::HubNotCurrent`].
     TrustHubs(Vec<String>),
+    /// Carries out a decision of this confirmer's operator beyond the fault model.
+    Recover(crate::OperatorRequest),
     /// Stops reporting the data that the disk has lost so far. Answered once durable.
     AcknowledgeLoss,
     /// Reads the next records of a bundle. Answered with [`Reply::Records`].
@@ -223,6 +227,8 @@ pub enum Reply {
         /// Whether it had checkpoints, so that [`Request::FinishImport`] must follow the last record.
         has_checkpoints: bool,
     },
+    /// The number of further confirmers that must approve.
+    MissingApprovals(usize),
     /// The request was carried out.
     Done,
 }
@@ -341,6 +347,19 @@ pub enum RequestError {
         "a bundle is only partly imported; import the whole bundle, or restart this node to do without the rest"
     )]
     ImportUnfinished,
+    /// Trusting the disk would not remove this cause of a confirmer's fault.
+    #[error("trusting the disk does not help: {0}")]
+    TrustIneffective(String),
+    /// Some confirmer may refuse a recovery checkpoint.
+    #[error(
+        "a recovery needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs"
+    )]
+    RecoveryUnsupported,
+    /// A recovery checkpoint was not confirmed in time, and may still be.
+    #[error(
+        "the hubs have not confirmed the recovery yet; check `kumo status`, and repeat the command"
+    )]
+    RecoveryPending,
     /// Too many requests are in progress.
     #[error("too many requests are in progress; retry")]
     Overloaded,

@@ -12,6 +12,7 @@
 mod anchors;
 mod change_guards;
 mod confirmation;
+mod divergence;
 mod download_backoff;
 mod environment;
 mod event;
@@ -45,6 +46,8 @@ mod storage;
 mod test_support;
 
 pub use change_guards::ChangeOptions;
+pub use confirmation::operator_requests::OperatorRequest;
+pub use divergence::ChainFault;
 pub use interface::{
     Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
     Time,
@@ -54,6 +57,7 @@ pub use kumo_sync::snapshot::ReplayLimits;
 pub use local_writer::{MAX_OPERATION_BYTES, MAX_WRITE_BYTES, MAX_WRITE_OPERATIONS};
 pub use member_updates::collect_members;
 pub use missing_logs::BlockedWriter;
+pub use records::copy_idempotency_records;
 pub use replica::Replica;
 pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::message_jobs::MessageJob;

@@ -24,8 +24,8 @@ use kumo_sync::{
 };
 
 use crate::{
-    Output, environment::Environment, event::Event, readiness::Readiness,
-    snapshots::SnapshotManager, storage::ChainStorage,
+    Output, divergence::refuse_epoch_proofs, environment::Environment, event::Event,
+    readiness::Readiness, snapshots::SnapshotManager, storage::ChainStorage,
 };
 
 /// After an update, the devices of a site have this long to choose their relay before any downloads a
@@ -284,8 +284,13 @@ impl MemberUpdates {
         if (update.epoch_proofs.len() as u64, update.checkpoint_count) < known {
             return;
         }
-        match verify_epoch_proofs(chain.genesis(), chain.database(), &update.epoch_proofs) {
-            Err(error) => env.close_link(link, &error),
+        match verify_epoch_proofs(
+            chain.genesis(),
+            chain.database(),
+            &update.epoch_proofs,
+            env.accepted_takeovers(),
+        ) {
+            Err(error) => refuse_epoch_proofs(env, link, error),
             Ok(confirmers) if confirmers.find_index(&sender).is_none() => {
                 env.close_link(link, &"the sender of a member update is not a confirmer");
             }

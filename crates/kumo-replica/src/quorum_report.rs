@@ -3,6 +3,11 @@
 use kumo_confirm::{DiskState, ProcessState, QuorumError, WaitReason};
 use serde::{Deserialize, Serialize};
 
+/// Why a node that has received a conflicting certificate does not vote, and the remedy.
+pub(crate) const CONFLICT_PROBLEM: &str = "two certificates conflict: a majority of confirmers lost durable \
+    state; run `kumo recover choose-chain` on a hub of the chain to keep, and `kumo recover follow` on each \
+    node of the other";
+
 /// What a confirmer without a quorum knows about all confirmers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct QuorumReport {
@@ -37,14 +42,14 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
             return "the hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk` on it".to_owned();
         }
         WaitReason::Halted => {
-            return "two certificates conflict: a majority of confirmers lost durable state".to_owned();
+            return CONFLICT_PROBLEM.to_owned();
         }
         WaitReason::Reverted => {
             return "the hub has forgotten one of its votes, as after a revert to a snapshot of its machine; restart it".to_owned();
         }
         WaitReason::NoQuorum(QuorumError::NoMajority) => (
             format!("fewer than {majority} of the {hub_count} hubs are reachable"),
-            "start or reconnect the unreachable hubs".to_owned(),
+            "start or reconnect the unreachable hubs; only if they are gone for good, see `kumo recover takeover --help`".to_owned(),
         ),
         WaitReason::NoQuorum(QuorumError::MissingConfirmers) => (
             format!("fewer than {majority} of the {hub_count} hubs are reachable and current"),

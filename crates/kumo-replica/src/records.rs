@@ -12,6 +12,8 @@ pub(crate) enum RecordKind {
     Body = b'b',
     /// A certificate that contradicts the chain.
     Conflict = b'c',
+    /// Present from an operator's choice of this chain until the disk loses data.
+    ChosenChain = b'x',
     /// A batch with one branch of a forked log, by the log's id.
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.
@@ -40,6 +42,13 @@ pub(crate) enum RecordKind {
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.
     DataLoss = b'w',
+}
+
+/// Adds the idempotency keys of `source` to `target`, which replaces it as a node's storage.
+pub fn copy_idempotency_records(source: &Storage, target: &mut Storage) -> Result<(), StoreError> {
+    let prefix = RecordKind::Idempotency.build_key(&[]);
+    let mut records = source.iter_records(&prefix);
+    records.try_for_each(|(key, value)| target.put_record(key, value.clone()))
 }
 
 impl RecordKind {

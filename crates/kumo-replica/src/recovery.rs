@@ -249,9 +249,14 @@ impl RecoveryRelay {
             return Err(RequestError::ItemCount(names.len()));
         }
         let membership = storage.chain().membership();
-        let hubs = self
-            .find_report(storage, confirmation, env)
-            .map_or(Vec::new(), |(_, report)| report.hubs);
+        let hubs = match self.find_report(storage, confirmation, env) {
+            Some((_, report))
+                if matches!(report.reason, WaitReason::Halted | WaitReason::Reverted) =>
+            {
+                return Err(RequestError::TrustIneffective(report.describe_wait()));
+            }
+            report => report.map_or(Vec::new(), |(_, report)| report.hubs),
+        };
         let (mut process_nonces, mut result) = (Vec::new(), Ok(()));
         for name in names {
             if !membership

@@ -17,6 +17,7 @@ use crate::{
     SnapshotConfig, Status, Time,
     anchors::Anchoring,
     confirmation::ConfirmationDriver,
+    divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     event::Event,
     forks::Forks,
@@ -55,6 +56,7 @@ pub struct Replica {
 
     anchoring: Anchoring,
     confirmation: ConfirmationDriver,
+    divergence: DivergenceMonitor,
     forks: Forks,
     group_commit: GroupCommit,
     history_repair: HistoryRepair,
@@ -93,6 +95,7 @@ impl Replica {
                 disk.has_lost_data,
                 config.planned_confirmer_count,
             ),
+            divergence: DivergenceMonitor::default(),
             forks: Forks::read(&storage),
             group_commit: GroupCommit::default(),
             history_repair: HistoryRepair::default(),
@@ -244,6 +247,7 @@ impl Replica {
             peers: &self.peers,
             view: &self.view,
             confirmation: &self.confirmation,
+            divergence: &self.divergence,
             forks: &self.forks,
             lag: &self.lag,
             links: &self.links,
@@ -298,8 +302,8 @@ impl Replica {
                 &self.writer,
                 env,
             ),
-            (Step::CheckTakeover, Running(storage)) => {
-                self.confirmation.check_takeover(storage, peers, env);
+            (Step::DisplaceLeader, Running(storage)) => {
+                self.confirmation.displace_leader(storage, peers, env);
                 self.replicator
                     .pause_camps_until(self.confirmation.get_election_deadline());
             }
@@ -365,6 +369,7 @@ impl Replica {
                 &self.readiness,
                 env,
             ),
+            (Step::CompareChains, Running(storage)) => self.divergence.advance(storage, peers, env),
             (Step::SendMemberUpdates, Running(storage)) => {
                 self.member_updates
                     .send_member_updates(storage, peers, &self.snapshots, env)
@@ -468,6 +473,11 @@ impl Replica {
             (Event::CertificateConflicted(certificate), Running(storage)) => self
                 .confirmation
                 .record_conflict(storage, peers, env, &certificate),
+            (Event::TakeoverRefused(link), _) => {
+                if let Some(peer) = peers.get(link) {
+                    (self.divergence).record_fault(env.now(), peer, ChainFault::UnacceptedTakeover);
+                }
+            }
             (Event::BranchesDiscarded(ends), Running(storage)) => {
                 ends.iter()
                     .for_each(|end| self.replicator.reset_log(end.log));
@@ -537,6 +547,7 @@ impl Replica {
             return;
         };
         let is_member = access == Access::Member;
+        let is_diverged = peers.get(link).is_some_and(|peer| peer.is_diverged());
         match (message, self.storage.phase_mut()) {
             (Message::Status(status), _) => peers.handle_status(link, status),
             (Message::Genesis(genesis), _) => handle_genesis(&mut self.storage, env, link, genesis),
@@ -547,6 +558,16 @@ impl Replica {
                 .replicator
                 .handle_without_chain(peers, env, link, message),
 
+            (Message::Have(_) | Message::Snapshot(_) | Message::OperatorRequest(_), _)
+                if is_diverged => {}
+            (Message::Confirmer(_), Running(storage))
+                if is_diverged && RecordKind::ChosenChain.is_present(storage) => {}
+            (Message::ChainComparison(bytes), Running(storage)) => self
+                .divergence
+                .handle_comparison(storage, peers, link, &bytes),
+            (Message::OperatorRequest(bytes), Running(storage)) if is_member => self
+                .confirmation
+                .handle_operator_request(storage, peers, env, key, &bytes),
             (Message::Recovery(bytes), Running(storage)) => self
                 .recovery
                 .handle_recovery(storage, peers, env, link, bytes),
@@ -720,7 +741,26 @@ impl Replica {
                     .trust_hubs(storage, peers, &self.confirmation, env, &names)?;
                 Reply::Done
             }
+            (Request::Recover(request), Running(storage)) => {
+                return (self.confirmation)
+                    .submit_operator_request(storage, peers, env, request)
+                    .map(Some);
+            }
             (Request::TrustDisk, Running(storage)) => {
+                let cause = match self.confirmation.machine() {
+                    Some(machine) if machine.is_halted() => self.recovery.describe_quorum(
+                        storage,
+                        &self.readiness,
+                        &self.confirmation,
+                        env,
+                    ),
+                    Some(machine) if machine.is_current() && self.readiness.is_readable() => self
+                        .divergence
+                        .describe_fault(storage)
+                        .map(|(_, cause)| cause),
+                    _ => None,
+                };
+                cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
                 self.confirmation
                     .trust_own_disk(storage, peers, &mut self.readiness, env)?;
                 Reply::Done
@@ -779,6 +819,7 @@ impl Replica {
     fn remove_link(&mut self, link: LinkId) {
         self.peers.remove(link);
         self.replicator.remove_link(link);
+        self.divergence.remove_link(link);
         self.recovery.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);

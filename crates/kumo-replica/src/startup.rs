@@ -54,6 +54,8 @@ pub(crate) fn inspect_disk(
             .is_some_and(|chain| chain.genesis().count_confirmers() == 1);
     let has_lost_data = is_damaged || is_behind || is_restored;
     if has_lost_data {
+        // If this fails, a later conflict is reported and does not halt this node.
+        let _ = RecordKind::ChosenChain.set_present(storage, false);
         sync_record(storage, RecordKind::DataLoss);
     }
     marker.write_votes(marker.votes().filter(|_| !is_damaged))?;

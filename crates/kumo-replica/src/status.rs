@@ -11,12 +11,14 @@ use kumo_view::ViewHandle;
 use crate::{
     BlockedWriter,
     confirmation::ConfirmationDriver,
+    divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     forks::Forks,
     lag::{CheckpointLag, get_known_checkpoint_count},
     links::{LinkMonitor, has_confirmer_link, is_in_hub_contact},
     local_writer::LocalWriter,
     missing_logs::{EntrySources, MissingLogs, explain_blocked_entries},
+    quorum_report::CONFLICT_PROBLEM,
     readiness::Readiness,
     records::RecordKind,
     recovery::RecoveryRelay,
@@ -42,6 +44,8 @@ pub struct Status {
     pub confirmation_wait: Option<String>,
     /// Faults that need an operator's attention.
     pub problems: Vec<String>,
+    /// Why this node cannot follow the chain of a peer. `problems` describes it.
+    pub chain_fault: Option<ChainFault>,
     /// The number of durable checkpoints.
     pub checkpoint_count: u64,
     /// The greatest number of checkpoints here, on a linked peer, or on that peer's route.
@@ -107,6 +111,7 @@ pub(crate) struct StatusSources<'a> {
     pub peers: &'a Peers,
     pub view: &'a ViewHandle,
     pub confirmation: &'a ConfirmationDriver,
+    pub divergence: &'a DivergenceMonitor,
     pub forks: &'a Forks,
     pub lag: &'a CheckpointLag,
     pub links: &'a LinkMonitor,
@@ -158,6 +163,9 @@ impl StatusSources<'_> {
             .then(|| self.explain_wait(storage))
             .or_else(|| explain_blocked_entries(&status.blocked_writers))
             .or_else(|| self.lag.describe_wait(self.env.now(), missing_count));
+        let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
+        status.chain_fault = chain_fault;
+        status.problems.extend(problem);
         status.problems.extend(self.list_chain_problems(storage));
         status.problems.extend(
             status
@@ -238,6 +246,9 @@ impl StatusSources<'_> {
         {
             return explanation;
         }
+        if let Some((_, explanation)) = self.divergence.describe_fault(storage) {
+            return explanation;
+        }
         let explanation = if self.confirmation.has_quorum(self.env.now()) {
             "a majority of confirmers is reachable but confirms nothing; check their disks with `kumo status`"
         } else if self.peers.iter().next().is_none()
@@ -289,9 +300,7 @@ impl StatusSources<'_> {
             .get_record(&RecordKind::Conflict.build_key(&[]))
             .is_some()
         {
-            problems.push(
-                "two certificates conflict: a majority of confirmers lost durable state".to_owned(),
-            );
+            problems.push(CONFLICT_PROBLEM.to_owned());
         }
         problems.extend(self.confirmation.describe_problem());
         problems

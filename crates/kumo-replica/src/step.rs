@@ -4,7 +4,7 @@
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Step {
     AdmitBatches,
-    CheckTakeover,
+    DisplaceLeader,
     RunConfirmer,
     SaveConfirmerState,
     WriteAnchor,
@@ -16,6 +16,7 @@ pub(crate) enum Step {
     UpdateGuarantees,
     UpdateReadiness,
     UpdateLinks,
+    CompareChains,
     SendMemberUpdates,
     RelayQuorumReports,
     ProbeDisk,
@@ -39,7 +40,7 @@ pub(crate) enum Step {
 pub(crate) const STEP_ORDER: &[Step] = &[
     // 1. Confirm. Admission comes first, so that a proposal has the admitted entries.
     Step::AdmitBatches,
-    Step::CheckTakeover,
+    Step::DisplaceLeader,
     Step::RunConfirmer,
     Step::SaveConfirmerState,
     // 2. Append control entries, which depend on the chain and the leader after step 1.
@@ -54,6 +55,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::UpdateReadiness,
     // 4. Compute this node's status and route, which the steps of 5 read.
     Step::UpdateLinks,
+    Step::CompareChains,
     Step::SendMemberUpdates,
     Step::RelayQuorumReports,
     Step::ProbeDisk,

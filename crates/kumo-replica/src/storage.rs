@@ -3,7 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use kumo_chain::{ChainState, Checkpoint, Genesis, Roles};
-use kumo_log::{Head, PublicKey, SignedHead};
+use kumo_log::{Hash, Head, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
 
@@ -100,6 +100,14 @@ impl ChainStorage {
 
     pub fn checkpoint_count(&self) -> u64 {
         self.chain().checkpoint_count()
+    }
+
+    /// The hash of the checkpoint at `index`, unless it is pruned, damaged or not certified.
+    pub fn find_checkpoint_hash(&self, index: u64) -> Option<Hash> {
+        if index.checked_add(1) == Some(self.checkpoint_count()) {
+            return Some(self.chain().last_hash());
+        }
+        Some(self.history().read_header(index).ok()?.0.compute_hash())
     }
 
     pub fn is_confirmer(&self, key: &PublicKey) -> bool {

@@ -272,6 +272,10 @@ impl Storage {
                 let reason = "the snapshot is not ahead of the history";
                 return Err(StoreError::new_invalid_checkpoint(checkpoint_count, reason));
             }
+            if !tail.graph.chain().can_lead_to(&chain) {
+                let reason = "the snapshot is of another confirmed chain than the history";
+                return Err(StoreError::new_invalid_checkpoint(checkpoint_count, reason));
+            }
             history.restart_at(chain.clone())?;
             Ok(tail.graph.reset(&chain)?)
         })

@@ -52,7 +52,7 @@ pub async fn run_bundle_command(
             )
         }
         BundleCommand::Import { file } => {
-            let import = import_bundle(client, &file).await;
+            let import = upload_bundle(client, "/v1/bundle", &file).await;
             (
                 import.with_context(|| format!("cannot import the bundle {}", file.display()))?,
                 format!("Verified and imported {}.", file.display()),
@@ -87,7 +87,8 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
     Ok(progress.position())
 }
 
-async fn import_bundle(client: &Client, path: &Path) -> Result<Value> {
+/// Posts the file at `path` to `route`, and returns the response.
+pub async fn upload_bundle(client: &Client, route: &str, path: &Path) -> Result<Value> {
     let file = tokio::fs::File::open(path).await?;
     let metadata = file.metadata().await?;
     anyhow::ensure!(!metadata.is_dir(), "it is a directory");
@@ -97,7 +98,7 @@ async fn import_bundle(client: &Client, path: &Path) -> Result<Value> {
     client
         .fetch_json(
             client
-                .build_request(Method::POST, "/v1/bundle")
+                .build_request(Method::POST, route)
                 .body(Body::wrap_stream(chunks)),
         )
         .await

@@ -3,6 +3,7 @@
 mod bundle;
 #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
 mod cluster_tools;
+mod confirmer;
 mod conflicts;
 pub mod import;
 mod init;
@@ -10,6 +11,7 @@ mod invite;
 mod list;
 mod log;
 mod member;
+mod recover;
 mod rules;
 pub mod serve;
 mod status;
@@ -17,8 +19,7 @@ mod storage;
 mod write;
 
 use anyhow::Result;
-use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use self::list::{ListArguments, print_list};
 use crate::client::{Client, ConnectionArguments};
@@ -71,7 +72,9 @@ pub enum Command {
     /// Recover from the loss of a log's entries.
     Log(Group<log::LogCommand>),
     /// Recover a confirmer.
-    Confirmer(Group<ConfirmerCommand>),
+    Confirmer(Group<confirmer::ConfirmerCommand>),
+    /// Recover from two confirmed chains, or from the loss of most hubs or of the last admin.
+    Recover(recover::RecoverArguments),
     /// Acknowledge that the disk lost data.
     Storage(Group<storage::StorageCommand>),
     /// Print the OpenAPI document of the HTTP API.
@@ -79,19 +82,6 @@ pub enum Command {
     #[cfg(all(feature = "cluster-tools", target_os = "linux"))]
     #[command(flatten)]
     ClusterTool(cluster_tools::ClusterTool),
-}
-
-#[derive(clap::Subcommand)]
-pub enum ConfirmerCommand {
-    /// Let this confirmer vote after a reboot, without waiting for all the others.
-    ///
-    /// Use it only if the disk is the one that the node last ran on. If it was restored from a
-    /// backup or replaced, confirmed entries can be lost.
-    TrustDisk {
-        /// On an admin: do it for the rebooted hubs with these names instead.
-        #[arg(value_name = "HUB")]
-        hubs: Vec<String>,
-    },
 }
 
 /// The arguments of a command that calls a running node.
@@ -192,7 +182,8 @@ impl Command {
             Self::Rules(group) => group.call(is_json, rules::run_rules_command),
             Self::Bundle(group) => group.call(is_json, bundle::run_bundle_command),
             Self::Log(group) => group.call(is_json, log::run_log_command),
-            Self::Confirmer(group) => group.call(is_json, run_confirmer_command),
+            Self::Confirmer(group) => group.call(is_json, confirmer::run_confirmer_command),
+            Self::Recover(arguments) => block_on(recover::run_recover_command(arguments, is_json)),
             Self::Storage(group) => group.call(is_json, storage::run_storage_command),
             Self::Openapi => Ok(print_json(&crate::http::build_openapi_document())?),
         }
@@ -206,25 +197,4 @@ fn print_console_link(client: &Client, is_json: bool) -> Result<()> {
         crate::client::encode_path_segment(client.token())
     );
     Ok(print_result(is_json, &json!({"url": url}), &url)?)
-}
-
-async fn run_confirmer_command(
-    client: &Client,
-    ConfirmerCommand::TrustDisk { hubs }: ConfirmerCommand,
-    is_json: bool,
-) -> Result<()> {
-    let (request, text) = match hubs.is_empty() {
-        true => (
-            client.build_request(Method::POST, "/v1/confirmer/trust-disk"),
-            "This confirmer now trusts its disk, and votes again.",
-        ),
-        false => (
-            client
-                .build_request(Method::POST, "/v1/confirmer/trust-hubs")
-                .json(&json!({"hubs": hubs})),
-            "These hubs vote again, or are recovering from a working majority.",
-        ),
-    };
-    let response: Value = client.fetch_json(request).await?;
-    Ok(print_result(is_json, &response, text)?)
 }

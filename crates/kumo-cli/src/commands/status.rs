@@ -246,5 +246,6 @@ fn explain_state(status: &Status) -> Vec<String> {
             .map(|problem| format!("Problem: {problem}")),
     );
     sentences.extend((status.notices.iter()).map(|notice| format!("Action needed: {notice}.")));
+    sentences.extend((status.warnings.iter()).map(|warning| format!("Warning: {warning}.")));
     sentences
 }

@@ -68,6 +68,9 @@ impl From<RequestError> for ApiError {
             RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),
             RequestError::ImportUnfinished => (StatusCode::CONFLICT, "import_unfinished"),
+            RequestError::TrustIneffective(_) => (StatusCode::CONFLICT, "trust_ineffective"),
+            RequestError::RecoveryUnsupported => (StatusCode::CONFLICT, "recovery_unsupported"),
+            RequestError::RecoveryPending => (StatusCode::SERVICE_UNAVAILABLE, "recovery_pending"),
             RequestError::Overloaded => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
         };
         Self::new(status, code, error)

@@ -21,6 +21,7 @@ mod names;
 mod openapi;
 mod operations;
 mod read;
+mod recovery;
 mod request;
 mod request_metrics;
 mod rules;
@@ -80,6 +81,8 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(status::put_clock))
         .routes(routes!(status::trust_disk))
         .routes(routes!(status::trust_hubs))
+        .routes(routes!(recovery::choose_chain))
+        .routes(routes!(recovery::approve_admin))
         .routes(routes!(storage::acknowledge_loss))
         .routes(routes!(bundle::export_bundle, bundle::import_bundle))
         .routes(routes!(metrics::get_metrics))

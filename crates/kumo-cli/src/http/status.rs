@@ -91,6 +91,9 @@ pub struct Status {
     /// What the ledger asks a person to do, though the node works.
     #[serde(default)]
     pub notices: Vec<String>,
+    /// Risks in the configuration of a healthy database.
+    #[serde(default)]
+    pub warnings: Vec<String>,
     pub checkpoint_count: u64,
     /// The checkpoints that reads show. Null while the node has no view.
     pub applied_checkpoint_count: Option<u64>,
@@ -151,6 +154,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         rules_version,
         newest_rules_version: Ledger.rules_version(),
         notices: rules_notice.into_iter().chain(plan_notice).collect(),
+        warnings: Vec::from_iter(chain.and_then(|chain| describe_single_admin(node, chain))),
         applied_checkpoint_count: chain.map(|chain| chain.checkpoint_count()),
         name: replica.name,
         roles: replica.roles.iter().collect(),
@@ -201,6 +205,18 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
         status,
         reader.as_ref().map(Lengths::from).unwrap_or_default(),
     ))
+}
+
+/// On a hub or an admin, asks for a second admin.
+fn describe_single_admin(node: &Node, chain: &ChainState) -> Option<String> {
+    let [key] = chain.membership().get_keys_with_role(Role::Admin)[..] else {
+        return None;
+    };
+    let is_hub = chain.confirmers().find_index(&node.public_key()).is_some();
+    let name = &chain.membership().get_member(&key)?.name;
+    (is_hub || key == node.public_key()).then(|| {
+        format!("{name:?} is the only admin; give a second member that role with `kumo member add`")
+    })
 }
 
 /// On a hub, asks for a higher planned count once the database has grown past it.

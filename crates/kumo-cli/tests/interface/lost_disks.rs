@@ -9,7 +9,7 @@ use crate::support::{TestNode, build_receive, copy_directory, wait_until};
 /// Longer than a rebooted hub looks for peers before it stands for election.
 const ELECTION_DELAY: Duration = Duration::from_secs(7);
 
-fn get_status(node: &TestNode) -> Value {
+pub fn get_status(node: &TestNode) -> Value {
     node.get("/v1/status").expect_ok()
 }
 
@@ -17,7 +17,7 @@ fn receive_rice(node: &TestNode) {
     node.write_confirmed(&[build_receive("north", "rice", 1)]);
 }
 
-fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
+pub fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
     add_hubs(founder, ["hub-1", "hub-2"])
 }
 
@@ -33,12 +33,12 @@ fn add_hubs<const COUNT: usize>(founder: &TestNode, names: [&str; COUNT]) -> [Te
     hubs
 }
 
-fn power_off(node: &mut TestNode) {
+pub fn power_off(node: &mut TestNode) {
     node.kill();
     fs::remove_dir_all(node.get_path(node.runtime_name)).unwrap();
 }
 
-fn wait_for_explanation(node: &TestNode, fragment: &str) {
+pub fn wait_for_explanation(node: &TestNode, fragment: &str) {
     wait_until(&format!("confirmation_wait has {fragment:?}"), || {
         let status = get_status(node);
         status["confirmation_wait"]
@@ -47,14 +47,14 @@ fn wait_for_explanation(node: &TestNode, fragment: &str) {
     });
 }
 
-fn back_up(node: &TestNode, name: &str) {
+pub fn back_up(node: &TestNode, name: &str) {
     copy_directory(
         &node.get_path(name),
         &node.get_path(&format!("{name}.backup")),
     );
 }
 
-fn restore_backup(node: &TestNode, name: &str) {
+pub fn restore_backup(node: &TestNode, name: &str) {
     fs::remove_dir_all(node.get_path(name)).unwrap();
     copy_directory(
         &node.get_path(&format!("{name}.backup")),

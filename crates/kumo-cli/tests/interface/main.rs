@@ -5,6 +5,7 @@ mod audit;
 mod commands;
 mod corrections;
 mod damage;
+mod disasters;
 mod events;
 mod formats;
 mod invitations;

@@ -72,6 +72,7 @@ pub(crate) fn start_runtime(
         database: identity.database,
         genesis: identity.genesis.clone(),
         planned_confirmer_count: settings.planned_hubs.map(u8::from),
+        accepted_takeovers: settings.accepted_takeovers.clone(),
         is_data_copied: is_data_copied(&data_path),
         seed: generate_random_bytes(),
     };

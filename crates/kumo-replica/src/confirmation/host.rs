@@ -101,17 +101,7 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn get_checkpoint_hash(&self, index: u64) -> Option<Hash> {
-        if index.checked_add(1) == Some(self.chain().checkpoint_count()) {
-            return Some(self.chain().last_hash());
-        }
-        Some(
-            self.storage
-                .history()
-                .read_header(index)
-                .ok()?
-                .0
-                .compute_hash(),
-        )
+        self.storage.find_checkpoint_hash(index)
     }
 
     fn is_fresh_entry_confirmed(&self) -> bool {
@@ -141,24 +131,29 @@ impl Host for ConfirmerHost<'_> {
         let Some(base) = self.compute_base(uncertified) else {
             return Proposal::Failed;
         };
-        let (checkpoint, pack, is_full) =
-            match self
-                .driver
-                .pack_jobs
-                .poll_proposal(self.storage, self.peers, self.env, &base)
-            {
-                Ok(ProposalPoll::Ready {
-                    checkpoint,
-                    pack,
-                    is_full,
-                }) => (checkpoint, pack, is_full),
-                Ok(ProposalPoll::Pending) => return Proposal::Pending,
-                Ok(ProposalPoll::Idle) => return Proposal::Idle,
-                Err(error) => {
-                    tracing::error!("cannot read entries for a checkpoint: {error}");
-                    return Proposal::Failed;
-                }
-            };
+        let poll = match self.driver.pending_requests.take_proposal(&base, self.env) {
+            Some(proposal) => Ok(ProposalPoll::Ready {
+                checkpoint: proposal.checkpoint.into(),
+                pack: proposal.pack,
+                is_full: true,
+            }),
+            None => {
+                (self.driver.pack_jobs).poll_proposal(self.storage, self.peers, self.env, &base)
+            }
+        };
+        let (checkpoint, pack, is_full) = match poll {
+            Ok(ProposalPoll::Ready {
+                checkpoint,
+                pack,
+                is_full,
+            }) => (checkpoint, pack, is_full),
+            Ok(ProposalPoll::Pending) => return Proposal::Pending,
+            Ok(ProposalPoll::Idle) => return Proposal::Idle,
+            Err(error) => {
+                tracing::error!("cannot read entries for a checkpoint: {error}");
+                return Proposal::Failed;
+            }
+        };
         match self.store_body(&checkpoint, pack.bytes) {
             Ok(()) => Proposal::Ready {
                 checkpoint,

@@ -3,6 +3,7 @@
 pub(crate) mod envelopes;
 pub(crate) mod healing;
 mod host;
+pub mod operator_requests;
 pub(crate) mod pack_jobs;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -28,6 +29,7 @@ use crate::{
     confirmation::{
         envelopes::{EnvelopeRouter, OpenedEnvelope},
         healing::Healing,
+        operator_requests::PendingRequests,
         pack_jobs::{PackJobs, PackSlot},
     },
     environment::Environment,
@@ -91,6 +93,7 @@ pub(crate) struct ConfirmationDriver {
     envelopes: EnvelopeRouter,
     healing: Healing,
     pack_jobs: PackJobs,
+    pending_requests: PendingRequests,
 }
 
 impl ConfirmationDriver {
@@ -119,6 +122,7 @@ impl ConfirmationDriver {
             envelopes: EnvelopeRouter::default(),
             healing: Healing::default(),
             pack_jobs: PackJobs::default(),
+            pending_requests: PendingRequests::default(),
         }
     }
 
@@ -162,6 +166,8 @@ impl ConfirmationDriver {
             tracing::warn!("cannot write the boot marker: {error}");
         }
         self.progress_at = env.now();
+        self.pending_requests
+            .discard_obsolete(env.now(), storage.chain());
     }
 
     pub fn write_growth_record(&mut self, confirmed_length: u64) {
@@ -301,7 +307,7 @@ impl ConfirmationDriver {
         }
     }
 
-    /// Keeps a certificate that contradicts the chain, and stops voting for good.
+    /// Keeps a certificate that contradicts the chain, and stops voting until an operator chooses a chain.
     pub fn record_conflict(
         &mut self,
         storage: &mut ChainStorage,
@@ -309,6 +315,9 @@ impl ConfirmationDriver {
         env: &mut Environment,
         certificate: &Certificate,
     ) {
+        if RecordKind::ChosenChain.is_present(storage) {
+            return self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+        }
         tracing::error!(vote = ?certificate.vote, "a valid certificate contradicts the confirmed chain");
         let key = RecordKind::Conflict.build_key(&[]);
         if let Err(error) = storage.put_record(&key, codec::encode(certificate)) {
@@ -497,7 +506,7 @@ impl ConfirmationDriver {
     }
 
     /// Has a leader that delays its proposal try again, and displaces one that lacks the heaviest anchors.
-    pub fn check_takeover(
+    pub fn displace_leader(
         &mut self,
         storage: &mut ChainStorage,
         peers: &mut Peers,

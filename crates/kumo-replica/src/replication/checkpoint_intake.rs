@@ -9,7 +9,7 @@ use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{Access, CheckpointItem, Peers, Subscriptions},
+    replication::{Access, ChainRelation, CheckpointItem, Peers, Subscriptions},
     topology::LinkId,
 };
 
@@ -69,7 +69,22 @@ impl CheckpointIntake {
         if !record_received(peers, subscriptions, link, &items) {
             return;
         }
+        let chain = storage.chain();
+        let is_other_chain = items.iter().any(|CheckpointItem { checkpoint, .. }| {
+            checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash()
+        });
+        // The link stays open if its peer can be told the cause.
+        let keeps_link = is_other_chain
+            && peers
+                .get(link)
+                .is_some_and(|peer| peer.protocol_version >= 2);
+        if keeps_link {
+            peers.set_chain_relation(link, ChainRelation::Diverged);
+        }
         let result = self.receive_checkpoints(storage, peers, env, Some(link), items);
+        if let Err(IntakeError::Certificate(CertificateError::Takeover(_))) = result {
+            env.emit_event(Event::TakeoverRefused(link));
+        }
         let is_incomplete = matches!(result, Err(IntakeError::Incomplete(_)));
         let delay = match result {
             Ok(()) => return,
@@ -77,6 +92,9 @@ impl CheckpointIntake {
             Err(IntakeError::Store(error)) => {
                 tracing::warn!("cannot store checkpoints: {error}");
                 STORAGE_RETRY_DELAY
+            }
+            Err(_) if peers.get(link).is_some_and(|peer| peer.is_diverged()) => {
+                return peers.set_chain_relation(link, ChainRelation::Refused);
             }
             Err(error) => return env.close_link(link, &error),
         };
@@ -349,7 +367,11 @@ fn verify_certificate(
     if (certificate.vote.index, certificate.vote.hash) != (last.index, last.hash()) {
         return Err(IntakeError::Mismatch(last.index));
     }
-    certificate.verify(chain.database(), chain.confirmers())?;
+    certificate.verify_with_takeovers(
+        chain.database(),
+        chain.confirmers(),
+        env.accepted_takeovers(),
+    )?;
     if first.parent != chain.last_hash() {
         env.emit_event(Event::CertificateConflicted(certificate.clone()));
         return Err(IntakeError::Conflict(last.index));

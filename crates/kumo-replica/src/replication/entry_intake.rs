@@ -177,7 +177,8 @@ impl EntryIntake {
         {
             return env.close_link(link, &"the removed member has exhausted its upload quota");
         }
-        let is_known = peer.access != Access::Unknown;
+        // Entries of another chain must follow its checkpoints, which only an operator can merge.
+        let is_known = peer.access != Access::Unknown && !peer.is_diverged();
         let result = read_directory(&batch.bytes)
             .map_err(BatchError::from)
             .and_then(|directory| {

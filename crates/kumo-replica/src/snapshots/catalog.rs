@@ -267,14 +267,15 @@ impl Catalog {
     pub fn verify_snapshot(
         &self,
         storage: &ChainStorage,
+        env: &Environment,
         snapshot: SharedSnapshot,
-    ) -> Result<SharedSnapshot, impl std::fmt::Display + use<>> {
+    ) -> Result<SharedSnapshot, kumo_chain::SnapshotError> {
         let chain = storage.chain();
         let mut verified = self.newest.iter().chain(&self.committed);
         match verified.find(|known| known.manifest == snapshot.manifest) {
             Some(known) => Ok(known.clone()),
             None => snapshot
-                .verify(chain.genesis(), chain.database())
+                .verify(chain.genesis(), chain.database(), env.accepted_takeovers())
                 .map(|()| snapshot),
         }
     }

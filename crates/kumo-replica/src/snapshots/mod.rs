@@ -29,6 +29,7 @@ use kumo_view::ViewHandle;
 use self::rows::{DecodingJob, EncodingJob};
 
 use crate::{
+    divergence::refuse_epoch_proofs,
     environment::Environment,
     history_repair::HistoryRepair,
     jobs::JobOutput,
@@ -376,14 +377,16 @@ impl SnapshotManager {
             )
         };
         match message {
-            Offer { snapshot, supply } => match self.catalog.verify_snapshot(storage, snapshot) {
-                Ok(snapshot) => {
-                    self.catalog.learn_snapshot(env, &snapshot);
-                    let usable_at = member_updates.get_download_time(link);
-                    self.downloader.add_offer(link, snapshot, supply, usable_at);
+            Offer { snapshot, supply } => {
+                match self.catalog.verify_snapshot(storage, env, snapshot) {
+                    Ok(snapshot) => {
+                        self.catalog.learn_snapshot(env, &snapshot);
+                        let usable_at = member_updates.get_download_time(link);
+                        self.downloader.add_offer(link, snapshot, supply, usable_at);
+                    }
+                    Err(error) => refuse_epoch_proofs(env, link, error),
                 }
-                Err(error) => env.close_link(link, &error),
-            },
+            }
             Chunk { hash, bytes } => {
                 if let Err(error) = self.downloader.handle_chunk(
                     storage,

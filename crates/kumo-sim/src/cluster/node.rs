@@ -172,6 +172,7 @@ impl Node {
             keypair: self.keypair.clone(),
             database,
             genesis: self.genesis.clone(),
+            accepted_takeovers: Vec::new(),
             is_data_copied: false,
             planned_confirmer_count: config.planned_confirmer_count,
             seed,

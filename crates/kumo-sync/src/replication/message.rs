@@ -91,6 +91,10 @@ pub enum Message {
     },
     /// The checkpoint count that a lagging sender has yet to fetch. It precedes a `Status`. Needs version 2.
     UpstreamCheckpointCount(u64),
+    /// Compares two nodes' confirmed chains. Needs version 2.
+    ChainComparison(Bytes),
+    /// A decision of the operator of the sending confirmer. Needs version 2.
+    OperatorRequest(Bytes),
 }
 
 impl Message {
@@ -103,6 +107,7 @@ impl Message {
             | Self::Batch(_)
             | Self::CodedBatch { .. }
             | Self::CodedCheckpoint { .. }
+            | Self::OperatorRequest(_)
             | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
             Self::Snapshot(message) => message.lane(),

@@ -22,6 +22,6 @@ pub use message::{
     CheckpointItem, Envelope, LINK_PROTOCOL_VERSION, LogRange, Message, PROTOCOL_VERSION, Probe,
     ProbeReply, Status,
 };
-pub use peers::{Access, Peer, Peers, Transmit};
+pub use peers::{Access, ChainRelation, Peer, Peers, Transmit};
 pub use probes::ProbeRouter;
 pub use subscriptions::{Subscriber, Subscriptions};

@@ -69,6 +69,7 @@ pub struct Peer {
     pub(super) is_subscribed: bool,
     /// The last checkpoint count that it reported for a node nearer to the confirmers.
     upstream_count: u64,
+    chain_relation: ChainRelation,
     sent_status: Option<Status>,
     next_status_at: Duration,
     /// The end of the current interval of route announcements, and their number in it.
@@ -76,7 +77,23 @@ pub struct Peer {
     bulk_queue: BulkQueue,
 }
 
+/// How a peer's confirmed chain relates to this node's. A link only moves down this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ChainRelation {
+    /// No difference is known.
+    Compatible,
+    /// The chains contradict each other, so the peer is no route to a majority.
+    Diverged,
+    /// This node has also refused its checkpoints, and requests no more.
+    Refused,
+}
+
 impl Peer {
+    /// Whether it is known to have another confirmed chain.
+    pub fn is_diverged(&self) -> bool {
+        self.chain_relation != ChainRelation::Compatible
+    }
+
     /// The number of checkpoints that the peer is known to have.
     pub fn checkpoint_count(&self) -> u64 {
         self.status.map_or(0, |status| status.checkpoint_count)
@@ -189,6 +206,7 @@ impl Peers {
             reported_count: 0,
             is_subscribed: false,
             upstream_count: 0,
+            chain_relation: ChainRelation::Compatible,
             sent_status: None,
             next_status_at: now,
             announcements: (now, 0),
@@ -285,10 +303,27 @@ impl Peers {
     pub fn handle_status(&mut self, link: LinkId, status: Status) {
         if let Some(peer) = self.peers.get_mut(&link) {
             let checkpoint_count = status.checkpoint_count.max(peer.checkpoint_count());
-            peer.status = Some(Status {
+            let status = peer.status.insert(Status {
                 checkpoint_count,
                 ..status
             });
+            if peer.chain_relation >= ChainRelation::Diverged {
+                (status.quorum_distance, status.leader, status.anchor_weight) = (None, None, 0);
+            }
+            if peer.chain_relation == ChainRelation::Refused {
+                (status.checkpoint_count, status.first_checkpoint_index) = (0, u64::MAX);
+            }
+        }
+    }
+
+    /// Records that the peer of `link` has another confirmed chain.
+    pub fn set_chain_relation(&mut self, link: LinkId, relation: ChainRelation) {
+        let status = self.peers.get_mut(&link).and_then(|peer| {
+            peer.chain_relation = peer.chain_relation.max(relation);
+            peer.status
+        });
+        if let Some(status) = status {
+            self.handle_status(link, status);
         }
     }
 

@@ -1,0 +1,228 @@
+//! `kumo recover`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use kumo_chain::Change;
+use kumo_ledger::Ledger;
+use kumo_log::Hash;
+use kumo_node::{DataDirectory, Takeover};
+use reqwest::Method;
+use serde_json::{Value, json};
+use unicode_normalization::UnicodeNormalization;
+
+use super::bundle::upload_bundle;
+use crate::client::{Client, ConnectionArguments};
+use crate::output::print_result;
+
+/// A command's result as JSON and as text.
+type Report = (Value, String);
+
+#[derive(clap::Args)]
+pub struct RecoverArguments {
+    #[command(subcommand)]
+    command: RecoverCommand,
+    /// Carry the command out. Without it, the command describes its effect and fails.
+    #[arg(long, global = true)]
+    yes: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum RecoverCommand {
+    /// Keep this hub's chain, and confirm the other chain's writes on it. Run it on a running hub.
+    ///
+    /// Each write keeps its id and its writer, and is ordered once, however often this is repeated.
+    ChooseChain {
+        /// The output of `kumo bundle export` on nodes of the other chain. With none, halted hubs only
+        /// vote again.
+        #[arg(value_name = "BUNDLE")]
+        bundles: Vec<PathBuf>,
+    },
+    /// Replace this node's chain by a peer's. Run it on a stopped node.
+    Follow {
+        /// The address of a node that has the chosen chain.
+        #[arg(long, value_name = "ADDRESS")]
+        peer: String,
+        /// Do it although that chain lacks writes of this one, and leave them in a bundle for `choose-chain`.
+        #[arg(long)]
+        merge_later: bool,
+    },
+    /// Form a new confirmer set after a majority of hubs is gone for good. Run it on one stopped node.
+    ///
+    /// Use the node with the most checkpoints. It prints the code for `kumo recover accept`.
+    Takeover {
+        /// A member of the new confirmer set. Repeat it for each.
+        #[arg(long = "confirmer", value_name = "NAME", required = true, value_parser = parse_name)]
+        confirmers: Vec<String>,
+        /// A member that also becomes an admin.
+        #[arg(long = "admin", value_name = "NAME", value_parser = parse_name)]
+        admins: Vec<String>,
+    },
+    /// Let this node follow a takeover, from its next start on.
+    Accept {
+        /// What `kumo recover takeover` printed. Take it only from the person who ran that.
+        code: Hash,
+    },
+    /// Make a member an admin after the last one is gone. Run it on a majority of running hubs within an hour.
+    Admin {
+        /// The member's name.
+        name: String,
+    },
+}
+
+fn parse_name(name: &str) -> Result<String, std::convert::Infallible> {
+    Ok(name.nfc().collect())
+}
+
+pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> Result<()> {
+    let RecoverArguments {
+        command,
+        yes,
+        connection,
+    } = arguments;
+    let require_confirmation = |effect: &str| {
+        ensure!(
+            yes,
+            "nothing was changed; with --yes, this command {effect}"
+        );
+        Ok(())
+    };
+    let get_directory = || {
+        let path = connection.data_dir.as_ref();
+        path.map(DataDirectory::new)
+            .context("this command needs --data-dir")
+    };
+    let (result, text) = match command {
+        RecoverCommand::ChooseChain { bundles } => {
+            require_confirmation(
+                "keeps this hub's chain for good, and gives the other chain's confirmed writes new positions and outcomes",
+            )?;
+            choose_chain(&Client::from_arguments(&connection)?, &bundles).await?
+        }
+        RecoverCommand::Follow { peer, merge_later } => {
+            require_confirmation(&format!(
+                "replaces this node's confirmed history by that of {peer}"
+            ))?;
+            follow_chain(&get_directory()?, &peer, merge_later).await?
+        }
+        RecoverCommand::Takeover { confirmers, admins } => {
+            let takeover = Takeover::prepare(&get_directory()?, &confirmers, &admins)?;
+            let changes = String::from_iter(takeover.changes().iter().map(describe_change));
+            require_confirmation(&format!(
+                "changes these members without the confirmers, which splits the database if a majority of them ever runs again:{changes}"
+            ))?;
+            let code = takeover.commit()?;
+            let text = format!(
+                "The takeover is saved.{changes}\nStart this node. On every other node, run this command and restart it:\n  kumo recover accept {code} --yes"
+            );
+            (json!({"code": code}), text)
+        }
+        RecoverCommand::Accept { code } => {
+            require_confirmation(
+                "lets the author of the code replace this node's confirmers and admins",
+            )?;
+            get_directory()?.accept_takeover(code)?;
+            (
+                json!({"code": code}),
+                "The takeover is accepted. Restart this node.".to_owned(),
+            )
+        }
+        RecoverCommand::Admin { name } => {
+            require_confirmation(&format!(
+                "gives this hub's approval for {name:?} to add and remove any member"
+            ))?;
+            approve_admin(&Client::from_arguments(&connection)?, &name).await?
+        }
+    };
+    Ok(print_result(is_json, &result, &text)?)
+}
+
+fn describe_change(change: &Change) -> String {
+    match change {
+        Change::Put(member) => {
+            let roles = Vec::from_iter(member.roles.iter().map(|role| role.name()));
+            format!("\n  {:?} has the roles: {}", member.name, roles.join(", "))
+        }
+        Change::Remove(name) => format!("\n  {name:?} is removed"),
+        Change::SetRulesVersion(version) => format!("\n  the rules have version {version}"),
+    }
+}
+
+async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
+    const ROUTE: &str = "/v1/recovery/choose-chain?confirm=true";
+    if bundles.is_empty() {
+        client
+            .send_request(client.build_request(Method::POST, ROUTE))
+            .await?;
+    }
+    let (mut merged_count, mut invalid_count) = (0, 0);
+    for path in bundles {
+        let context = || format!("cannot merge the bundle {}", path.display());
+        // An empty body would choose the chain, and merge nothing.
+        ensure!(
+            path.metadata().with_context(context)?.len() > 0,
+            "{}: it is empty",
+            context()
+        );
+        let summary = upload_bundle(client, ROUTE, path)
+            .await
+            .with_context(context)?;
+        merged_count += summary["merged_count"].as_u64().unwrap_or(0);
+        invalid_count += summary["invalid_count"].as_u64().unwrap_or(0);
+    }
+    let mut text = format!(
+        "This hub's chain is chosen, and has confirmed {merged_count} more entries of the other one. Check \
+         `kumo conflicts` and `kumo member list`, and run `kumo recover follow` on each node of the other chain."
+    );
+    if invalid_count > 0 {
+        text +=
+            &format!("\n{invalid_count} entries of forked logs or of non-members were left out.");
+    }
+    Ok((
+        json!({"merged_count": merged_count, "invalid_count": invalid_count}),
+        text,
+    ))
+}
+
+async fn follow_chain(directory: &DataDirectory, peer: &str, merges_later: bool) -> Result<Report> {
+    let summary = kumo_node::follow_chain(directory, Ledger, peer, merges_later).await?;
+    let replaced = summary
+        .replaced_directory
+        .as_deref()
+        .map(Path::to_string_lossy);
+    let bundle = summary
+        .unmerged_bundle
+        .as_deref()
+        .map(Path::to_string_lossy);
+    let mut text = match &replaced {
+        None => "This node has that chain already, so nothing was replaced. Start it.".to_owned(),
+        Some(path) => {
+            format!("This node now has the peer's chain. Start it. Its former data is in {path}.")
+        }
+    };
+    if let Some(path) = &bundle {
+        text += &format!(
+            "\nRun `kumo recover choose-chain {path}` on a hub, and then delete that file."
+        );
+    }
+    Ok((
+        json!({"replaced_directory": replaced, "unmerged_bundle": bundle}),
+        text,
+    ))
+}
+
+async fn approve_admin(client: &Client, name: &str) -> Result<Report> {
+    let request = client.build_request(Method::POST, "/v1/recovery/admin?confirm=true");
+    let response: Value = client
+        .fetch_json(request.json(&json!({"name": name})))
+        .await?;
+    let text = match &response["missing_approval_count"] {
+        count if count == 0 => format!("{name:?} is an admin."),
+        count => format!(
+            "This hub has approved. {name:?} is not an admin yet: run this command on {count} more of the hubs within an hour."
+        ),
+    };
+    Ok((response, text))
+}

@@ -1,0 +1,126 @@
+//! An operator's remedies beyond the fault model, on a running hub.
+
+use std::io;
+
+use axum::Json;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::StatusCode;
+use futures_util::TryStreamExt;
+use kumo_node::{MergeSummary, RecoveryError};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncBufReadExt;
+use tokio_util::io::StreamReader;
+use unicode_normalization::UnicodeNormalization;
+use utoipa::{IntoParams, ToSchema};
+
+use super::error::{ApiError, ApiResult};
+use super::limits::MAX_JSON_BYTES;
+use super::request::{Parameters, parse_json};
+use super::state::ApiState;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ConfirmationQuery {
+    /// Must be `true`, because a recovery cannot be undone.
+    confirm: Option<bool>,
+}
+
+impl ConfirmationQuery {
+    fn check_confirmation(&self) -> ApiResult<()> {
+        let message = "confirm must be true, because a recovery cannot be undone";
+        (self.confirm == Some(true))
+            .then_some(())
+            .ok_or_else(|| ApiError::bad_request(message))
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ChoiceSummary {
+    /// The bundle's entries that this chain lacked, and has now confirmed.
+    merged_count: u64,
+    /// Its entries that cannot be confirmed, such as the losing branch of a forked log.
+    invalid_count: u64,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct AdminRequest {
+    /// The name of a present member.
+    name: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct ApprovalSummary {
+    /// The number of further hubs that must approve, or 0 if the member is an admin.
+    missing_approval_count: usize,
+}
+
+impl From<RecoveryError> for ApiError {
+    fn from(error: RecoveryError) -> Self {
+        match error {
+            RecoveryError::Node(error) => error.into(),
+            RecoveryError::Bundle(error) => error.into(),
+            RecoveryError::SameChain => Self::new(StatusCode::CONFLICT, "same_chain", error),
+            _ => Self::new(StatusCode::BAD_REQUEST, "invalid_bundle", error),
+        }
+    }
+}
+
+/// Keeps this hub's chain, and confirms on it the entries of another chain's bundle.
+///
+/// Its hubs vote again if a conflicting certificate had halted them. An empty body does only that.
+/// Repeating the request is harmless.
+#[utoipa::path(post, path = "/v1/recovery/choose-chain", params(ConfirmationQuery),
+    request_body(content_type = "application/octet-stream"),
+    responses((status = 200, description = "The entries are confirmed", body = ChoiceSummary)))]
+pub async fn choose_chain(
+    State(state): State<ApiState>,
+    parameters: Parameters<ConfirmationQuery>,
+    body: Body,
+) -> ApiResult<Json<ChoiceSummary>> {
+    let mut reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
+    let merge = async {
+        parameters.route.check_confirmation()?;
+        if reader
+            .fill_buf()
+            .await
+            .map_err(ApiError::bad_request)?
+            .is_empty()
+        {
+            state.node.choose_chain().await?;
+            return Ok(MergeSummary::default());
+        }
+        ApiResult::Ok(state.node.merge_lost_chain(&mut reader).await?)
+    };
+    let result = merge.await;
+    // A client that is still sending would not see the response.
+    let _ = tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await;
+    let MergeSummary {
+        merged_count,
+        invalid_count,
+    } = result?;
+    Ok(Json(ChoiceSummary {
+        merged_count,
+        invalid_count,
+    }))
+}
+
+/// Approves a member as an admin. It takes effect once a majority of hubs has approved within an hour.
+#[utoipa::path(post, path = "/v1/recovery/admin", params(ConfirmationQuery), request_body = AdminRequest,
+    responses((status = 200, description = "This hub has approved", body = ApprovalSummary)))]
+pub async fn approve_admin(
+    State(state): State<ApiState>,
+    parameters: Parameters<ConfirmationQuery>,
+    body: Body,
+) -> ApiResult<Json<ApprovalSummary>> {
+    let AdminRequest { name } = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    parameters.route.check_confirmation()?;
+    Ok(Json(ApprovalSummary {
+        missing_approval_count: state
+            .node
+            .approve_admin(&String::from_iter(name.nfc()))
+            .await?,
+    }))
+}

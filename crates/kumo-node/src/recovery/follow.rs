@@ -1,0 +1,352 @@
+//! Replacing a stopped node's chain by a peer's.
+//!
+//! The peer's chain is downloaded into a second directory, so the node's data is unchanged until two renames.
+
+use std::fs;
+use std::net::Ipv4Addr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kumo_chain::ChainState;
+use kumo_log::{DecodeError, Hash, Payload, Slice, batch::Batch, pack};
+use kumo_order::recovery::LostChainError;
+use kumo_replica::{Reply, Request, copy_idempotency_records};
+use kumo_sync::replication::Message;
+use kumo_view::Application;
+
+use super::RecoveryError;
+use crate::bundle::BundleReader;
+use crate::directory::{create_private_directory, sync_directory};
+use crate::{DataDirectory, Identity, Node, Settings, SetupError, generate_random_bytes};
+
+const DOWNLOAD_DIRECTORY: &str = "followed-chain";
+/// The start of the name of a bundle with writes that the node's chain lacked when it was replaced.
+const UNMERGED_PREFIX: &str = "unmerged-";
+/// How long a download may be without a peer that serves it.
+const NO_PEER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a hub waits for the peer to supply older history.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The result of [`follow_chain`].
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FollowSummary {
+    /// The former `data/`, unless the node had the peer's chain already.
+    pub replaced_directory: Option<PathBuf>,
+    /// The bundle for [`Node::merge_lost_chain`], if the peer's chain lacks writes of the former one.
+    pub unmerged_bundle: Option<PathBuf>,
+}
+
+/// Runs the node on its own data or on the download, with no other peer than the given one.
+struct Follower {
+    directory: DataDirectory,
+    download: DataDirectory,
+    identity: Identity,
+    application: Arc<dyn Application>,
+    settings: Settings,
+}
+
+/// Replaces the chain of the stopped node in `directory` by that of the node at the address `peer`. Unless
+/// `merges_later` is set, it fails if that chain lacks any of the node's writes. The former data is kept.
+pub async fn follow_chain(
+    directory: &DataDirectory,
+    application: impl Application,
+    peer: &str,
+    merges_later: bool,
+) -> Result<FollowSummary, RecoveryError> {
+    let download_path = directory.path().join(DOWNLOAD_DIRECTORY);
+    let follower = Follower {
+        directory: directory.clone(),
+        download: DataDirectory::new(&download_path).with_runtime_directory(&download_path),
+        identity: directory.read_identity()?,
+        application: Arc::new(application),
+        settings: directory.read_settings()?,
+    };
+    let own = follower.start_node(directory, None)?;
+    let chosen = follower.download_chain(&own, peer).await?;
+    let chain = chosen.read_confirmed_chain()?;
+    let own_count = own.shared().history.checkpoint_count();
+    let shared_count = count_shared_checkpoints(&own, &chosen);
+    chosen.shutdown().await?;
+    drop(chosen);
+    let mut summary = FollowSummary::default();
+    let is_empty = own.get_status().await?.name.is_none();
+    if is_empty || shared_count != Some(own_count.min(chain.checkpoint_count())) {
+        let (bundle_path, suffix) = (
+            download_path.join("bundle"),
+            hex::encode(generate_random_bytes::<4>()),
+        );
+        let write_count = match is_empty {
+            true => 0,
+            false => export_lost_chain(&own, shared_count, &chain, &bundle_path).await?,
+        };
+        own.shutdown().await?;
+        drop(own);
+        let _lock = directory.lock()?;
+        if write_count > 0 && !merges_later {
+            return Err(RecoveryError::Unmerged(write_count));
+        } else if write_count > 0 {
+            let path = directory
+                .path()
+                .join(format!("{UNMERGED_PREFIX}{suffix}.kumo"));
+            rename_durably(&bundle_path, summary.unmerged_bundle.insert(path))?;
+        }
+        let path = directory.path().join(format!("replaced-data-{suffix}"));
+        follower.replace_data(summary.replaced_directory.insert(path))?;
+    } else {
+        own.shutdown().await?;
+    }
+    follower.remove_download()?;
+    Ok(summary)
+}
+
+impl DataDirectory {
+    /// The bundles that [`follow_chain`] has left, and nobody has deleted.
+    pub(crate) fn list_unmerged_bundles(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        let is_unmerged = |entry: &fs::DirEntry| {
+            entry
+                .file_name()
+                .to_string_lossy()
+                .starts_with(UNMERGED_PREFIX)
+        };
+        entries
+            .filter(is_unmerged)
+            .map(|entry| entry.path())
+            .collect()
+    }
+}
+
+/// The problem that lasts until the operator deletes the bundle at `path`.
+pub(crate) fn describe_unmerged_bundle(path: &Path) -> Option<String> {
+    path.exists().then(|| {
+        format!(
+            "{} has writes of this node's former chain; run `kumo recover choose-chain` with it on a hub, and then delete it",
+            path.display()
+        )
+    })
+}
+
+impl Follower {
+    fn start_node(
+        &self,
+        directory: &DataDirectory,
+        peer: Option<&str>,
+    ) -> Result<Node, SetupError> {
+        let settings = Settings {
+            listen: Some((Ipv4Addr::LOCALHOST, 0).into()),
+            // No other node has this site, so none becomes its relay.
+            site: Some(format!("follow-{:.16}", self.identity.public_key())),
+            peers: Vec::from_iter(peer.map(str::to_owned)),
+            discovery: Some(false),
+            configured_peers_only: Some(true),
+            quic: self.settings.quic,
+            accepted_takeovers: self.settings.accepted_takeovers.clone(),
+            ..Settings::default()
+        };
+        create_private_directory(directory.path())?;
+        Node::start_with(
+            directory,
+            self.identity.clone(),
+            self.application.clone(),
+            settings,
+            0,
+        )
+    }
+
+    /// Returns a node with the peer's chain. A hub keeps the shared checkpoints that the peer has pruned.
+    async fn download_chain(&self, own: &Node, peer: &str) -> Result<Node, RecoveryError> {
+        let chosen = self.catch_up(peer).await?;
+        let is_hub = chosen.get_status().await?.confirmer_state.is_some();
+        let get_first_index = |node: &Node| node.shared().history.get_first_index();
+        let (mut first_index, mut changed_at) = (get_first_index(&chosen), Instant::now());
+        while is_hub && first_index > 0 && changed_at.elapsed() < BACKFILL_TIMEOUT {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if std::mem::replace(&mut first_index, get_first_index(&chosen)) != first_index {
+                changed_at = Instant::now();
+            }
+        }
+        let lacks_history = is_hub && first_index > 0 && get_first_index(own) == 0;
+        let Some(shared_count) = count_shared_checkpoints(own, &chosen).filter(|_| lacks_history)
+        else {
+            return Ok(chosen);
+        };
+        chosen.shutdown().await?;
+        drop(chosen);
+        self.remove_download()?;
+        let target = self.start_node(&self.download, None)?;
+        copy_checkpoints(own, &target, shared_count).await?;
+        target.shutdown().await?;
+        drop(target);
+        self.catch_up(peer).await
+    }
+
+    /// Continues the download until its view has what the peer had when they met.
+    async fn catch_up(&self, peer: &str) -> Result<Node, RecoveryError> {
+        let node = self.start_node(&self.download, Some(peer))?;
+        let (mut served_at, mut target_count) = (Instant::now(), None);
+        let cause = loop {
+            let status = node.get_status().await?;
+            if status.chain_fault.is_some() {
+                node.shutdown().await?;
+                drop(node);
+                self.remove_download()?;
+                break status.problems.join("; ");
+            }
+            if let Some(peer) = status.peers.iter().find(|peer| peer.is_ready) {
+                served_at = Instant::now();
+                let target_count = *target_count.get_or_insert(peer.checkpoint_count);
+                if (node.read_confirmed_chain())
+                    .is_ok_and(|chain| chain.checkpoint_count() >= target_count)
+                {
+                    return Ok(node);
+                }
+            } else if served_at.elapsed() >= NO_PEER_TIMEOUT {
+                break format!(
+                    "{peer} is unreachable, has no view, or does not know this member; a member that only the \
+                     other chain enrolled needs `kumo recover choose-chain` first"
+                );
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        };
+        Err(RecoveryError::Download(cause))
+    }
+
+    /// A crash between the renames leaves no `data/`, which is as safe as a wipe.
+    fn replace_data(&self, replaced_path: &Path) -> Result<(), SetupError> {
+        let mut target = self.download.open_storage()?;
+        copy_idempotency_records(&self.directory.open_storage()?, &mut target)?;
+        target.close()?;
+        let durable_directory = self.settings.durable_marker_directory.as_deref();
+        let data_path = self.directory.data_path();
+        rename_durably(&data_path, replaced_path)?;
+        // The markers have the votes and the confirmed length of the former chain.
+        crate::marker::remove_markers(
+            &self.directory.get_marker_path(&self.identity),
+            &self.identity,
+            durable_directory,
+        )?;
+        rename_durably(&self.download.data_path(), &data_path)
+    }
+
+    fn remove_download(&self) -> Result<(), SetupError> {
+        fs::remove_dir_all(self.download.path()).map_err(SetupError::for_file(self.download.path()))
+    }
+}
+
+fn rename_durably(source: &Path, target: &Path) -> Result<(), SetupError> {
+    fs::rename(source, target).map_err(SetupError::for_file(source))?;
+    sync_directory(target.parent().expect("the target is in a directory"))
+}
+
+/// The length of the chains' common prefix, unless pruned history hides it.
+fn count_shared_checkpoints(first: &Node, second: &Node) -> Option<u64> {
+    let histories = [first, second].map(|node| &node.shared().history);
+    let is_shared = |count: u64| {
+        let [first, second] = histories.map(|history| -> Option<Hash> {
+            let parent = history.read_header(count).map(|(next, _)| next.parent);
+            parent
+                .or_else(|_| {
+                    history
+                        .read_chain_state(count)
+                        .map(|chain| chain.last_hash())
+                })
+                .ok()
+        });
+        first.is_some() && first == second
+    };
+    let mut low = histories[0]
+        .get_first_index()
+        .max(histories[1].get_first_index());
+    let mut high = histories[0]
+        .checkpoint_count()
+        .min(histories[1].checkpoint_count());
+    if low > high || !is_shared(low) {
+        return None;
+    }
+    while low < high {
+        let middle = high - (high - low) / 2;
+        (low, high) = if is_shared(middle) {
+            (middle, high)
+        } else {
+            (low, middle - 1)
+        };
+    }
+    Some(low)
+}
+
+async fn copy_checkpoints(source: &Node, target: &Node, count: u64) -> Result<(), RecoveryError> {
+    let mut cursor = None;
+    loop {
+        let first_checkpoint = Some(0);
+        let request = Request::ExportRecords {
+            cursor,
+            first_checkpoint,
+        };
+        let Reply::Records { records, next } = source.send_request(request).await? else {
+            unreachable!("the reply to ExportRecords has records");
+        };
+        for record in records {
+            let mut message = Message::decode(&record).map_err(LostChainError::from)?;
+            match &mut message {
+                Message::Genesis(_) => {}
+                Message::Checkpoints(items) if items[0].checkpoint.index < count => {
+                    items.retain(|item| item.checkpoint.index < count)
+                }
+                _ => return Ok(()),
+            }
+            target
+                .send_request(Request::ImportRecord(message.encode()))
+                .await?;
+        }
+        let Some(next) = next else { return Ok(()) };
+        cursor = Some(next);
+    }
+}
+
+/// Writes the bundle of `own` from `first_index` on, and counts its writes that `chosen` lacks.
+async fn export_lost_chain(
+    own: &Node,
+    first_index: Option<u64>,
+    chosen: &ChainState,
+    path: &Path,
+) -> Result<u64, RecoveryError> {
+    let mut file = tokio::fs::File::create(path)
+        .await
+        .map_err(SetupError::for_file(path))?;
+    own.export_bundle(first_index, &mut file).await?;
+    file.sync_all().await.map_err(SetupError::for_file(path))?;
+    let file = tokio::fs::File::open(path)
+        .await
+        .map_err(SetupError::for_file(path))?;
+    let (mut bundle, mut write_count) = (BundleReader::open(file, own.database()).await?, 0);
+    while let Some(record) = bundle.read_record().await? {
+        for slice in decode_slices(&record).map_err(LostChainError::from)? {
+            let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
+            let writes = (missing.entries.iter()).filter(|entry| {
+                matches!(
+                    entry.payload,
+                    Payload::Operation { .. } | Payload::Membership(_)
+                )
+            });
+            write_count += writes.count() as u64;
+        }
+    }
+    Ok(write_count)
+}
+
+fn decode_slices(record: &[u8]) -> Result<Vec<Slice>, DecodeError> {
+    Ok(match Message::decode(record)? {
+        Message::Checkpoints(items) => {
+            let packs = items.iter().map(|item| pack::decode(&item.pack));
+            packs.collect::<Result<Vec<_>, _>>()?.concat()
+        }
+        Message::Batch(bytes) => (Batch::decode(bytes)?
+            .runs()
+            .iter()
+            .map(|run| run.slice.clone()))
+        .collect(),
+        _ => Vec::new(),
+    })
+}

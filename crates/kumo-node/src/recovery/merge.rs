@@ -1,0 +1,143 @@
+//! Choosing a hub's chain, and confirming another chain's entries on it.
+
+use std::time::{Duration, Instant};
+
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_log::batch::Batch;
+use kumo_order::recovery::{LostChainError, LostChainReader, LostEntries};
+use kumo_replica::{OperatorRequest, Request};
+use kumo_sync::replication::Message;
+use kumo_view::ViewKind;
+use tokio::io::AsyncRead;
+
+use super::{CONFIRMATION_TIMEOUT, RecoveryError};
+use crate::bundle::BundleReader;
+use crate::{Node, NodeError, RequestError};
+
+/// How long a leader has to confirm one part before it is submitted again.
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The result of [`Node::merge_lost_chain`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MergeSummary {
+    /// The entries that the chosen chain lacked, and has now confirmed.
+    pub merged_count: u64,
+    /// The entries that no chain of these hubs can confirm, such as the losing branch of a forked log.
+    pub invalid_count: u64,
+}
+
+impl Node {
+    /// Declares this hub's chain the one to keep. It and its linked hubs of that chain vote again if a
+    /// conflicting certificate had halted them, and no such certificate halts them again.
+    pub async fn choose_chain(&self) -> Result<(), NodeError> {
+        self.send_request(Request::Recover(OperatorRequest::ChooseChain))
+            .await
+            .map(drop)
+    }
+
+    /// Calls [`Self::choose_chain`], and confirms what this chain lacks of another chain's bundle. The
+    /// entries keep their ids and writers, so a repeated or interrupted call is harmless.
+    pub async fn merge_lost_chain(
+        &self,
+        input: impl AsyncRead + Unpin,
+    ) -> Result<MergeSummary, RecoveryError> {
+        let mut bundle = BundleReader::open(input, self.database()).await?;
+        let mut reader = LostChainReader::new(self.settings().accepted_takeovers.clone());
+        let (mut summary, mut has_diverged) = (MergeSummary::default(), false);
+        while let Some(record) = bundle.read_record().await? {
+            let chain = self.read_confirmed_chain()?;
+            match Message::decode(&record).map_err(LostChainError::from)? {
+                Message::Checkpoints(items) => {
+                    for item in items {
+                        if !has_diverged && self.is_shared(&chain, &item.checkpoint)? {
+                            continue;
+                        }
+                        let certificate = item.certificate.as_ref();
+                        reader.add_checkpoint(&chain, item.checkpoint, &item.pack, certificate)?;
+                        if !std::mem::replace(&mut has_diverged, true) {
+                            self.choose_chain().await?;
+                        }
+                    }
+                }
+                Message::Batch(bytes) => {
+                    for run in Batch::decode(bytes).map_err(LostChainError::from)?.runs() {
+                        reader.add_run(&chain, run)?;
+                    }
+                }
+                _ => {}
+            }
+            self.confirm_parts(&mut reader, &mut summary).await?;
+        }
+        if !has_diverged {
+            return Err(RecoveryError::SameChain);
+        }
+        reader.finish_checkpoints()?;
+        self.confirm_parts(&mut reader, &mut summary).await?;
+        summary.invalid_count += reader.finish_runs(&self.read_confirmed_chain()?);
+        self.confirm_parts(&mut reader, &mut summary).await?;
+        Ok(summary)
+    }
+
+    pub(super) fn read_confirmed_chain(&self) -> Result<ChainState, NodeError> {
+        Ok(self.read_view(ViewKind::Confirmed)?.chain().clone())
+    }
+
+    /// Whether `chain` has `checkpoint`. Merging one that extends `chain` would create a second chain.
+    fn is_shared(
+        &self,
+        chain: &ChainState,
+        checkpoint: &Checkpoint,
+    ) -> Result<bool, RecoveryError> {
+        if checkpoint.parent == chain.last_hash() {
+            return Err(RecoveryError::SameChain);
+        }
+        let header = self.shared().history.read_header(checkpoint.index);
+        Ok(header.is_ok_and(|(own, _)| own == *checkpoint))
+    }
+
+    async fn confirm_parts(
+        &self,
+        reader: &mut LostChainReader,
+        summary: &mut MergeSummary,
+    ) -> Result<(), RecoveryError> {
+        while let Some(entries) = reader.poll_entries() {
+            let counts = entries.count_entries(&self.read_confirmed_chain()?)?;
+            if counts.new_count > 0 {
+                self.confirm_entries(&entries).await?;
+            }
+            summary.merged_count += counts.new_count;
+            summary.invalid_count += counts.forked_count;
+        }
+        Ok(())
+    }
+
+    async fn confirm_entries(&self, entries: &LostEntries) -> Result<(), RecoveryError> {
+        let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
+        let (mut submit_at, mut checked_count) = (Instant::now(), 0);
+        while Instant::now() < deadline {
+            if Instant::now() >= submit_at {
+                match self
+                    .send_request(Request::Recover(OperatorRequest::ConfirmEntries(
+                        entries.clone(),
+                    )))
+                    .await
+                {
+                    Ok(_) => submit_at = Instant::now() + RESUBMIT_INTERVAL,
+                    // Hubs that were halted first elect a leader.
+                    Err(NodeError::Request(RequestError::NoQuorum)) => {}
+                    Err(error) => return Err(error.into()),
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let chain = self.read_confirmed_chain()?;
+            if std::mem::replace(&mut checked_count, chain.checkpoint_count())
+                != chain.checkpoint_count()
+                && entries.count_entries(&chain)?.new_count == 0
+            {
+                return Ok(());
+            }
+        }
+        Err(NodeError::from(RequestError::RecoveryPending).into())
+    }
+}

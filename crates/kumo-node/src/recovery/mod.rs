@@ -1,0 +1,85 @@
+//! An operator's remedies beyond the fault model. `journal/disaster-recovery.md` has the design.
+
+mod follow;
+mod merge;
+mod takeover;
+
+use std::time::Duration;
+
+use kumo_chain::Role;
+use kumo_order::recovery::LostChainError;
+use kumo_replica::{OperatorRequest, Reply, Request};
+use kumo_view::{ViewKind, ViewReader};
+
+pub(crate) use self::follow::describe_unmerged_bundle;
+pub use self::follow::{FollowSummary, follow_chain};
+pub use self::merge::MergeSummary;
+pub use self::takeover::Takeover;
+use crate::{BundleError, Node, NodeError, RequestError, SetupError};
+
+/// How long a recovery waits for one checkpoint.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A recovery failed. Each can be repeated.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum RecoveryError {
+    /// The bundle is of this node's chain.
+    #[error(
+        "the bundle has no checkpoint that contradicts this hub's chain; use `kumo bundle import` for it"
+    )]
+    SameChain,
+    /// A takeover names the present confirmers.
+    #[error("these are the confirmers already; for a new admin alone, use `kumo recover admin`")]
+    SameConfirmers,
+    /// The node has writes that it would lose by following the other chain.
+    #[error(
+        "the peer's chain lacks {0} writes of this node's chain, so nothing was replaced; start this node, run \
+         `kumo bundle export FILE` on it and `kumo recover choose-chain FILE` on a hub, and repeat this command"
+    )]
+    Unmerged(u64),
+    /// The peer's chain could not be downloaded, for this reason.
+    #[error("cannot download the peer's chain: {0}")]
+    Download(String),
+    /// The lost chain is invalid or incomplete.
+    #[error(transparent)]
+    LostChain(#[from] LostChainError),
+    /// A bundle could not be read or written.
+    #[error(transparent)]
+    Bundle(#[from] BundleError),
+    /// The node refused a request.
+    #[error(transparent)]
+    Node(#[from] NodeError),
+    /// The data directory could not be used.
+    #[error(transparent)]
+    Setup(#[from] SetupError),
+}
+
+impl Node {
+    /// Approves the member `name` as an admin, on a hub. The member gets that role once a majority of hubs
+    /// has approved it within an hour. Returns the number of missing approvals, or 0 once it has the role.
+    pub async fn approve_admin(&self, name: &str) -> Result<usize, NodeError> {
+        let is_admin = |reader: &ViewReader| {
+            let member = reader.chain().membership().find_member(name);
+            member.is_some_and(|member| member.roles.contains(Role::Admin))
+        };
+        let request = Request::Recover(OperatorRequest::ApproveAdmin(name.to_owned()));
+        let Reply::MissingApprovals(count) = self.send_request(request).await? else {
+            unreachable!("the reply to ApproveAdmin is a count");
+        };
+        let timeout = if count == 0 {
+            CONFIRMATION_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        match is_admin(
+            &self
+                .wait_for_view(ViewKind::Confirmed, timeout, is_admin)
+                .await?,
+        ) {
+            true => Ok(0),
+            false if count > 0 => Ok(count),
+            false => Err(RequestError::RecoveryPending.into()),
+        }
+    }
+}

@@ -1,0 +1,319 @@
+//! Recovery checkpoints, with which an operator repairs a database beyond the fault model.
+//!
+//! One either confirms the entries of a lost chain, with their ids and bytes, or changes members without
+//! an admin. A log's confirmed length decides which entries are new, so none is ordered twice. Each has a
+//! **marker**: a new log of one entry, which exists only in the checkpoint's pack.
+
+mod lost_chain;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kumo_chain::{
+    CertificateError, ChainState, Change, ChangeError, Checkpoint, Cut, Effect, LogUpdate,
+    MAX_NAME_BYTES, Member, Membership, Role, Roles,
+};
+use kumo_log::{
+    DecodeError, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogHeader, LogId, Payload,
+    PublicKey, RunError, Slice, codec, extend_chain, pack,
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::lost_chain::LostChainReader;
+use crate::{Proposal, order_checkpoint};
+
+/// The start of a marker's log nonce.
+const MARKER_PREFIX: &[u8; 8] = b"recovery";
+
+/// Why the entries of a lost chain cannot be confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LostChainError {
+    /// The input starts after entries that the chosen chain lacks.
+    #[error(
+        "entry {0} is neither in the bundle nor on the chosen chain; first use the bundle of a node with older history"
+    )]
+    Gap(EntryId),
+    /// The input starts after the enrolment of a writer.
+    #[error(
+        "the enrolment of key {0} is neither in the bundle nor on the chosen chain; first use the bundle of a node with older history"
+    )]
+    UnknownWriter(PublicKey),
+    /// A checkpoint is not the one that its successor or its certificate names.
+    #[error("checkpoint {0} does not match its pack, its parent or its certificate")]
+    Mismatch(u64),
+    /// Too many checkpoints wait for a certificate, or the input ends before it.
+    #[error("checkpoint {0} has no certificate")]
+    Uncertified(u64),
+    /// A certificate is invalid.
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    /// An unconfirmed run is not authentic.
+    #[error(transparent)]
+    Run(#[from] RunError),
+    /// A pack is malformed.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+/// The writer and the timestamp of a marker.
+#[derive(Clone, Copy, Debug)]
+pub struct Author {
+    /// The key of the node that builds the checkpoint.
+    pub key: PublicKey,
+    /// Its wall clock.
+    pub timestamp_ms: i64,
+}
+
+/// Verified, consecutive entries of a lost chain's order that fit in one checkpoint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostEntries {
+    /// One item for each slice of `pack`.
+    logs: Vec<LostLog>,
+    pack: Bytes,
+    /// The cuts that give the lost chain's order.
+    cuts: Vec<Cut>,
+    /// What each entry changed on the lost chain. A removal is a `Put` with no roles, since the name may
+    /// have another key on the chosen chain.
+    changes: Vec<(EntryId, Vec<Change>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct LostLog {
+    header: LogHeader,
+    /// The chain hash after the slice.
+    hash: Hash,
+    /// The index of the log's first entry in the whole input. A gap after it is the result of a fork.
+    first_index: u64,
+}
+
+/// How [`LostEntries`] relate to a chain.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LostEntryCounts {
+    /// The entries that the chain lacks, and can confirm.
+    pub new_count: u64,
+    /// The entries on another branch of a forked log, which it never can.
+    pub forked_count: u64,
+}
+
+/// The new entries of each log, with the update that confirms them.
+type NewLogs = BTreeMap<LogId, (LogUpdate, Slice)>;
+
+impl LostEntries {
+    /// Counts the entries that `chain` lacks.
+    pub fn count_entries(&self, chain: &ChainState) -> Result<LostEntryCounts, LostChainError> {
+        self.select_new_logs(chain).map(|(_, counts)| counts)
+    }
+
+    /// The checkpoint after `base` that confirms the entries which it lacks, if there are any.
+    pub fn build_checkpoint(
+        &self,
+        base: &ChainState,
+        author: Author,
+    ) -> Result<Option<Proposal>, LostChainError> {
+        let (mut logs, _) = self.select_new_logs(base)?;
+        if logs.is_empty() {
+            return Ok(None);
+        }
+        let is_new = |log: &LogId, index: u64| {
+            (logs.get(log)).is_some_and(|(_, slice)| (slice.start..slice.end()).contains(&index))
+        };
+        let mut cuts = self.cuts.clone();
+        cuts.retain_mut(|cut| {
+            cut.retain(|Head { log, length }| is_new(log, length.wrapping_sub(1)));
+            !cut.is_empty()
+        });
+        cuts.pop();
+        let changes = (self.changes.iter()).filter(|(id, _)| is_new(&id.log, id.index));
+        let effects = adapt_effects(base, changes);
+        add_marker(&mut logs, base, author, Payload::Empty);
+        assemble_checkpoint(base, logs, cuts, effects).map(Some)
+    }
+
+    fn select_new_logs(
+        &self,
+        chain: &ChainState,
+    ) -> Result<(NewLogs, LostEntryCounts), LostChainError> {
+        let (mut logs, mut counts) = (NewLogs::new(), LostEntryCounts::default());
+        for (lost, slice) in self.logs.iter().zip(pack::decode(&self.pack)?) {
+            let LostLog { header, hash, .. } = *lost;
+            let (log, state) = (slice.log, chain.logs().get(&slice.log));
+            let index = chain.get_log_length(&log);
+            if lost.first_index > index {
+                return Err(LostChainError::Gap(EntryId { log, index }));
+            }
+            if slice.end() <= index {
+                continue;
+            }
+            if chain.membership().get_member(&header.writer).is_none() {
+                return Err(LostChainError::UnknownWriter(header.writer));
+            }
+            let slice = slice.intersect(index..u64::MAX);
+            let previous_hash =
+                state.map_or_else(|| header.initial_hash(chain.database()), |state| state.hash);
+            if state.is_some_and(|state| state.is_closed)
+                || extend_chain(previous_hash, &slice.entries) != hash
+            {
+                counts.forked_count += slice.entries.len() as u64;
+                continue;
+            }
+            counts.new_count += slice.entries.len() as u64;
+            let update = LogUpdate {
+                log,
+                length: slice.end(),
+                hash,
+                header: state.is_none().then_some(header),
+            };
+            logs.insert(log, (update, slice));
+        }
+        Ok((logs, counts))
+    }
+}
+
+/// The checkpoint after `base` whose marker applies `changes`.
+pub fn build_membership_checkpoint(
+    base: &ChainState,
+    author: Author,
+    changes: Vec<Change>,
+) -> Result<Proposal, ChangeError> {
+    (base.membership()).apply(&changes, base.checkpoint_count() + 1)?;
+    let (mut logs, body) = (NewLogs::new(), codec::encode(&changes));
+    let effect = Effect {
+        entry: add_marker(&mut logs, base, author, Payload::Membership(&body)),
+        changes,
+        closed_log: None,
+    };
+    let proposal = assemble_checkpoint(base, logs, Vec::new(), vec![effect]);
+    Ok(proposal.expect("a marker with valid changes extends its chain"))
+}
+
+/// Whether `checkpoint`, which follows `base`, has a confirmer's marker.
+pub(crate) fn has_marker(base: &ChainState, checkpoint: &Checkpoint) -> bool {
+    let mut headers = checkpoint.logs.iter().filter_map(|update| update.header);
+    headers.any(|header| {
+        header.nonce.starts_with(MARKER_PREFIX)
+            && base.confirmers().find_index(&header.writer).is_some()
+    })
+}
+
+fn add_marker(
+    logs: &mut NewLogs,
+    base: &ChainState,
+    author: Author,
+    payload: Payload<'_>,
+) -> EntryId {
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: author.timestamp_ms,
+        checkpoint_count: base.checkpoint_count(),
+        heads: &[],
+        payload,
+    });
+    let entries = builder.finish();
+    // The nonce depends on the entry, so two markers are never branches of one log.
+    let parts = [&base.last_hash().0[..], entries.get_bytes(0)];
+    let digest = Hash::compute("kumo recovery marker 1", &parts);
+    let header = LogHeader {
+        writer: author.key,
+        nonce: std::array::from_fn(|index| *MARKER_PREFIX.get(index).unwrap_or(&digest.0[index])),
+    };
+    let log = header.log_id(base.database());
+    let update = LogUpdate {
+        log,
+        length: 1,
+        hash: extend_chain(header.initial_hash(base.database()), &entries),
+        header: Some(header),
+    };
+    let slice = Slice {
+        log,
+        start: 0,
+        entries,
+    };
+    logs.insert(log, (update, slice));
+    EntryId { log, index: 0 }
+}
+
+/// Builds the checkpoint, and checks that every node can apply and order it.
+fn assemble_checkpoint(
+    base: &ChainState,
+    logs: NewLogs,
+    inner_cuts: Vec<Cut>,
+    effects: Vec<Effect>,
+) -> Result<Proposal, LostChainError> {
+    let (logs, slices): (Vec<_>, Vec<_>) = logs.into_values().unzip();
+    let entry_count: usize = slices.iter().map(|slice| slice.entries.len()).sum();
+    let byte_count: usize = slices.iter().map(|slice| slice.entries.byte_count()).sum();
+    if entry_count > pack::MAX_PACK_ENTRIES || byte_count > pack::MAX_PACK_BYTES {
+        return Err(DecodeError::Invalid("size of a recovery checkpoint").into());
+    }
+    let pack = pack::encode(&slices);
+    let checkpoint = Checkpoint {
+        index: base.checkpoint_count(),
+        parent: base.last_hash(),
+        confirmed_length: base.confirmed_length() + entry_count as u64,
+        logs,
+        inner_cuts,
+        pack_hash: pack.hash,
+        effects,
+    };
+    match base.apply(&checkpoint).is_ok()
+        && order_checkpoint(&checkpoint, &slices).len() == entry_count
+    {
+        true => Ok(Proposal { checkpoint, pack }),
+        false => Err(LostChainError::Mismatch(checkpoint.index)),
+    }
+}
+
+/// The part of the lost chain's `changes` that applies after `base`.
+fn adapt_effects<'a>(
+    base: &ChainState,
+    changes: impl Iterator<Item = &'a (EntryId, Vec<Change>)>,
+) -> Vec<Effect> {
+    let mut membership = base.membership().clone();
+    let mut apply_change = |change: &Change| {
+        let change = adapt_change(&membership, change)?;
+        let result = membership.apply(std::slice::from_ref(&change), base.checkpoint_count() + 1);
+        membership = result.ok()?;
+        Some(change)
+    };
+    let build_effect = |(entry, changes): &(EntryId, Vec<Change>)| Effect {
+        entry: *entry,
+        changes: changes.iter().filter_map(&mut apply_change).collect(),
+        closed_log: None,
+    };
+    changes.map(build_effect).collect()
+}
+
+/// The chosen chain keeps its confirmers, its removals and its names.
+fn adapt_change(membership: &Membership, change: &Change) -> Option<Change> {
+    let Change::Put(Member { name, key, roles }) = change else {
+        return Some(change.clone());
+    };
+    let is_removal = roles.is_empty();
+    let other_roles = roles.iter().filter(|role| *role != Role::Confirmer);
+    let is_confirmer = membership.get_roles(key).contains(Role::Confirmer);
+    let roles = Roles::from_iter(other_roles.chain(is_confirmer.then_some(Role::Confirmer)));
+    let (name, roles) = match membership.get_member(key) {
+        Some(existing) if existing.roles.is_empty() || existing.roles == roles => return None,
+        Some(existing) if roles.is_empty() => return Some(Change::Remove(existing.name.clone())),
+        Some(existing) => (existing.name.clone(), roles),
+        None if is_removal => return None,
+        // A hub of the lost chain needs a name for its entries, and access to the chosen chain.
+        None if roles.is_empty() => (find_free_name(membership, name, key), [Role::Reader].into()),
+        None => (find_free_name(membership, name, key), roles),
+    };
+    let key = *key;
+    Some(Change::Put(Member { name, key, roles }))
+}
+
+/// Returns `name`, with the start of `key` appended if another member has it.
+fn find_free_name(membership: &Membership, name: &str, key: &PublicKey) -> String {
+    let suffix = format!("-{key:.8}");
+    match membership.find_member(name) {
+        None => name.to_owned(),
+        Some(_) => {
+            name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! Carries out what a hub's operator requests beyond the fault model, on that hub and on the others.
+//!
+//! A request counts only if it comes from this node's client, or directly from a confirmer of this chain.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kumo_chain::{ChainState, Change, ChangeError, Member, Role};
+use kumo_log::{PublicKey, codec};
+use kumo_order::{
+    Proposal,
+    recovery::{Author, LostEntries, build_membership_checkpoint},
+};
+use kumo_store::StoreError;
+use kumo_sync::replication::{Message, Peers};
+use serde::{Deserialize, Serialize};
+
+use super::ConfirmationDriver;
+use crate::{
+    Reply, RequestError, environment::Environment, missing_logs::can_apply_waivers,
+    records::RecordKind, storage::ChainStorage,
+};
+
+/// How long a hub's approval of a new admin waits for those of a majority.
+const APPROVAL_LIFETIME: Duration = Duration::from_secs(3600);
+
+/// A decision of a confirmer's operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum OperatorRequest {
+    /// Keeps this chain although another one exists.
+    ChooseChain,
+    /// Has the leader confirm another chain's entries. Repeat it until they are confirmed.
+    ConfirmEntries(LostEntries),
+    /// Approves the member with this name as an admin. Answered with [`Reply::MissingApprovals`].
+    ApproveAdmin(String),
+}
+
+/// The requests that wait for a checkpoint.
+#[derive(Default)]
+pub(super) struct PendingRequests {
+    entries: Option<LostEntries>,
+    /// The member that each hub approved, and when.
+    approvals: BTreeMap<PublicKey, (PublicKey, Duration)>,
+}
+
+impl PendingRequests {
+    /// Drops the approvals that have expired or taken effect, and those of former hubs.
+    pub fn discard_obsolete(&mut self, now: Duration, chain: &ChainState) {
+        self.approvals.retain(|hub, (key, approved_at)| {
+            let roles = chain.membership().get_roles(key);
+            now < *approved_at + APPROVAL_LIFETIME
+                && chain.confirmers().find_index(hub).is_some()
+                && !(roles.is_empty() || roles.contains(Role::Admin))
+        });
+    }
+
+    fn count_missing_approvals(&self, chain: &ChainState, key: &PublicKey) -> usize {
+        let approvals = self.approvals.values().filter(|(other, _)| other == key);
+        chain
+            .confirmers()
+            .majority()
+            .saturating_sub(approvals.count())
+    }
+
+    /// The recovery checkpoint that follows `base`, if one is requested.
+    pub fn take_proposal(&mut self, base: &ChainState, env: &Environment) -> Option<Proposal> {
+        let author = Author {
+            key: env.key(),
+            timestamp_ms: env.time().compute_timestamp_ms(),
+        };
+        if let Some(entries) = self.entries.take() {
+            let result = entries.build_checkpoint(base, author);
+            return result
+                .inspect_err(|error| {
+                    tracing::error!("cannot confirm a lost chain's entries: {error}")
+                })
+                .ok()?;
+        }
+        self.discard_obsolete(env.now(), base);
+        let mut keys = self.approvals.values().map(|(key, _)| key);
+        let key = keys.find(|key| self.count_missing_approvals(base, key) == 0)?;
+        let member = base.membership().get_member(key)?;
+        let change = Change::Put(Member {
+            roles: member.roles.iter().chain([Role::Admin]).collect(),
+            ..member.clone()
+        });
+        build_membership_checkpoint(base, author, vec![change]).ok()
+    }
+}
+
+impl ConfirmationDriver {
+    /// Handles a request of this node's operator, and passes it to the confirmers that it concerns.
+    pub fn submit_operator_request(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        request: OperatorRequest,
+    ) -> Result<Reply, RequestError> {
+        let (chain, key) = (storage.chain().clone(), env.key());
+        let (mut recipients, mut admin) = (chain.confirmers().keys.clone(), None);
+        match &request {
+            _ if !storage.is_confirmer(&key) => {
+                return Err(RequestError::NotConfirmer(
+                    storage.find_name(&key).unwrap_or_default(),
+                ));
+            }
+            OperatorRequest::ChooseChain => {}
+            _ if !self.has_quorum(env.now()) => return Err(RequestError::NoQuorum),
+            // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
+            _ if !can_apply_waivers(storage, peers, env) => {
+                return Err(RequestError::RecoveryUnsupported);
+            }
+            OperatorRequest::ConfirmEntries(_) => {
+                recipients = vec![self.get_leader().ok_or(RequestError::NoQuorum)?]
+            }
+            OperatorRequest::ApproveAdmin(name) => {
+                let member = chain.membership().find_member(name);
+                admin = Some(member.ok_or_else(|| ChangeError::NotFound(name.clone()))?);
+            }
+        }
+        let message = Message::OperatorRequest(codec::encode(&request).into());
+        for link in Vec::from_iter(recipients.iter().filter_map(|key| peers.find_link(key))) {
+            if peers.get(link).is_some_and(|peer| {
+                let is_small = !matches!(request, OperatorRequest::ConfirmEntries(_));
+                peer.protocol_version >= 2
+                    && !peer.is_diverged()
+                    && (is_small || peer.has_bulk_capacity())
+            }) {
+                peers.send(link, &message);
+            }
+        }
+        self.apply_operator_request(storage, peers, env, key, request)?;
+        Ok(admin.map_or(Reply::Done, |member| {
+            Reply::MissingApprovals(
+                self.pending_requests
+                    .count_missing_approvals(&chain, &member.key),
+            )
+        }))
+    }
+
+    /// Handles a [`Message::OperatorRequest`] from the member `sender`, which has this node's chain.
+    pub fn handle_operator_request(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        sender: PublicKey,
+        bytes: &[u8],
+    ) {
+        if storage.is_confirmer(&sender)
+            && let Ok(request) = codec::decode("operator request", bytes)
+            && let Err(error) = self.apply_operator_request(storage, peers, env, sender, request)
+        {
+            tracing::error!("cannot store the choice of this chain: {error}");
+        }
+    }
+
+    fn apply_operator_request(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        hub: PublicKey,
+        request: OperatorRequest,
+    ) -> Result<(), StoreError> {
+        self.has_new_entries = true;
+        match request {
+            OperatorRequest::ChooseChain => {
+                RecordKind::ChosenChain.set_present(storage, true)?;
+                RecordKind::Conflict.set_present(storage, false)?;
+                self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+            }
+            OperatorRequest::ConfirmEntries(entries) => {
+                self.pending_requests.entries =
+                    Some(entries).filter(|_| self.get_role(env).is_leader);
+            }
+            OperatorRequest::ApproveAdmin(name) => {
+                let member = storage.chain().membership().find_member(&name);
+                self.pending_requests
+                    .discard_obsolete(env.now(), storage.chain());
+                (self.pending_requests.approvals)
+                    .extend(member.map(|member| (hub, (member.key, env.now()))));
+            }
+        }
+        Ok(())
+    }
+}

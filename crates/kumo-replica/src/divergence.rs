@@ -1,0 +1,193 @@
+//! Detects the peers whose confirmed chain this node cannot follow.
+//!
+//! A peer's claim of a difference has no proof, so it affects only its own link and the status.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use kumo_chain::{CertificateError, SnapshotError};
+use kumo_log::{Hash, PublicKey, codec};
+use kumo_sync::{
+    replication::{Access, ChainRelation, Message, Peer, Peers},
+    topology::{LinkId, LinkKind},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{environment::Environment, event::Event, storage::ChainStorage};
+
+/// How long a fault stays in the status after the link that showed it has closed.
+const FAULT_LIFETIME: Duration = Duration::from_secs(600);
+/// The most peers whose fault is remembered.
+const MAX_FAULT_COUNT: usize = 16;
+
+/// Why a node cannot follow a peer's chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum ChainFault {
+    /// Each has a certified checkpoint that the other's chain contradicts.
+    Diverged,
+    /// The peer's chain has a takeover that the node's operator has not accepted.
+    UnacceptedTakeover,
+}
+
+/// The content of a [`Message::ChainComparison`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Comparison {
+    /// The sender's last checkpoint.
+    Position { index: u64, hash: Hash },
+    /// Whether the receiver's chain contradicts the sender's.
+    Result { is_diverged: bool },
+    /// The fault between the sender and another node, for devices that depend on the sender as their relay.
+    Report(Option<ChainFault>),
+}
+
+#[derive(Default)]
+struct LinkState {
+    is_position_sent: bool,
+    is_position_received: bool,
+    is_divergence_sent: bool,
+    sent_report: Option<ChainFault>,
+    received_report: Option<(ChainFault, PublicKey)>,
+}
+
+#[derive(Default)]
+pub(crate) struct DivergenceMonitor {
+    links: BTreeMap<LinkId, LinkState>,
+    /// When each fault was last seen with each peer.
+    faults: BTreeMap<(ChainFault, PublicKey), Duration>,
+}
+
+fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
+    peers.send(
+        link,
+        &Message::ChainComparison(codec::encode(&message).into()),
+    );
+}
+
+/// Closes a link whose proofs of past epochs are invalid.
+pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: SnapshotError) {
+    if let SnapshotError::Certificate(CertificateError::Takeover(_)) = error {
+        env.emit_event(Event::TakeoverRefused(link));
+    }
+    env.close_link(link, &error);
+}
+
+impl DivergenceMonitor {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.links.remove(&link);
+    }
+
+    pub fn handle_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        link: LinkId,
+        bytes: &[u8],
+    ) {
+        let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
+            return;
+        };
+        let (key, is_member) = (peer.key, peer.access == Access::Member);
+        let state = self.links.entry(link).or_default();
+        let is_diverged = match codec::decode("chain comparison", bytes) {
+            // A comparison reads the disk, so a link gets one.
+            Ok(Comparison::Position { index, hash }) if !state.is_position_received => {
+                state.is_position_received = true;
+                let Some(own_hash) = storage.find_checkpoint_hash(index) else {
+                    return;
+                };
+                if own_hash == hash && is_member {
+                    send_comparison(peers, link, Comparison::Result { is_diverged: false });
+                }
+                own_hash != hash
+            }
+            Ok(Comparison::Result { is_diverged }) => is_diverged,
+            Ok(Comparison::Report(fault)) if is_member => {
+                return state.received_report = fault.zip(Some(key));
+            }
+            _ => return,
+        };
+        match is_diverged {
+            true => peers.set_chain_relation(link, ChainRelation::Diverged),
+            false => drop(self.faults.remove(&(ChainFault::Diverged, key))),
+        }
+    }
+
+    /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
+    pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
+        if peer.access == Access::Member || peer.kind == LinkKind::Upstream {
+            self.faults.insert((fault, peer.key), now);
+            if self.faults.len() > MAX_FAULT_COUNT {
+                self.faults.pop_first();
+            }
+        }
+    }
+
+    /// Updates the faults, and tells each member this node's position and fault.
+    pub fn advance(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &Environment) {
+        self.faults
+            .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
+        let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {
+            peers.local_status().quorum_distance.is_none() && !storage.is_confirmer(&env.key())
+        });
+        let mut messages = Vec::new();
+        for (link, peer) in peers.iter().filter(|(_, peer)| peer.protocol_version >= 2) {
+            let state = self.links.entry(link).or_default();
+            if peer.is_diverged() {
+                if !std::mem::replace(&mut state.is_divergence_sent, true) {
+                    messages.push((link, Comparison::Result { is_diverged: true }));
+                }
+                self.record_fault(env.now(), peer, ChainFault::Diverged);
+            } else if peer.access == Access::Member {
+                if let Some(index) = storage.checkpoint_count().checked_sub(1)
+                    && !std::mem::replace(&mut state.is_position_sent, true)
+                {
+                    let hash = storage.chain().last_hash();
+                    messages.push((link, Comparison::Position { index, hash }));
+                }
+                if std::mem::replace(&mut state.sent_report, report) != report {
+                    messages.push((link, Comparison::Report(report)));
+                }
+            }
+        }
+        for (link, message) in messages {
+            send_comparison(peers, link, message);
+        }
+    }
+
+    /// The first fault, with its cause and its remedy.
+    pub fn describe_fault(&self, storage: &ChainStorage) -> Option<(ChainFault, String)> {
+        let format_name = |key: &PublicKey| match storage.find_name(key) {
+            Some(name) => format!("{name:?}"),
+            None => format!("{key:?}"),
+        };
+        let (fault, subject, object) = match self.faults.keys().next() {
+            Some(&(fault, _)) => {
+                let keys = self.faults.keys().filter(|(other, _)| *other == fault);
+                let names = Vec::from_iter(keys.map(|(_, key)| format_name(key)));
+                (fault, "this node".to_owned(), names.join(", "))
+            }
+            None => {
+                let (fault, key) = self
+                    .links
+                    .values()
+                    .find_map(|state| state.received_report)?;
+                (
+                    fault,
+                    format!("member {} reports that it", format_name(&key)),
+                    "its peer".to_owned(),
+                )
+            }
+        };
+        let text = match fault {
+            ChainFault::Diverged => format!(
+                "{subject} has another confirmed chain than {object}, because hubs confirmed over lost \
+                 checkpoints; run `kumo recover choose-chain` on a hub with a bundle of the other chain, \
+                 then `kumo recover follow` on each node of that chain"
+            ),
+            ChainFault::UnacceptedTakeover => format!(
+                "{subject} has not accepted the takeover in the chain of {object}, which replaced lost hubs; \
+                 get its code from the administrator, and run `kumo recover accept CODE`"
+            ),
+        };
+        Some((fault, text))
+    }
+}
