@@ -20,7 +20,7 @@ export CARGO_TARGET_X86_64_PC_WINDOWS_GNU_RUNNER=wine
 export WINEPREFIX="$output_directory/wine" WINEDEBUG=-all WINEDLLOVERRIDES="mscoree,mshtml="
 
 run_cross_cargo() {
-    local arguments=("$@" --profile cross --target-dir "$output_directory" --locked)
+    local arguments=("$1" --profile cross --target-dir "$output_directory" --locked "${@:2}")
     if [[ -n ${CROSS_TOOLCHAIN:-} ]]; then
         PATH="$CROSS_TOOLCHAIN/bin:$PATH" RUSTC_BOOTSTRAP=1 cargo -Zbuild-std "${arguments[@]}"
     else
@@ -30,7 +30,7 @@ run_cross_cargo() {
 
 # Parameters: the target, the command that runs its kumo, and further options of the cluster check.
 check_target() {
-    run_cross_cargo test --target "$1" -p kumo-platform -p kumo-compress --tests
+    run_cross_cargo test --target "$1" -p kumo-platform -p kumo-compress --tests -- fixtures:: tests::
     [[ -n ${NATIVE_KUMO:-} ]] || cargo build --locked -p kumo-cli
     python3 scripts/check_mixed_cluster.py --native "${NATIVE_KUMO:-$PWD/target/debug/kumo}" --foreign "${@:2}"
 }
