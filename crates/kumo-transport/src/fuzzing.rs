@@ -13,6 +13,7 @@ use crate::{
     quic::{
         datagram::Datagram,
         rate::{RateController, Sample},
+        reassembly::Reassembly,
     },
 };
 
@@ -41,16 +42,23 @@ pub fn decode_addresses(config: &TransportConfig, topology: &mut Topology, bytes
     usize::from(is_message) + usize::from(book.load_file(bytes).is_ok())
 }
 
-/// Decodes `bytes` as consecutive QUIC datagrams, and passes the reports to a rate controller. Returns its pacing
-/// rate after each.
+/// Decodes `bytes` as consecutive QUIC datagrams, and passes the reports to a rate controller and the parity to a stream.
+/// Returns the pacing rate after each.
 pub fn apply_datagrams(mut bytes: &[u8]) -> Vec<f64> {
     let (mut controller, mut sample, mut rates) =
         (RateController::default(), Sample::default(), Vec::new());
+    let mut stream = Reassembly::default();
     while let Ok((datagram, rest)) = codec::decode_prefix("datagram", bytes) {
         bytes = rest;
         controller.sent_bytes += 5e3;
         (sample.sequence, sample.sent_at) = (sample.sequence + 1, sample.sent_at + 0.1);
         let now = sample.sent_at + 0.6;
+        if let Datagram::Parity { part, .. } = datagram {
+            stream.insert_chunk(part.column.into(), &part.bytes, 1 << 20);
+            stream.insert_parity(part);
+            stream.consume_bytes(stream.get_readable().len());
+            continue;
+        }
         let Datagram::Report {
             clock_micros,
             received_bytes,

@@ -452,11 +452,12 @@ impl Topology {
         }
     }
 
-    /// The route that a hub is expected to announce on `link`. A device that has no hub uses the
-    /// link at once, which saves one round trip whenever its uplink returns.
+    /// The route that a hub is expected to announce on `link`. A device with no hub, or an overdue one, uses the
+    /// link at once, which saves one round trip.
     fn assume_hub_route(&self, link: LinkId) -> Option<Route> {
         let state = self.links.get(link)?;
-        let has_no_hub = matches!(self.route.group, Group::Hubless(_));
+        let has_no_hub =
+            matches!(self.route.group, Group::Hubless(_)) || self.is_upstream_overdue();
         let is_expected = state.received.is_none()
             && (has_no_hub || self.upstream == Some(link))
             && self.members.confirmers.contains(&state.peer)

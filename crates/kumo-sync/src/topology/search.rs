@@ -69,6 +69,7 @@ impl Topology {
 
     /// Until when `link` is not used as a route. When a partition heals, the dials of every group
     /// of a site complete together, and each group would open its own uplink before they merge.
+    /// A probe may complete just before a dial to a hub, and would send the backlog through another camp.
     pub(super) fn get_hold_time(&self, link: &Link) -> Option<Duration> {
         let target = self.targets.by_address.get(link.dialed.as_ref()?)?;
         if !matches!(self.route.group, Group::Hubless(_))
@@ -82,7 +83,8 @@ impl Topology {
                 .links
                 .iter()
                 .any(|(_, other)| other.purpose == Some(Purpose::Site) && other.received.is_none());
-        match self.is_relay() {
+        let is_detour = link.purpose == Some(Purpose::Probe) && self.dialer.has_dials(Purpose::Hub);
+        match self.is_relay() && !is_detour {
             true => is_merging.then(|| link.connected_at + HOLD_TIME.0),
             false => Some(link.connected_at + HOLD_TIME.1),
         }
@@ -210,7 +212,7 @@ impl Topology {
             && !self.is_upstream_overdue();
         if is_searching || (self.is_relay() && !is_uplink_confirmed && !self.is_sharing_uplink()) {
             let delay = match self.route.group {
-                _ if self.is_upstream_overdue() => HUB_DELAY,
+                _ if self.is_upstream_overdue() => Duration::ZERO,
                 Group::Minority(_) if self.route.has_hub_uplink() => MINORITY_HUB_DELAY,
                 _ if self.search.has_met_empty_peer => EMPTY_SITE_HUB_DELAY,
                 _ => HUB_DELAY,

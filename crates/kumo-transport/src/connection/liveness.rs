@@ -44,6 +44,8 @@ pub(super) struct Liveness {
     base_round_trip: Duration,
     /// On QUIC the peer's process acknowledges every packet, so all data acts as a ping.
     pub is_quic: bool,
+    /// On QUIC, when the first packet after the last acknowledged one was sent.
+    pub unacknowledged_since: Option<Duration>,
     last_keepalive_at: Duration,
     last_ping_at: Duration,
     last_urgent_message_at: Duration,
@@ -65,6 +67,7 @@ impl Liveness {
             peak_delay: handshake_time.min(MAX_DELAY),
             base_round_trip: handshake_time,
             is_quic: false,
+            unacknowledged_since: None,
             last_keepalive_at: Duration::ZERO,
             last_ping_at: Duration::ZERO,
             last_urgent_message_at: Duration::ZERO,
@@ -219,7 +222,7 @@ impl Liveness {
 
     /// When the peer's silence is long enough to prepare for its failure.
     fn get_overdue_time(&self) -> Duration {
-        // One lost packet does not explain silence during a transfer, or after a message that is sent twice.
+        // One lost packet does not explain silence during a transfer, or after a message that has parity.
         let awaits_acknowledgment =
             self.is_quic && self.last_urgent_message_at > self.last_heard_at;
         let margin = if self.is_transferring() || awaits_acknowledgment {
@@ -227,7 +230,11 @@ impl Liveness {
         } else {
             MIN_TIMEOUT / 2
         };
-        self.get_expected_time() + margin + self.peak_delay
+        let sent_at = self.unacknowledged_since.filter(|_| self.is_transferring());
+        let expected_time = self
+            .get_expected_time()
+            .min(sent_at.unwrap_or(Duration::MAX));
+        (expected_time + self.peak_delay).max(self.last_heard_at + self.peak_delay / 2) + margin
     }
 
     fn get_expected_time(&self) -> Duration {

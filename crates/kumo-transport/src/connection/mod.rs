@@ -234,7 +234,7 @@ impl Connection {
         for reader in &mut self.readers {
             reader.inbox.unknown_key_budget = settings.is_unknown_key.then(|| budget.clone());
         }
-        if let Some(streams) = self.carrier.as_quic() {
+        if let Carrier::Quic(streams) = &mut self.carrier {
             streams.set_receive_window(settings.is_unknown_key);
         }
     }
@@ -269,6 +269,11 @@ impl Connection {
 
     fn update_last_heard(&mut self, now: Duration) {
         let last_read_at = self.carrier.get_last_heard_time();
+        let sent_at = self
+            .carrier
+            .as_quic()
+            .and_then(QuicStreams::get_unacknowledged_time);
+        self.liveness.unacknowledged_since = sent_at.map(|time| time - self.started_at);
         // While this end does not read, silence says nothing about the peer.
         self.liveness.record_heard(match self.is_listening() {
             false => now,

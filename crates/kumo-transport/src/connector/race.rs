@@ -2,33 +2,34 @@
 //!
 //! QUIC's handshake takes one round trip and TCP's two, so QUIC finishes first wherever it works and the path
 //! is long. TCP finishes first on a LAN, and alone where UDP is blocked or the hub has no QUIC.
+//!
+//! QUIC's first packet is too large to repeat throughout an outage. The end of one is found by TCP's SYNs or, if a
+//! nearby proxy answers those, by small UDP probes.
 
-use std::{
-    future::pending,
-    io,
-    net::SocketAddr,
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering},
-    time::Duration,
-};
+use std::{future::pending, io, net::SocketAddr, pin::pin, time::Duration};
 
 use kumo_sync::topology::Address;
+use parking_lot::Mutex;
 use tokio::{
     net::lookup_host,
     sync::{Semaphore, oneshot},
-    time::{sleep, timeout},
+    task::JoinSet,
+    time::{Instant, MissedTickBehavior, interval, sleep, timeout},
 };
 
 use super::Connector;
 use crate::{
     carrier::{Established, MIN_LONG_ROUND_TRIP},
+    quic::probe_hub,
     tls::HANDSHAKE_TIMEOUT,
 };
 
-/// How long after TCP the first QUIC handshake starts.
+/// How long after TCP the first QUIC handshake starts. A path with a shorter round trip runs on TCP.
 const QUIC_DELAY: Duration = Duration::from_millis(40);
-/// The timeout of the QUIC handshake that starts before the hub has answered over TCP.
-const EARLY_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The timeout of a UDP probe, and of a QUIC handshake that starts before the hub has answered.
+const EARLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time between the UDP probes of an urgent dial, and of another.
+const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(450), Duration::from_secs(10));
 /// How long a finished TCP connection waits for a QUIC handshake that started in the same round trip.
 const QUIC_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The most outbound QUIC handshakes in progress. Their packets have 1,200 bytes, so one to every hub
@@ -38,15 +39,24 @@ const MAX_QUIC_HANDSHAKES: usize = 2;
 /// What the dials of one node share.
 pub(crate) struct RaceState {
     handshakes: Semaphore,
-    /// Whether the last grace period ended with no answer over QUIC. TCP then does not wait.
-    is_udp_blocked: AtomicBool,
+    udp: Mutex<UdpState>,
+}
+
+/// What is known about UDP on this node's uplink.
+#[derive(Clone, Copy)]
+enum UdpState {
+    Unknown,
+    /// A finished TCP connection waited for QUIC in vain.
+    Blocked,
+    /// A hub answered a probe, so a QUIC handshake is expected to finish by this time.
+    Answered(Instant),
 }
 
 impl Default for RaceState {
     fn default() -> Self {
         Self {
             handshakes: Semaphore::new(MAX_QUIC_HANDSHAKES),
-            is_udp_blocked: AtomicBool::new(false),
+            udp: Mutex::new(UdpState::Unknown),
         }
     }
 }
@@ -61,16 +71,18 @@ impl Connector {
         let (answered, answer) = oneshot::channel();
         let tcp = async {
             let socket = self.connect_socket(address, is_urgent).await?;
-            answered.send(socket.remote_address).ok();
+            answered
+                .send((socket.remote_address, socket.query_round_trip()))
+                .ok();
             Box::pin(self.tls.connect(socket)).await
         };
         let mut quic = pin!(async {
             let established = tokio::select! {
                 Some(early) = self.try_quic_early(address), if is_urgent => early,
-                Some(late) = self.try_quic_after(answer) => late,
+                Some(late) = self.try_quic_after(answer, is_urgent) => late,
                 else => pending().await,
             };
-            self.race.is_udp_blocked.store(false, Ordering::Relaxed);
+            *self.race.udp.lock() = UdpState::Unknown;
             established
         });
         let fallback = tokio::select! {
@@ -78,14 +90,23 @@ impl Connector {
             established = &mut quic => return Ok(established),
             session = tcp => Established::from(session?),
         };
-        if fallback.handshake_time < MIN_LONG_ROUND_TRIP
-            || self.race.is_udp_blocked.load(Ordering::Relaxed)
-        {
-            return Ok(fallback);
+        let grace_period = match *self.race.udp.lock() {
+            _ if fallback.handshake_time < MIN_LONG_ROUND_TRIP => return Ok(fallback),
+            UdpState::Blocked => return Ok(fallback),
+            UdpState::Unknown => QUIC_GRACE_PERIOD,
+            UdpState::Answered(time) => time - Instant::now() + QUIC_GRACE_PERIOD,
+        };
+        // Behind a proxy, the handshake time includes any outage, so the path may still be short.
+        let probe = timeout(
+            QUIC_DELAY,
+            probe_hub(fallback.remote_address, self.source_ip),
+        );
+        tokio::select! {
+            established = quic => return Ok(established),
+            Ok(Ok(_)) = probe => {}
+            () = sleep(grace_period) => *self.race.udp.lock() = UdpState::Blocked,
         }
-        let result = timeout(QUIC_GRACE_PERIOD, quic).await;
-        (self.race.is_udp_blocked).store(result.is_err(), Ordering::Relaxed);
-        Ok(result.unwrap_or(fallback))
+        Ok(fallback)
     }
 
     /// Reports a QUIC connection to the hub at `address`, which then replaces its TCP link. Without
@@ -101,21 +122,63 @@ impl Connector {
         sleep(QUIC_DELAY).await;
         let remote = lookup_host(address.as_str()).await.ok()?.next();
         let remote = remote.filter(|_| self.race.handshakes.available_permits() > 1)?;
-        (timeout(EARLY_HANDSHAKE_TIMEOUT, self.try_quic(remote)).await).ok()?
+        (timeout(EARLY_TIMEOUT, self.try_quic(remote)).await).ok()?
     }
 
-    /// Replaces an early handshake whose packets were lost, or sent during an outage, once TCP has an `answer`.
-    async fn try_quic_after(&self, answer: oneshot::Receiver<SocketAddr>) -> Option<Established> {
-        let remote = answer.await.ok()?;
-        sleep(2 * QUIC_DELAY).await;
-        self.try_quic(remote).await
+    /// Replaces an early handshake whose packets were lost, or sent during an outage. `answer` gives the
+    /// address and the round trip of the TCP connection.
+    async fn try_quic_after(
+        &self,
+        answer: oneshot::Receiver<(SocketAddr, Option<Duration>)>,
+        is_urgent: bool,
+    ) -> Option<Established> {
+        let started_at = Instant::now();
+        let (remote, round_trip) = answer.await.ok()?;
+        let round_trip = round_trip.unwrap_or(started_at.elapsed());
+        if round_trip < MIN_LONG_ROUND_TRIP || started_at.elapsed() < round_trip + QUIC_DELAY {
+            // TLS, or the early handshake, may be about to finish.
+            sleep(2 * QUIC_DELAY).await;
+        }
+        let answer = self.wait_for_udp(remote, is_urgent);
+        if round_trip < QUIC_DELAY {
+            sleep((2 * QUIC_DELAY).saturating_sub(answer.await)).await;
+            return self.try_quic(remote).await;
+        }
+        // The probe tells a lost handshake packet from blocked UDP.
+        let mut handshake = pin!(self.try_quic(remote));
+        tokio::select! {
+            established = &mut handshake => established,
+            _ = answer => handshake.await,
+        }
     }
 
     async fn try_quic(&self, remote: SocketAddr) -> Option<Established> {
         let _permit = self.race.handshakes.acquire().await.ok()?;
-        let result = Box::pin(self.quic.connect(remote, self.source_ip))
-            .await
-            .map(Established::from);
-        (result.inspect_err(|error| tracing::debug!(%remote, %error, "QUIC dial failed"))).ok()
+        let result = Box::pin(self.quic.connect(remote, self.source_ip)).await;
+        let result =
+            result.inspect_err(|error| tracing::debug!(%remote, %error, "QUIC dial failed"));
+        result.ok().map(Established::from)
+    }
+
+    /// Returns the round trip of the first probe that the hub at `remote` answers.
+    async fn wait_for_udp(&self, remote: SocketAddr, is_urgent: bool) -> Duration {
+        let mut timer = interval(if is_urgent {
+            PROBE_INTERVALS.0
+        } else {
+            PROBE_INTERVALS.1
+        });
+        timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let mut probes = JoinSet::new();
+        loop {
+            tokio::select! {
+                _ = timer.tick() => drop(probes.spawn(timeout(EARLY_TIMEOUT, probe_hub(remote, self.source_ip)))),
+                Some(result) = probes.join_next() => {
+                    if let Ok(Ok(Ok(round_trip))) = result {
+                        *self.race.udp.lock() = UdpState::Answered(Instant::now() + 3 * round_trip);
+                        return round_trip;
+                    }
+                }
+            }
+        }
     }
 }

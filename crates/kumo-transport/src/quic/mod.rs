@@ -1,8 +1,12 @@
 //! QUIC connections for uplinks: endpoints, handshakes and their settings.
 
 pub(crate) mod datagram;
+mod parity;
 mod path;
 pub(crate) mod rate;
+pub(crate) mod reassembly;
+mod receiver;
+mod repair;
 #[cfg(test)]
 mod simulation;
 mod socket;
@@ -20,7 +24,7 @@ use std::{
 use kumo_log::{Hash, Keypair, PublicKey};
 use noq::{
     AckFrequencyConfig, AsyncUdpSocket, ClientConfig, Connecting, Endpoint, EndpointConfig,
-    Incoming, ServerConfig, Side, TokioRuntime, TransportConfig,
+    Incoming, MtuDiscoveryConfig, ServerConfig, Side, TokioRuntime, TransportConfig,
     crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig},
 };
 use noq_proto::RandomConnectionIdGenerator;
@@ -36,12 +40,14 @@ use crate::{
 };
 use path::SharedPath;
 
-/// The bytes that a peer may send ahead of this end's reads until its key is known as a member's.
-const UNKNOWN_KEY_WINDOW_BYTES: u32 = 256 << 10;
 /// The round trip that is assumed until it is measured. The first packet is repeated after three.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// An acknowledgment is sent after more than this many packets, or after this time.
 const ACKNOWLEDGMENT_THRESHOLD: (u8, Duration) = (15, Duration::from_millis(80));
+/// The UDP payload of an IPv6 packet of 1,500 bytes.
+const MAX_PACKET_BYTES: u16 = 1_452;
+/// The first byte of a packet of an established connection.
+const SHORT_HEADER: u8 = 0x40;
 const CONNECTION_ID_BYTES: usize = 4;
 const DATAGRAM_BUFFER_BYTES: usize = 32 << 10;
 
@@ -70,6 +76,8 @@ impl Quic {
         // With a stable key, a restarted hub resets the connections of its previous process at once.
         let reset_key = Hash::compute("kumo quic reset 1", &[&keypair.seed()]);
         let mut endpoint = EndpointConfig::new(create_reset_key(reset_key.0));
+        // Resets also answer the probes of all sites whose uplinks return together.
+        endpoint.min_reset_interval(Duration::from_micros(100));
         endpoint.cid_generator(Arc::new(|| {
             Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
         }));
@@ -103,13 +111,7 @@ impl Quic {
 
     /// Connects from a new socket, on `source` if that IP can reach `remote`. The caller sets the timeout.
     pub async fn connect(&self, remote: SocketAddr, source: IpAddr) -> io::Result<QuicSession> {
-        let source = select_source_ip(source, remote).unwrap_or(match remote {
-            SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        });
-        // Connecting a UDP socket sends nothing, and reveals the source IP of the route.
-        let route = UdpSocket::bind((source, 0))?;
-        route.connect(remote)?;
+        let (route, source) = connect_socket(remote, source)?;
         let endpoint = self.bind_endpoint((source, 0).into(), Side::Client)?;
         (self.connect_from(&endpoint, route.local_addr()?.ip(), remote)).await
     }
@@ -135,6 +137,30 @@ impl Quic {
     }
 }
 
+/// Returns a socket that is connected to `remote`, which reveals the source IP of the route, and the IP that it was bound to.
+fn connect_socket(remote: SocketAddr, source: IpAddr) -> io::Result<(UdpSocket, IpAddr)> {
+    let source = select_source_ip(source, remote).unwrap_or(match remote {
+        SocketAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+        SocketAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+    });
+    let socket = UdpSocket::bind((source, 0))?;
+    socket.connect(remote)?;
+    Ok((socket, source))
+}
+
+/// Sends the hub at `remote` a short packet of no connection, which it answers with a stateless reset. Returns the
+/// round trip. The caller sets the timeout.
+pub(crate) async fn probe_hub(remote: SocketAddr, source: IpAddr) -> io::Result<Duration> {
+    let (socket, _) = connect_socket(remote, source)?;
+    socket.set_nonblocking(true)?;
+    let (socket, started_at) = (tokio::net::UdpSocket::from_std(socket)?, Instant::now());
+    let mut packet: [u8; 25] = rand::random();
+    packet[0] = SHORT_HEADER;
+    socket.send(&packet).await?;
+    socket.recv(&mut packet).await?;
+    Ok(started_at.elapsed())
+}
+
 fn create_reset_key(secret: [u8; 32]) -> Arc<hmac::Key> {
     Arc::new(hmac::Key::new(hmac::HMAC_SHA256, &secret))
 }
@@ -144,6 +170,11 @@ fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
     acknowledgments
         .ack_eliciting_threshold(ACKNOWLEDGMENT_THRESHOLD.0.into())
         .max_ack_delay(Some(ACKNOWLEDGMENT_THRESHOLD.1));
+    // With a step of more than half the range, the first probe has the largest size, and is usually the only one.
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery
+        .upper_bound(MAX_PACKET_BYTES)
+        .minimum_change((MAX_PACKET_BYTES - 1_200) / 2 + 1);
     let mut config = TransportConfig::default();
     config
         .max_concurrent_bidi_streams(0_u8.into())
@@ -151,10 +182,9 @@ fn create_transport_config(path: &SharedPath) -> Arc<TransportConfig> {
         // The link's own failure detector ends a silent connection.
         .max_idle_timeout(None)
         .stream_receive_window(rate::MAX_WINDOW_BYTES.into())
-        .receive_window(UNKNOWN_KEY_WINDOW_BYTES.into())
+        .receive_window(streams::UNKNOWN_KEY_WINDOW_BYTES.into())
         .initial_rtt(INITIAL_ROUND_TRIP)
-        // Larger packets would save 0.8% of the bytes, and finding their size costs 6 KB per connection.
-        .mtu_discovery_config(None)
+        .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acknowledgments))
         .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
         .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)

@@ -18,13 +18,22 @@ const MIN_TRANSFER_BYTES: u64 = 4 << 10;
 const PROBE_INTERVAL: (f64, f64) = (0.12, 2.0);
 /// The most unsent bytes that are made up for, in seconds at the pacing rate and in total.
 const MAX_PACING_CREDIT: (f64, f64) = (0.1, 128e3);
+/// A new path is assumed to lose 1% of its packets.
+const INITIAL_LOSS_COUNTS: (f64, f64) = (100.0, 1.0);
+/// The weight of a packet in the loss estimate, relative to the next one.
+const LOSS_DECAY: f64 = 0.9995;
 
 #[derive(Debug)]
 pub(super) struct PathState {
     pub controller: RateController,
-    /// When an acknowledgment, a datagram or stream data last arrived.
+    /// When an acknowledgment or a datagram last arrived.
     pub last_heard_at: Instant,
-    pub packets_since_loss: u64,
+    /// Decaying counts of the sent packets, and of the runs of lost ones. An outage is one run.
+    loss_counts: (f64, f64),
+    last_lost_packet: u64,
+    /// The send times of the packets after the last acknowledged one.
+    unacknowledged_times: VecDeque<f64>,
+    last_full_packet_at: f64,
     started_at: Instant,
     /// Until when the window has room for new bytes besides those that an outage has lost.
     resuming_until: Instant,
@@ -66,6 +75,25 @@ impl PathState {
 
     pub fn is_transferring(&self) -> bool {
         self.in_flight_bytes > MIN_TRANSFER_BYTES
+    }
+
+    pub fn get_loss_probability(&self) -> f64 {
+        (self.loss_counts.1 / self.loss_counts.0).min(0.5)
+    }
+
+    pub fn get_unacknowledged_time(&self) -> Option<Instant> {
+        let time = self.unacknowledged_times.front()?;
+        Some(self.started_at + Duration::from_secs_f64(*time))
+    }
+
+    /// A time with no full packet that shows that noq has sent all written bytes.
+    pub fn compute_pause_duration(&self) -> Duration {
+        Duration::from_secs_f64(0.01 + 2.0 * PACKET_BYTES / self.controller.compute_pacing_rate())
+    }
+
+    pub fn has_paused(&self) -> bool {
+        self.convert_time(Instant::now()) - self.last_full_packet_at
+            >= self.compute_pause_duration().as_secs_f64()
     }
 
     fn is_probe_due(&self) -> bool {
@@ -131,7 +159,13 @@ impl PathState {
         self.allowed_bytes += elapsed * self.controller.compute_pacing_rate();
         self.in_flight_bytes += u64::from(byte_count);
         self.controller.sent_bytes += f64::from(byte_count);
-        self.packets_since_loss += 1;
+        self.loss_counts = (
+            self.loss_counts.0 * LOSS_DECAY + 1.0,
+            self.loss_counts.1 * LOSS_DECAY,
+        );
+        if f64::from(byte_count) > 0.9 * PACKET_BYTES {
+            self.last_full_packet_at = now;
+        }
         if std::mem::take(&mut self.is_probe_queued) {
             self.last_probe.sent_at = now;
             self.last_probe.sent_bytes = self.controller.sent_bytes;
@@ -157,7 +191,10 @@ impl SharedPath {
         let state = PathState {
             controller: RateController::default(),
             last_heard_at: Instant::now(),
-            packets_since_loss: 0,
+            loss_counts: INITIAL_LOSS_COUNTS,
+            last_lost_packet: 0,
+            unacknowledged_times: VecDeque::new(),
+            last_full_packet_at: 0.0,
             started_at: Instant::now(),
             resuming_until: Instant::now(),
             in_flight_bytes: 0,
@@ -187,6 +224,7 @@ impl Controller for SharedPath {
         let mut state = self.state.lock();
         let (now, was_transferring) = (state.convert_time(now), state.is_transferring());
         state.record_packet(now, byte_count);
+        state.unacknowledged_times.push_back(now);
         if state.is_probe_due() || state.is_transferring() != was_transferring {
             self.schedule_changed.notify_one();
         }
@@ -204,6 +242,11 @@ impl Controller for SharedPath {
         let mut state = self.state.lock();
         state.last_heard_at = now.into();
         let (now, sent_at) = (state.convert_time(now), state.convert_time(sent_at));
+        while (state
+            .unacknowledged_times
+            .pop_front_if(|time| *time <= sent_at))
+        .is_some()
+        {}
         (state.controller).record_acknowledgment(now, sent_at, byte_count as f64);
     }
 
@@ -211,10 +254,12 @@ impl Controller for SharedPath {
         self.state.lock().in_flight_bytes = in_flight;
     }
 
-    fn on_packet_lost(&mut self, byte_count: u16, _: u64, _: std::time::Instant) {
+    fn on_packet_lost(&mut self, byte_count: u16, number: u64, _: std::time::Instant) {
         let mut state = self.state.lock();
         state.in_flight_bytes = state.in_flight_bytes.saturating_sub(byte_count.into());
-        state.packets_since_loss = 0;
+        if std::mem::replace(&mut state.last_lost_packet, number) + 1 != number {
+            state.loss_counts.1 += 1.0;
+        }
         state.controller.record_loss(byte_count.into());
     }
 

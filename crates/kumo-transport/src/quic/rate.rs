@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-/// The size of a full packet. Every path that carries QUIC carries this.
+/// The size of a full packet until a larger one is known to pass.
 pub(super) const PACKET_BYTES: f64 = 1200.0;
 const INITIAL_WINDOW_BYTES: f64 = 32_768.0;
 const MIN_WINDOW_BYTES: f64 = 6.0 * PACKET_BYTES;

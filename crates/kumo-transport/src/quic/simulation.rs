@@ -36,6 +36,8 @@ pub struct Shape {
     pub max_jitter: f64,
     pub max_queue_delay: f64,
     pub loss: f64,
+    /// Longer IP packets are lost.
+    pub mtu: usize,
     /// The share of the rate at a given time. Zero is an outage.
     pub compute_rate_share: fn(f64) -> f64,
 }
@@ -47,6 +49,7 @@ impl Shape {
         max_jitter: 0.0,
         max_queue_delay: 1.0,
         loss: 0.01,
+        mtu: 1_500,
         compute_rate_share: |_| 1.0,
     };
 }
@@ -74,7 +77,7 @@ impl Link {
         let rate = shape.bytes_per_second[direction] * (shape.compute_rate_share)(start_time);
         // With an exact limit, a flow that is clocked by its acknowledgments would never lose a packet.
         let max_queue_delay = shape.max_queue_delay * self.random.random_range(0.98..1.02);
-        if rate == 0.0 || start_time > now + max_queue_delay {
+        if rate == 0.0 || length > shape.mtu || start_time > now + max_queue_delay {
             return None;
         }
         self.idle_times[direction] = start_time + length as f64 / rate;
@@ -195,6 +198,10 @@ impl AsyncUdpSocket for Socket {
         (metadata[0].addr, metadata[0].len, metadata[0].stride) =
             (source, bytes.len(), bytes.len());
         Poll::Ready(Ok(1))
+    }
+
+    fn may_fragment(&self) -> bool {
+        false
     }
 
     fn local_addr(&self) -> io::Result<SocketAddr> {

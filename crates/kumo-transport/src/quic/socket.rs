@@ -66,6 +66,10 @@ impl AsyncUdpSocket for Counted<Box<dyn AsyncUdpSocket>> {
         self.inner.local_addr()
     }
 
+    fn may_fragment(&self) -> bool {
+        self.inner.may_fragment()
+    }
+
     fn max_receive_segments(&self) -> NonZeroUsize {
         self.inner.max_receive_segments()
     }

@@ -6,6 +6,7 @@ use kumo_sync::topology::{
     LinkId,
     Responsiveness::{self, Overdue, Responsive, Silent},
 };
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::{
     sync::{Semaphore, mpsc},
     task::JoinSet,
@@ -389,4 +390,49 @@ async fn control_messages_overtake_bulk_data_and_need_no_retransmission_on_an_id
         // A retransmission takes three one-way delays.
         assert!(delays[4 * percentile - 1] < SECOND * 9 / 10);
     }
+}
+
+/// Returns the sorted delays of 400 bulk messages of `length` bytes, one per second, and the IP bytes per message byte.
+async fn measure_burst_delays(loss: f64, length: usize) -> (Vec<Duration>, f64) {
+    let (network, [mut device, hub]) = connect_link(Shape {
+        loss,
+        ..Shape::FIELD
+    })
+    .await;
+    let (mut delays, mut random) = (Vec::new(), StdRng::seed_from_u64(1));
+    let message = Bytes::from_iter((0..length).map(|_| random.random::<u8>()));
+    for _ in 0..400 {
+        let sent_at = Instant::now();
+        hub.send_message(Channel::Bulk, message.clone());
+        assert!(device.receive_message().await.1 == message);
+        delays.push(sent_at.elapsed());
+        tokio::time::sleep_until(sent_at + SECOND).await;
+    }
+    delays.sort();
+    let byte_count = network.0.lock().byte_count;
+    (delays, byte_count as f64 / (400 * length) as f64)
+}
+
+#[tokio::test(start_paused = true)]
+async fn bulk_messages_need_no_retransmission_on_a_link_with_idle_time() {
+    for (loss, length) in [(0.01, 500), (0.01, 60_000), (0.0, 60_000)] {
+        let (delays, overhead) = measure_burst_delays(loss, length).await;
+        let [p50, p90, p98] = [200, 360, 392].map(|index| delays[index]);
+        println!(
+            "loss {loss}, {length} bytes: {p50:?}, {p90:?}, {p98:?}, {:?}; {overhead:.3} IP bytes per byte",
+            delays[397]
+        );
+        assert!(p98 < p50 + SECOND * 3 / 10);
+        assert!(loss > 0.0 || overhead < 1.08);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_continues_when_the_path_stops_carrying_large_packets() {
+    let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
+    hub.send_bulk(3_000_000);
+    device.receive_bulk(1_000_000).await;
+    network.0.lock().shape.mtu = 1_280;
+    let seconds = device.receive_bulk(2_000_000).await;
+    assert!(seconds < 16.0, "{seconds}");
 }
