@@ -1,5 +1,6 @@
 //! The shape of a simulated cluster.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use kumo_replica::{ReplayLimits, SnapshotConfig};
@@ -30,6 +31,9 @@ pub struct ClusterConfig {
     pub has_single_founder: bool,
     /// Whether every node starts with the genesis record, and not only node 0.
     pub is_genesis_preinstalled: bool,
+    /// The number of sites of the devices. With one or more, the nodes run the production topology and bulk inbox.
+    /// Otherwise the simulator chooses the links, in more shapes and sooner than the nodes would.
+    pub camp_count: Option<NonZeroUsize>,
     /// Delays and message faults.
     pub network: NetworkConfig,
     /// The longest fsync.
@@ -106,6 +110,7 @@ impl ClusterConfig {
             spare_count: 0,
             has_single_founder: false,
             is_genesis_preinstalled: false,
+            camp_count: None,
             network: NetworkConfig {
                 min_delay: Duration::from_micros(200),
                 max_delay: Duration::from_millis(5),

@@ -17,5 +17,7 @@ mod workload;
 pub use checker::{WriteId, WriteState};
 pub use cluster::{Backup, Cluster, NodeId, Statistics};
 pub use config::{ClusterConfig, Defect, NetworkConfig};
-pub use run::{FIRST_DAMAGE_SEED, FIRST_FORK_SEED, run_seed, run_seed_with_defect};
+pub use run::{
+    FIRST_DAMAGE_SEED, FIRST_FORK_SEED, run_seed, run_seed_with_camps, run_seed_with_defect,
+};
 pub use violation::{Property, Violation};

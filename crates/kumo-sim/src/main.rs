@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use kumo_sim::run_seed;
+use kumo_sim::{run_seed, run_seed_with_camps};
 use parking_lot::Mutex;
 
 /// In a run of several seeds, each violation is cut to this length.
@@ -21,6 +21,9 @@ struct Arguments {
     /// The number of consecutive seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Whether the nodes run the production topology and bulk inbox [default: if the seed is 1 modulo 4].
+    #[arg(long)]
+    camps: Option<bool>,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -46,7 +49,13 @@ fn main() -> ExitCode {
     let run_seeds = || {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| seed - arguments.seed < arguments.count) {
-            match run_seed(seed) {
+            let has_camps = arguments.camps.unwrap_or(seed % 4 == 1);
+            let run = if has_camps {
+                run_seed_with_camps
+            } else {
+                run_seed
+            };
+            match run(seed) {
                 Ok(statistics) => {
                     let counts = [
                         ("event", statistics.event_count),

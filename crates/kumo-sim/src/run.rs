@@ -1,5 +1,6 @@
 //! One random run: a workload under faults, then a liveness phase.
 
+use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -32,7 +33,24 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Like [`run_seed`], with a deliberate bug.
 pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
-    let result = catch_unwind(AssertUnwindSafe(|| simulate(seed, defect)));
+    catch_panic(|| simulate(seed, defect, None))
+}
+
+/// Like [`run_seed`], with one or two camps: see [`ClusterConfig::camp_count`].
+pub fn run_seed_with_camps(seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| {
+        simulate(
+            seed,
+            None,
+            NonZeroUsize::new(1 + seed.count_ones() as usize % 2),
+        )
+    })
+}
+
+fn catch_panic(
+    run: impl FnOnce() -> Result<Statistics, Violation>,
+) -> Result<Statistics, Violation> {
+    let result = catch_unwind(AssertUnwindSafe(run));
     result.unwrap_or_else(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         let message = message.or(payload.downcast_ref::<&str>().copied());
@@ -44,11 +62,16 @@ pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statist
     })
 }
 
-fn simulate(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
+fn simulate(
+    seed: u64,
+    defect: Option<Defect>,
+    camp_count: Option<NonZeroUsize>,
+) -> Result<Statistics, Violation> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(1);
     let mut config = ClusterConfig {
         defect,
+        camp_count,
         ..ClusterConfig::draw(seed, random)
     };
     let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;

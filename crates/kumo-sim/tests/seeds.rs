@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_sim::{
     Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property, run_seed,
-    run_seed_with_defect,
+    run_seed_with_camps, run_seed_with_defect,
 };
 
 /// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
@@ -57,7 +57,7 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     assert_eq!(
         failures,
         [],
-        "trace with: cargo run -p kumo-sim -- --log info --seed SEED"
+        "trace with: cargo run -p kumo-sim -- --camps false --log info --seed SEED"
     );
 }
 
@@ -88,6 +88,18 @@ fn fixed_seeds_with_a_forked_writer_keep_every_promise() {
 #[test]
 fn fixed_seeds_with_damaged_writers_keep_every_promise() {
     check_seeds(FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + SEEDS_PER_TEST / 5);
+}
+
+#[test]
+fn fixed_seeds_with_the_production_topology_keep_every_promise() {
+    for seed in 0..SEEDS_PER_TEST / 4 {
+        assert_eq!(
+            run_seed_with_camps(seed).err(),
+            None,
+            "--camps true --seed {seed}"
+        );
+    }
+    assert_eq!(run_seed_with_camps(0), run_seed_with_camps(0));
 }
 
 #[test]

@@ -9,7 +9,10 @@ use kumo_sync::topology::LinkId;
 use kumo_view::{Step, ViewKind};
 use rand::RngExt;
 
+use super::bulk_jobs::BulkEvent;
+use super::dialing::RouterEvent;
 use super::network::Packet;
+use super::topology::UPDATE_INTERVAL;
 use super::{Cluster, NodeId};
 use crate::Violation;
 use crate::checker::CheckError;
@@ -36,6 +39,8 @@ pub(crate) enum ProcessEvent {
     StepView,
     RunSync(SyncJob),
     RunJob(Job),
+    Router(RouterEvent),
+    Bulk(LinkId, BulkEvent),
 }
 
 impl Cluster {
@@ -57,6 +62,10 @@ impl Cluster {
                 "event_count is above {limit} at {time:?}"
             );
             match event {
+                Event::UpdateTopology if self.config.camp_count.is_some() => {
+                    self.schedule_at(self.now + UPDATE_INTERVAL, Event::UpdateTopology);
+                    self.update_connections()?;
+                }
                 Event::UpdateTopology => self.update_topology(),
                 Event::Deliver(link, packet) => self.deliver_packet(link, packet)?,
                 Event::Process(node, id, event) => {
@@ -109,7 +118,7 @@ impl Cluster {
             ProcessEvent::Input(input) => {
                 process.spin_count = 0;
                 let job = match &input {
-                    Input::Message { link, bytes } => {
+                    Input::Message { link, bytes } if process.router.is_none() => {
                         process.replica.prepare_message(*link, bytes, true)
                     }
                     _ => None,
@@ -121,6 +130,8 @@ impl Cluster {
                     process.replica.advance(time);
                 }
             }
+            ProcessEvent::Router(event) => return self.handle_router_event(node, event),
+            ProcessEvent::Bulk(link, event) => return self.handle_bulk_event(node, link, event),
             ProcessEvent::Advance => {
                 if process.advance_at.take_if(|at| *at <= self.now).is_none() {
                     return Ok(());
@@ -293,7 +304,13 @@ impl Cluster {
                 self.schedule_for(node, delay, ProcessEvent::RunJob(job));
             }
             Output::Reply { id, reply } => self.handle_reply(node, id, reply)?,
-            Output::MembershipChanged(members) => self.get_process(node).members = Some(members),
+            Output::MembershipChanged(members) => {
+                if self.config.camp_count.is_some() {
+                    let event = RouterEvent::Members(members.clone());
+                    self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
+                }
+                self.get_process(node).members = Some(members);
+            }
             Output::Readable(is_readable) => {
                 tracing::debug!("readable: {is_readable}");
                 self.get_process(node).is_readable = is_readable;

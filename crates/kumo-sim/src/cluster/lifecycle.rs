@@ -238,7 +238,8 @@ impl Cluster {
                     "node {node} lacks dependencies of its writes on an intact disk"
                 );
                 state.process = Some(process);
-                if !state.disk.has_crashed() {
+                self.start_router(node);
+                if !self.nodes[node].disk.has_crashed() {
                     self.check_losses_are_reported(node)?;
                     let state = &mut self.nodes[node];
                     (state.latent_damage, state.may_lack_sync_record) = (None, false);

@@ -1,8 +1,10 @@
 //! Nodes, a network and a clock in one thread.
 
+mod bulk_jobs;
 mod clients;
 mod convergence;
 mod damage;
+mod dialing;
 mod events;
 mod lifecycle;
 mod network;

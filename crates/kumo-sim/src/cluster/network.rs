@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use kumo_replica::Input;
 use kumo_sync::replication::{Envelope, Message};
-use kumo_sync::topology::{Lane, LinkId, LinkKind};
+use kumo_sync::topology::{Lane, LinkId, LinkKind, Responsiveness, Status};
 use rand::RngExt;
 
+use super::dialing::RouterEvent;
 use super::events::{Event, ProcessEvent};
 use super::{Cluster, NodeId};
 use crate::{Defect, Violation};
@@ -37,6 +38,11 @@ pub(crate) struct Link {
     pub closes_at: Option<Duration>,
     /// The messages for each end and lane, with their arrival times.
     pub queues: [[VecDeque<(Duration, Bytes)>; 2]; 2],
+    /// The topology's statuses for each end. They arrive before any message.
+    pub statuses: [VecDeque<Status>; 2],
+    /// When packets last passed in both directions.
+    pub usable_at: Duration,
+    pub responsiveness: Responsiveness,
 }
 
 /// A delivery to one end of a link.
@@ -104,6 +110,22 @@ impl Cluster {
             || !self.network.blocked_pairs.contains(&(sender, receiver))
     }
 
+    pub(super) fn insert_link(&mut self, nodes: [NodeId; 2], kinds: [LinkKind; 2]) -> LinkId {
+        self.network.next_link_id += 1;
+        let link = LinkId(self.network.next_link_id);
+        let state = Link {
+            nodes,
+            kinds,
+            closes_at: None,
+            queues: Default::default(),
+            statuses: Default::default(),
+            usable_at: self.now,
+            responsiveness: Responsiveness::Responsive,
+        };
+        self.network.links.insert(link, state);
+        link
+    }
+
     /// Ends a link. Each end learns of that after its own delay.
     pub(super) fn close_link(&mut self, link: LinkId) {
         for node in self
@@ -115,7 +137,11 @@ impl Cluster {
         {
             tracing::debug!(now = ?self.now, "{link:?} closes at node {node}");
             let delay = self.draw_network_delay();
-            self.schedule_for(node, delay, ProcessEvent::Input(Input::LinkDown { link }));
+            let event = match self.config.camp_count {
+                Some(_) => ProcessEvent::Router(RouterEvent::Closed(link)),
+                None => ProcessEvent::Input(Input::LinkDown { link }),
+            };
+            self.schedule_for(node, delay, event);
         }
     }
 
@@ -172,14 +198,18 @@ impl Cluster {
         link: LinkId,
         mut packet: Packet,
     ) -> Result<(), Violation> {
+        let (end, lane) = match packet {
+            Packet::Queued { end, lane } => (end, lane),
+            Packet::Delayed { end, .. } => (end, Lane::Control),
+        };
+        while let Some((receiver, status)) = self.take_status(link, end) {
+            self.handle_event(
+                receiver,
+                ProcessEvent::Router(RouterEvent::Status(link, status)),
+            )?;
+        }
         while let Some((sender, receiver, bytes)) = self.take_message(link, &mut packet) {
-            if matches!(
-                packet,
-                Packet::Queued {
-                    lane: Lane::Bulk,
-                    ..
-                }
-            ) {
+            if lane == Lane::Bulk {
                 let input = Input::BulkDrained {
                     link,
                     byte_count: bytes.len(),
@@ -187,12 +217,21 @@ impl Cluster {
                 self.schedule_for(sender, Duration::ZERO, ProcessEvent::Input(input));
             }
             self.record_contact(sender, receiver);
-            self.handle_event(
-                receiver,
-                ProcessEvent::Input(Input::Message { link, bytes }),
-            )?;
+            let event = match self.config.camp_count {
+                Some(_) => ProcessEvent::Router(RouterEvent::Message(link, lane, bytes)),
+                None => ProcessEvent::Input(Input::Message { link, bytes }),
+            };
+            self.handle_event(receiver, event)?;
         }
         Ok(())
+    }
+
+    /// Returns the next status that can arrive at `end` of `link`, with its receiver.
+    fn take_status(&mut self, link: LinkId, end: usize) -> Option<(NodeId, Status)> {
+        let nodes = self.network.links.get(&link)?.nodes;
+        let can_arrive = self.can_send(nodes[1 - end], nodes[end]);
+        let statuses = &mut self.network.links.get_mut(&link)?.statuses[end];
+        Some((nodes[end], statuses.pop_front_if(|_| can_arrive)?))
     }
 
     pub(super) fn draw_network_delay(&mut self) -> Duration {

@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use kumo_chain::{ChainState, Genesis};
 use kumo_log::{DatabaseId, Head, Keypair, PublicKey};
-use kumo_replica::{OpenError, Replica, ReplicaConfig, RequestId, Time};
+use kumo_replica::{JobResult, OpenError, Replica, ReplicaConfig, RequestId, Time};
 use kumo_store::{BootMarker, FileSystem, MemoryBootMarker, MemoryFileSystem, Storage};
+use kumo_sync::bulk_inbox::BulkInbox;
 use kumo_sync::topology::MemberSet;
 use kumo_view::{Application, ViewHandle, ViewStores, ViewWorker, open_view};
 
 use super::clients::PendingRequest;
 use super::damage::LatentDamage;
+use super::dialing::Router;
 use super::events::ProcessEvent;
 use super::shown::ShownState;
 use crate::view_disk::ViewDisk;
@@ -75,6 +77,9 @@ pub(crate) struct Process {
     pub staged_writer: Option<PublicKey>,
     /// What the replica last reported to the transport.
     pub members: Option<MemberSet>,
+    /// Present if the cluster has camps.
+    pub router: Option<Router>,
+    pub bulk_inbox: BulkInbox<(), JobResult>,
     /// An additional delay of each step of the view.
     pub view_delay: Duration,
     /// The events that wait while the process is paused.
@@ -197,6 +202,8 @@ impl Node {
             is_readable: false,
             has_imported: false,
             members: None,
+            router: None,
+            bulk_inbox: BulkInbox::default(),
             view_delay: Duration::ZERO,
             backlog: None,
             advance_at: None,

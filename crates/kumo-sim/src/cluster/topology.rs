@@ -1,4 +1,4 @@
-//! Chooses the links, in place of the dialing protocol: a mesh of confirmers, a random tree below
+//! Chooses the links of a cluster with no camps, in place of the dialing protocol: a mesh of confirmers, a random tree below
 //! it, and random lateral links. Any nodes that can all reach each other end up connected.
 
 use std::collections::BTreeSet;
@@ -10,11 +10,10 @@ use rand::RngExt;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::events::{Event, ProcessEvent};
-use super::network::Link;
 use super::{Cluster, NodeId};
 use crate::Defect;
 
-const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
+pub(super) const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// The range of the time after which an unusable link fails.
 const LINK_TIMEOUTS_MS: std::ops::Range<u64> = 100..4000;
 
@@ -137,19 +136,8 @@ impl Cluster {
     }
 
     fn open_link(&mut self, nodes: [NodeId; 2], upstreams: &[Option<NodeId>]) {
-        self.network.next_link_id += 1;
-        let link = LinkId(self.network.next_link_id);
         let kinds = [0, 1].map(|end| self.get_kind(nodes[end], nodes[1 - end], upstreams));
-        let (closes_at, queues) = (None, Default::default());
-        self.network.links.insert(
-            link,
-            Link {
-                nodes,
-                kinds,
-                closes_at,
-                queues,
-            },
-        );
+        let link = self.insert_link(nodes, kinds);
         for (end, kind) in kinds.into_iter().enumerate() {
             self.report_link(link, nodes, end, kind);
         }

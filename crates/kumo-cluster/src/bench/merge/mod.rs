@@ -19,7 +19,9 @@ use fault::FaultArgs;
 use report::MergeReport;
 
 use crate::emulator::{LinkArgs, LinkProfile};
-use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs};
+use crate::launcher::{
+    Cluster, ClusterConfig, ClusterPlan, HostArgs, Placement, ProgramArgs, Victim,
+};
 use crate::names::{SiteKind, parse_device_index};
 use crate::output::{print_result, print_step};
 use crate::tasks::run_command;
@@ -153,8 +155,10 @@ impl MergeArgs {
                 "with --hub-hosts, the offline devices must be the last ones"
             );
             ensure!(
-                self.fault.kill.is_none(),
-                "--kill cannot reach other hosts; stop the node on its host"
+                self.fault
+                    .kill
+                    .is_none_or(|victim| victim == Victim::TruckRelay),
+                "--kill cannot reach other hosts; run `kumo cluster power-loss` there"
             );
             plan.secret = self.hosts.secret.clone().unwrap_or_default();
         }

@@ -1,0 +1,78 @@
+//! Relays and hubs that the production topology chooses, and their failures in the middle of an upload.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+
+use crate::support::*;
+
+const HUB_COUNT: usize = 3;
+const DEVICES: [NodeId; 4] = [3, 4, 5, 6];
+
+fn start_camp(seed: u64) -> Result<Cluster, Violation> {
+    let mut config = ClusterConfig::new(HUB_COUNT, DEVICES.len());
+    (config.seed, config.camp_count) = (seed, NonZeroUsize::new(1));
+    config.network.max_delay = Duration::from_millis(100);
+    let mut cluster = start_cluster_with(config)?;
+    run_seconds(&mut cluster, 5)?;
+    Ok(cluster)
+}
+
+/// Returns the device and the hub of the camp's only uplink.
+#[track_caller]
+fn find_uplink(cluster: &Cluster) -> [NodeId; 2] {
+    let mut uplinks = Vec::new();
+    for device in DEVICES {
+        for peer in cluster
+            .get_status(device)
+            .iter()
+            .flat_map(|status| &status.peers)
+        {
+            let hub = (0..HUB_COUNT).find(|hub| cluster.get_keypair(*hub).public_key() == peer.key);
+            uplinks.extend(hub.map(|hub| [device, hub]));
+        }
+    }
+    assert_eq!(uplinks.len(), 1, "{uplinks:?}");
+    uplinks[0]
+}
+
+#[test]
+fn an_upload_continues_after_a_silent_failure_of_the_relay_or_its_hub() -> TestResult {
+    for seed in 0..6 {
+        let mut cluster = start_camp(seed)?;
+        let uplink = find_uplink(&cluster);
+        let writer = DEVICES
+            .into_iter()
+            .find(|device| *device != uplink[0])
+            .unwrap();
+        let write = save_operations(&mut cluster, writer, &[PUT; 200])?;
+        let victim = uplink[seed as usize % 2];
+        cluster.pause_node(victim);
+        let next_write = save_operations(&mut cluster, writer, &[PUT; 200])?;
+        cluster.run_until(Duration::from_secs(10), |cluster| {
+            cluster.is_confirmed(write) && cluster.is_confirmed(next_write)
+        })?;
+        cluster.stop_node(victim, true);
+        run_seconds(&mut cluster, 5)?;
+        assert!(!find_uplink(&cluster).contains(&victim));
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_device_claims_a_quorum_three_seconds_after_its_uplink_is_cut() -> TestResult {
+    for seed in 0..6 {
+        let mut cluster = start_camp(seed)?;
+        cluster.isolate_nodes(&DEVICES);
+        run_seconds(&mut cluster, 3)?;
+        for device in DEVICES {
+            let status = get_status(&cluster, device);
+            assert!(!status.has_quorum, "seed {seed}, device {device}");
+            assert!(status.confirmation_wait.unwrap().contains("uplink"));
+        }
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
