@@ -83,7 +83,14 @@ impl Liveness {
         }
     }
 
-    /// Counts bytes that were sent or received on QUIC's bulk stream.
+    /// Counts a bulk message that arrived over TCP. Only on a LAN does it start a transfer.
+    pub fn record_tcp_message(&mut self, now: Duration, byte_count: usize) {
+        if self.interval < MIN_UPLINK_INTERVAL && self.base_round_trip < MIN_OUTAGE_ROUND_TRIP {
+            self.record_transfer(now, byte_count);
+        }
+    }
+
+    /// Counts bulk bytes that were sent or received.
     pub fn record_transfer(&mut self, now: Duration, byte_count: usize) {
         let (min_byte_count, period) = TRANSFER_THRESHOLD;
         if now >= self.transfer_period.1 {
@@ -115,7 +122,10 @@ impl Liveness {
             (true, true) => self.last_heard_at,
             (true, false) => self.get_expected_time() + self.peak_delay,
         };
-        silent_since.max(self.last_keepalive_at) + KEEPALIVE_INTERVAL.max(self.peak_delay / 4)
+        // After an outage, the peer resumes its transfer when the first keepalive arrives.
+        let is_outage = self.is_transferring() && self.last_keepalive_at >= self.get_overdue_time();
+        let interval = KEEPALIVE_INTERVAL.max(self.peak_delay / 4) / (1 + u32::from(is_outage));
+        silent_since.max(self.last_keepalive_at) + interval
     }
 
     pub fn record_message(&mut self) {
@@ -164,6 +174,10 @@ impl Liveness {
     pub fn get_ping_time(&self, is_reading: bool) -> Duration {
         if !is_reading {
             return self.last_sent_at + ACTIVE_PING_DELAY;
+        }
+        if !self.is_quic && self.is_transferring() && self.pinged_at.is_none() {
+            // A relay that fails in a transfer leaves the uplink idle until its site notices.
+            return self.last_heard_at + KEEPALIVE_INTERVAL;
         }
         // On QUIC, the acknowledgment of a pong also shows the peer that this end is alive.
         let acknowledged_at = self.last_heard_at.min(self.last_sent_at + self.peak_delay);
@@ -215,7 +229,8 @@ impl Liveness {
 
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
-        let has_allowance = self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
+        let has_allowance =
+            self.is_quic && self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
         let allowance = OUTAGE_ALLOWANCE * u32::from(has_allowance);
         self.get_expected_time() + (MIN_TIMEOUT + 3 * self.peak_delay).max(allowance)
     }
@@ -282,10 +297,23 @@ mod tests {
     #[test]
     fn transfer_raises_the_timeout_to_the_allowance_and_adds_nothing_to_it() {
         let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.is_quic = true;
         liveness.record_round_trip(3 * SECOND, SECOND / 2, true);
         liveness.record_transfer(Duration::ZERO, TRANSFER_THRESHOLD.0);
         liveness.record_ping(SECOND);
         assert_eq!(liveness.get_failure_time(), SECOND + OUTAGE_ALLOWANCE);
+    }
+
+    #[test]
+    fn lan_peer_is_pinged_sooner_in_a_transfer_and_has_the_same_timeout() {
+        let mut liveness = Liveness::new(SECOND, Duration::ZERO);
+        liveness.record_tcp_message(Duration::ZERO, TRANSFER_THRESHOLD.0);
+        assert_eq!(liveness.get_ping_time(true), KEEPALIVE_INTERVAL);
+        liveness.record_ping(KEEPALIVE_INTERVAL);
+        assert_eq!(
+            liveness.get_failure_time(),
+            KEEPALIVE_INTERVAL + MIN_TIMEOUT
+        );
     }
 
     #[test]

@@ -361,6 +361,12 @@ impl Connection {
                 let base = self.window.base_round_trip().unwrap_or(round_trip);
                 let quic_base = self.carrier.as_quic().and_then(QuicStreams::get_round_trip);
                 let base = quic_base.map_or(base, |quic_base| quic_base.min(base));
+                // A pong may have waited out an outage, which the round trips of packets exclude.
+                let limit = self
+                    .carrier
+                    .as_quic()
+                    .and_then(QuicStreams::get_packet_round_trip);
+                let round_trip = limit.map_or(round_trip, |limit| round_trip.min(limit * 5 / 4));
                 self.liveness.record_round_trip(round_trip, base, is_first);
                 self.adapt_tcp_link(base, is_first);
                 let micros = base.as_micros() as u64;

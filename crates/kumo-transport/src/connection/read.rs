@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
     Connection, LinkError, Report,
-    frame::Frame,
+    frame::{Channel, Frame},
     inbox::{Inbox, Item, Message},
 };
 use crate::{
@@ -113,6 +113,13 @@ impl Connection {
 
     fn handle_message(&mut self, stream_index: usize, message: Message) {
         self.liveness.record_message();
+        if message.channel == Channel::Bulk
+            && stream_index == CONTROL_STREAM
+            && !self.window.is_mesh
+        {
+            self.liveness
+                .record_tcp_message(self.started_at.elapsed(), message.bytes.len());
+        }
         let stream_count = self.carrier.get_bulk_index() + 1;
         let reader = &mut self.readers[stream_index];
         let weight = match reader.inbox.unknown_key_budget {

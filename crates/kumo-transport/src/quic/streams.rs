@@ -100,6 +100,11 @@ impl QuicStreams {
         (self.path.state.lock().controller.get_measured_round_trip()).map(Duration::from_secs_f64)
     }
 
+    /// The smoothed round trip, with the present queues.
+    pub fn get_packet_round_trip(&self) -> Option<Duration> {
+        self.connection.rtt(noq::PathId::ZERO)
+    }
+
     /// Sends a packet that the peer must answer.
     pub fn send_keepalive(&self) {
         datagram::send_probe(&self.connection, &self.path);

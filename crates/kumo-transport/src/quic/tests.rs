@@ -331,16 +331,19 @@ async fn both_ends_report_an_outage_and_its_end() {
     let (network, [mut device, mut hub]) = connect_link(Shape::FIELD).await;
     device.send_bulk(2_000_000);
     hub.receive_bulk(200_000).await;
-    network.0.lock().shape.loss = 1.0;
-    sleep(25 * SECOND).await;
-    network.0.lock().shape.loss = 0.0;
-    let ended_at = Instant::now();
-    for end in [&mut device, &mut hub] {
-        for expected in [Overdue, Silent, Responsive] {
-            assert_eq!(end.wait_for_responsiveness().await, Some(expected));
+    for seconds in [25, 4] {
+        network.0.lock().shape.loss = 1.0;
+        sleep(seconds * SECOND).await;
+        network.0.lock().shape.loss = 0.0;
+        let ended_at = Instant::now();
+        for end in [&mut device, &mut hub] {
+            for expected in [Overdue, Silent, Responsive] {
+                assert_eq!(end.wait_for_responsiveness().await, Some(expected));
+            }
         }
+        assert!(ended_at.elapsed() < SECOND);
+        hub.receive_bulk(200_000).await;
     }
-    assert!(ended_at.elapsed() < SECOND);
 }
 
 #[tokio::test(start_paused = true)]

@@ -74,8 +74,6 @@ pub struct Node {
 
 impl Node {
     pub fn start(config: TransportConfig, members: MemberSet) -> Self {
-        // A failed test prints why its link ended.
-        tracing_subscriber::fmt().with_test_writer().try_init().ok();
         let (sender, events) = mpsc::unbounded_channel();
         let transport = Transport::start(config, members, move |event| drop(sender.send(event)));
         Self {
