@@ -425,7 +425,7 @@ impl Topology {
         let excluded_links = self.list_excluded_links();
         let candidates = self.links.iter().filter_map(|(link, state)| {
             if excluded_links.contains(&link)
-                || self.is_unneeded_inbound_route(link, state)
+                || self.is_unneeded_route(link, state)
                 || self.get_hold_time(state).is_some_and(|time| now < time)
             {
                 return None;

@@ -79,13 +79,14 @@ impl Topology {
         excluded_links.map(|(link, _)| link).collect()
     }
 
-    /// Whether a device of another site dialed `link` while this node reaches a majority through its own site.
-    /// A neighbor that only measures the link may offer a shorter path, which must not move the site's relay.
-    pub(super) fn is_unneeded_inbound_route(&self, link: LinkId, state: &Link) -> bool {
+    /// Whether `link` may offer a shorter path that must not move the site's relay, through which this node reaches a majority.
+    /// It is a link that a neighbor only measures, or the late result of a search for a hub.
+    pub(super) fn is_unneeded_route(&self, link: LinkId, state: &Link) -> bool {
         let upstream = self.upstream.and_then(|link| self.links.get(link));
         let route = upstream.and_then(|link| link.get_route(&self.members));
-        state.dialed.is_none()
-            && !self.members.confirmers.contains(&state.peer)
+        let is_from_device =
+            state.dialed.is_none() && !self.members.confirmers.contains(&state.peer);
+        (is_from_device || state.purpose == Some(Purpose::Hub))
             && self.get_peer_site(link) != Some(self.node.site)
             && route.is_some_and(|route| {
                 route.group == Group::Majority

@@ -110,3 +110,18 @@ fn each_site_keeps_its_uplink_if_all_links_are_fast() {
         assert!(has_converged(&network, 3, 5));
     }
 }
+
+#[test]
+fn truck_that_arrives_during_its_search_does_not_alternate_between_relays() {
+    for seed in list_seeds(16) {
+        let mut network = start_with_absent_truck(seed, 600);
+        network.set_reachability(|_, _| true);
+        network.run_for(Duration::from_millis(100 * seed));
+        let uplink_count = network.uplink_up_count;
+        announce_all(&mut network);
+        network.run_for(MINUTE / 6);
+        assert!(is_shared(&network, CAMP, TRUCK));
+        let new_count = network.uplink_up_count - uplink_count;
+        assert!(new_count <= 3, "{new_count} links to other sites were used");
+    }
+}

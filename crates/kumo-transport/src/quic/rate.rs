@@ -257,10 +257,34 @@ impl RateController {
             self.delivery_rate = self.delivery_rate.max(rate);
         }
         self.samples.push_back(sample);
+        if let Some(rate) = self.measure_first_train(sample)
+            && self.gain.is_some()
+            && rate > 2.0 * self.delivery_rate
+        {
+            // A burst of another flow has spread the first packets, and ended startup too early.
+            self.end_startup(rate);
+        }
         self.update_delivery_rate(sample);
         if self.gain.is_some() {
             self.gain = Some(self.compute_gain(now, sample));
         }
+    }
+
+    /// The rate of the second half of the first window, if that ends at `last`.
+    fn measure_first_train(&self, last: Sample) -> Option<f64> {
+        let ends_first_window = (0.9..1.25).contains(&(last.sent_bytes / INITIAL_WINDOW_BYTES));
+        let first = self.samples.iter().rfind(|first| {
+            ends_first_window
+                && last.received_bytes - first.received_bytes > INITIAL_WINDOW_BYTES / 2.0
+        })?;
+        let byte_count =
+            (last.received_bytes - first.received_bytes).min(last.sent_bytes - first.sent_bytes);
+        Some(byte_count / compute_duration(*first, last).max(MIN_ROUND_TRIP))
+    }
+
+    fn end_startup(&mut self, rate: f64) {
+        self.competitive_window = COMPETITIVE_SHARE * rate * self.get_round_trip();
+        (self.gain, self.delivery_rate, self.peak_rate) = (Some(1.0), rate, rate);
     }
 
     fn compute_base_period(&self) -> f64 {
@@ -317,9 +341,7 @@ impl RateController {
                 self.delivery_rate = self.delivery_rate.max(rate);
                 return;
             }
-            self.gain = Some(1.0);
-            self.competitive_window = COMPETITIVE_SHARE * rate * self.get_round_trip();
-            self.delivery_rate = rate;
+            self.end_startup(rate);
         }
         self.smooth_delivery_rate(rate, received_bytes / sent_bytes, min_duration);
     }
