@@ -439,3 +439,16 @@ async fn transfer_continues_when_the_path_stops_carrying_large_packets() {
     let seconds = device.receive_bulk(2_000_000).await;
     assert!(seconds < 16.0, "{seconds}");
 }
+
+#[tokio::test(start_paused = true)]
+#[ignore = "prints measurements"]
+async fn measure_share_beside_cubic() {
+    for loss in [0.0, 0.01] {
+        print!("loss {loss}, kB/s by the lead of the Cubic flow:");
+        for lead_seconds in [0, 2, 5, 8, 11, 15, 19, 24] {
+            let [rate, _] = share_link_with_cubic(loss, lead_seconds * SECOND).await;
+            print!(" {:.0}", rate / 1e3);
+        }
+        println!();
+    }
+}
