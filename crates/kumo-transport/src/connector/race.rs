@@ -30,7 +30,7 @@ const QUIC_DELAY: Duration = Duration::from_millis(40);
 const EARLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time between the UDP probes of an urgent dial, and of another.
 const PROBE_INTERVALS: (Duration, Duration) = (Duration::from_millis(450), Duration::from_secs(10));
-/// How long a finished TCP connection waits for a QUIC handshake that started in the same round trip.
+/// How long a finished TCP connection waits for a QUIC handshake, besides two round trips.
 const QUIC_GRACE_PERIOD: Duration = Duration::from_millis(150);
 /// The most outbound QUIC handshakes in progress. Their packets have 1,200 bytes, so one to every hub
 /// would overload a slow uplink.
@@ -85,16 +85,20 @@ impl Connector {
             *self.race.udp.lock() = UdpState::Unknown;
             established
         });
-        let fallback = tokio::select! {
+        let session = tokio::select! {
             biased;
             established = &mut quic => return Ok(established),
-            session = tcp => Established::from(session?),
+            session = tcp => session?,
         };
+        // On a very slow link, QUIC's larger packets take longer than TCP's second round trip.
+        let grace_period =
+            QUIC_GRACE_PERIOD + 2 * session.socket().query_round_trip().unwrap_or_default();
+        let fallback = Established::from(session);
         let grace_period = match *self.race.udp.lock() {
             _ if fallback.handshake_time < MIN_LONG_ROUND_TRIP => return Ok(fallback),
             UdpState::Blocked => return Ok(fallback),
-            UdpState::Unknown => QUIC_GRACE_PERIOD,
-            UdpState::Answered(time) => time - Instant::now() + QUIC_GRACE_PERIOD,
+            UdpState::Unknown => grace_period,
+            UdpState::Answered(time) => time - Instant::now() + grace_period,
         };
         // Behind a proxy, the handshake time includes any outage, so the path may still be short.
         let probe = timeout(

@@ -95,6 +95,8 @@ pub(crate) struct RateController {
     samples: VecDeque<Sample>,
     delivery_rate: f64,
     peak_rate: f64,
+    /// Whether a busy round has found the queue empty.
+    has_measured_link: bool,
     /// The pacing rate as a multiple of `delivery_rate`. It is `None` during startup.
     gain: Option<f64>,
     /// The window that a loss-based flow would have.
@@ -214,12 +216,20 @@ impl RateController {
             self.gain = Some(1.0);
         }
         if round.is_busy {
+            // A queue that persists while this flow sends under half of its peak rate is another flow's. The
+            // peak may then have been measured beside that flow, and be far below the link's rate.
+            if !self.has_measured_link && self.is_congested() {
+                self.peak_rate = self
+                    .peak_rate
+                    .max(1.15 * self.compute_competitive_rate() / COMPETITIVE_SHARE);
+            }
+            self.has_measured_link |= round.empty_queue_balance > 0;
             let max_window = COMPETITIVE_SHARE * self.peak_rate * self.feedback_delay;
             self.competitive_window =
                 (1.15 * self.competitive_window + PACKET_BYTES / 4.0).min(max_window);
         }
         if is_overflow || self.is_congested() {
-            self.competitive_window *= (1.0 - 3.0 * loss).max(0.7);
+            self.competitive_window *= (1.0 - loss).max(0.7);
         }
         if is_overflow {
             self.underused_round_count = 0;
