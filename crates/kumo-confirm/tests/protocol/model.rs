@@ -53,12 +53,15 @@ struct Growth {
     detects_wipes: bool,
     /// Whether a lost disk may be replaced by one with any prefix of its history, and not only be wiped.
     restores_backups: bool,
+    /// Whether a leader may write an entry other than a role change, given the remaining budget.
+    allows_write: fn(Budget) -> bool,
 }
 
 const GROWTH: Growth = Growth {
     planned_confirmer_count: 3,
     detects_wipes: true,
     restores_backups: true,
+    allows_write: |_| true,
 };
 /// Each node whose role changes, in order, and whether it becomes a confirmer.
 const ROLE_CHANGES: [(usize, bool); 3] = [(1, true), (2, true), (0, false)];
@@ -216,7 +219,10 @@ impl Protocol {
                 unreachable: Some(other),
             })),
         }
-        if budget.write_count > 0 && node.confirmer.is_leader() {
+        let allows_write = self
+            .growth
+            .is_none_or(|growth| (growth.allows_write)(budget));
+        if allows_write && budget.write_count > 0 && node.confirmer.is_leader() {
             actions.push(Action::Write(Entry::Write(budget.write_count.into())));
             let recovering = state
                 .nodes
@@ -447,6 +453,7 @@ fn a_wiped_founder_is_safe_only_because_it_knows_of_its_loss() {
             planned_confirmer_count: 1,
             detects_wipes,
             restores_backups: false,
+            ..GROWTH
         };
         assert_eq!(find_growth_conflict(growth, 1), !detects_wipes);
     }
@@ -466,8 +473,37 @@ fn a_restored_founder_is_safe_only_with_the_planned_confirmer_count() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn two_elections_and_a_restore_are_safe_across_epochs() {
-    assert!(!find_growth_conflict(GROWTH, 2));
+fn two_elections_and_a_restore_are_safe_with_a_write_before_the_growth() {
+    let growth = Growth {
+        allows_write: |budget| budget.write_count == 3,
+        ..GROWTH
+    };
+    assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_elections_and_a_restore_are_safe_with_a_write_during_the_growth() {
+    let growth = Growth {
+        allows_write: |budget| budget.write_count == 2,
+        ..GROWTH
+    };
+    let unplanned = Growth {
+        planned_confirmer_count: 1,
+        ..growth
+    };
+    assert!(find_growth_conflict(unplanned, 2));
+    assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_elections_and_a_restore_are_safe_with_a_write_after_the_restore() {
+    let growth = Growth {
+        allows_write: |budget| budget.restart_count == 0,
+        ..GROWTH
+    };
+    assert!(!find_growth_conflict(growth, 2));
 }
 
 #[test]
