@@ -71,6 +71,19 @@ Exhaustive model check, from one founder to three confirmers, with one lost disk
 | Wipe or restore | `Lost`, no plan | 14,544 | Conflict |
 | Wipe or restore | `Lost` and the plan | 1,218,898 | Safe |
 
+With two elections that search does not finish: it was stopped at 30 million states with wipes alone. Growing from two confirmers to three takes one of the elections.
+Bounding when the one ordinary write happens gives searches that do, with a wipe or restore of any node:
+
+| The write | With the plan | Without it |
+| --- | --- | --- |
+| None | 834,397 states, safe | 1,120,849, no conflict |
+| Before the growth | 3,370,979, safe, 40 s on 8 threads | 5,522,727, no conflict |
+| After the restore | 3,269,856, safe, 38 s | 4,355,228 with only the founder restored, no conflict |
+| Between the two role changes | **Unfinished** after 5 minutes | Conflict after 1,581 |
+
+The second and third are ignored tests. They are weaker than they look: only the unfinished bound exposes a missing plan, so the evidence for that rule is still
+the search with one election.
+
 The durable marker, on one hub in the dev profile at a load average of 30, as the median of 200 confirmed writes in three alternating runs:
 5.4, 4.2 and 4.7 ms without it; 5.1, 5.2 and 5.8 ms with it. The second medium was tmpfs, so that excludes the medium's own time for the two syncs per
 checkpoint, which run on the core thread. Such a sync took 0.24 ms on this machine's disk; no SD card was measured. It is off because it needs a second medium that is

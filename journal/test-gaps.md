@@ -91,7 +91,7 @@ Six failed:
 
 ## 200,000 seeds on 7206caa
 
-From 400,000,000 on. Four fail, also without those two changes, and are **not fixed**:
+From 400,000,000 on. Four failed, also without those two changes:
 
 | Seed | Report | What the log shows |
 | --- | --- | --- |
@@ -116,6 +116,11 @@ Both seeds were reproduced first. The fixes change their timing, so `diagnosis.r
 
 A lagging node named no cause because it did not know that it lagged: a subscriber learned of checkpoints only by receiving them. Its source now sends
 the count every 5 s while the link is congested.
+
+### Upgrades
+
+`kumo check --upgrade-from` with the 0.1.0 program passed two runs at `--seconds 50 --rate 150` on a loaded machine: seed 1301 with 5 hubs (21,803 entries,
+4,436 under rules version 1) and 1302 with 3 (26,875 and 5,671). Replaying the first record under version 2 throughout gives 3,180 violations.
 
 ## Exemptions
 

@@ -483,21 +483,6 @@ fn two_elections_and_a_restore_are_safe_with_a_write_before_the_growth() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn two_elections_and_a_restore_are_safe_with_a_write_during_the_growth() {
-    let growth = Growth {
-        allows_write: |budget| budget.write_count == 2,
-        ..GROWTH
-    };
-    let unplanned = Growth {
-        planned_confirmer_count: 1,
-        ..growth
-    };
-    assert!(find_growth_conflict(unplanned, 2));
-    assert!(!find_growth_conflict(growth, 2));
-}
-
-#[test]
-#[ignore = "takes minutes"]
 fn two_elections_and_a_restore_are_safe_with_a_write_after_the_restore() {
     let growth = Growth {
         allows_write: |budget| budget.restart_count == 0,
