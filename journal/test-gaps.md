@@ -77,7 +77,7 @@ No checker or generator changed.
 | 200120578 | A power loss took both records of the last sync. Recovery did not rewrite them, so a truncation before the next sync looked torn. | Recovery writes the synced end. | |
 | 200061825 | One WAL loss made the node ignore the detached end of every later own log. After damage to the history, a new write preceded two saved ones. | The flag is cleared when a new own log starts. | |
 | 200091216 | Damage in a sealed segment was unread for 39 s, until a restore took the only other hub's copy. | A confirmer reads its history once after each start. | Damage after that pass is found only by a read. |
-| 200141093 | Four new confirmers asked each other for checkpoints that only the founder had, with 2 s between attempts. Then it was wiped. | Peers that advertise the range are asked first. | Old history has one copy until the first backfill ends. |
+| 200141093 | Four new confirmers asked each other for checkpoints that only the founder had, with 2 s between attempts. Then it was wiped. | Peers that advertise the range are asked first. | See seed 603200631 below. |
 
 ## 205,800 seeds on 627f458
 

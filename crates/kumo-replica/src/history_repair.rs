@@ -62,6 +62,13 @@ impl HistoryRepair {
             || self.attempt_count > 2 * peers.iter().count()
     }
 
+    /// Whether this node has all history that its peers can supply. A new confirmer must have it, or the loss of
+    /// a minority of the new set could take the only copy.
+    pub fn has_obtainable_history(&self, storage: &ChainStorage, peers: &Peers) -> bool {
+        (storage.history().find_missing_range(0))
+            .is_none_or(|indexes| self.is_history_unobtainable(storage, peers, &indexes))
+    }
+
     pub fn advance(
         &mut self,
         role: ConfirmerRole,

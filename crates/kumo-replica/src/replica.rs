@@ -492,8 +492,13 @@ impl Replica {
                     .report_members(storage, peers, &self.readiness, env)
             }
             (Event::ProbeArrived(probe), Running(storage)) => {
+                if probe.candidate == Some(env.key()) {
+                    self.snapshots.record_candidacy(env);
+                }
+                let is_caught_up = self.readiness.is_readable()
+                    && self.history_repair.has_obtainable_history(storage, peers);
                 self.confirmation
-                    .run_probe(storage, peers, &self.readiness, env, probe);
+                    .run_probe(storage, peers, is_caught_up, env, probe);
                 self.links.check_candidate_link(peers, env, probe);
             }
             (Event::ProbeSucceeded(probe), Running(storage)) => {

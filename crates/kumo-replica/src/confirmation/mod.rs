@@ -544,14 +544,14 @@ impl ConfirmationDriver {
         &mut self,
         storage: &mut ChainStorage,
         peers: &mut Peers,
-        readiness: &Readiness,
+        is_caught_up: bool,
         env: &mut Environment,
         probe: Probe,
     ) {
         let mut machine = self.take_machine(storage, env);
         if probe.candidate == Some(env.key()) {
             machine.request_recovery();
-            if machine.is_current() && readiness.is_readable() {
+            if machine.is_current() && is_caught_up {
                 env.emit_event(Event::ProbeSucceeded(probe));
             }
         } else if probe.candidate.is_none()

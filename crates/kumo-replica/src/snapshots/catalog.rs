@@ -36,9 +36,14 @@ pub(crate) struct Catalog {
     /// Whether a job uses the chunk files. At most one does.
     is_job_running: bool,
     retry_at: Duration,
+    /// Until when an admin may be making this node a confirmer.
+    candidacy_end: Duration,
 }
 
 impl Catalog {
+    /// How long a node fetches and keeps all history after a request to make it a confirmer.
+    const CANDIDACY_DURATION: Duration = Duration::from_secs(3600);
+
     pub fn open(storage: &Storage) -> Self {
         let store = SnapshotStore::new(storage.file_system().clone());
         let committed = store.read_committed().unwrap_or_else(|error| {
@@ -57,6 +62,7 @@ impl Catalog {
             pending: None,
             is_job_running: false,
             retry_at: Duration::ZERO,
+            candidacy_end: Duration::ZERO,
         };
         catalog.list_chunks();
         catalog
@@ -228,6 +234,15 @@ impl Catalog {
         env.defer_until_durable(storage, Waiter::Snapshot);
     }
 
+    pub fn record_candidacy(&mut self, env: &Environment) {
+        self.candidacy_end = env.now() + Self::CANDIDACY_DURATION;
+    }
+
+    /// Whether an admin has recently asked to make this node a confirmer.
+    pub fn is_candidate(&self, env: &Environment) -> bool {
+        env.now() < self.candidacy_end
+    }
+
     /// The index from which this node must keep every checkpoint. A device also refetches lost
     /// checkpoints that no snapshot replaces, because it may be the only source of another device.
     fn get_first_required_index(
@@ -236,7 +251,7 @@ impl Catalog {
         view: &ViewHandle,
         env: &Environment,
     ) -> u64 {
-        if storage.is_confirmer(&env.key()) {
+        if storage.is_confirmer(&env.key()) || self.is_candidate(env) {
             return 0;
         }
         let first_index = storage.history().get_first_index();

@@ -153,6 +153,10 @@ impl SnapshotManager {
         (self.builder, self.config) = (Builder::new(config), config);
     }
 
+    pub fn record_candidacy(&mut self, env: &Environment) {
+        self.catalog.record_candidacy(env);
+    }
+
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }

@@ -172,12 +172,12 @@ fn must_keep_history(
         .membership()
         .has_ever_had_role(&env.key(), Role::Confirmer)
     {
-        return false;
+        return catalog.is_candidate(env);
     }
     let is_kept_elsewhere = list_complete_confirmers(storage, peers)
         .iter()
         .any(|status| {
             status.is_history_replicated && status.checkpoint_count >= catalog.get_intact_count()
         });
-    storage.is_confirmer(&env.key()) || !is_kept_elsewhere
+    storage.is_confirmer(&env.key()) || catalog.is_candidate(env) || !is_kept_elsewhere
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_replica::ReplayLimits;
-use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteState};
 use kumo_store::StoreError;
 
 use crate::snapshots::{count_fast_forwards, write_history};
@@ -252,18 +252,26 @@ fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResul
             .get_first_index()
     };
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
-    // `HUB` does not notice the damage, and `former` can link to it alone.
+    // `former` has the only intact copy, and cannot send it. `HUB` still reports all history.
     (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
     (2..4).for_each(|hub| cluster.block_direction(hub, former));
-    confirm_roles(
-        &mut cluster,
-        HUB,
-        &[
-            (former, ADMIN_ROLES),
-            (2, CONFIRMER_ROLES),
-            (3, CONFIRMER_ROLES),
-        ],
-    )?;
+    cluster.stall_bulk_lane(former);
+    let roles = [
+        (former, ADMIN_ROLES),
+        (2, CONFIRMER_ROLES),
+        (3, CONFIRMER_ROLES),
+    ];
+    // The new confirmers are ready only once they have found that no peer supplies the history.
+    let change = cluster.change_membership(HUB, build_changes(&cluster, &roles))?;
+    let state = wait_for_reply(&mut cluster, change)?;
+    assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
+    run_seconds(&mut cluster, 30)?;
+    confirm_roles(&mut cluster, HUB, &roles)?;
+    run_seconds(&mut cluster, 30)?;
+    assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
+    assert_eq!(get_first_index(&cluster, former), 0);
+    cluster.reset_links(former);
+    cluster.heal_network();
     cluster.run_until(TIMEOUT, |cluster| get_first_index(cluster, former) > 0)?;
     finish_scenario(&mut cluster)
 }
@@ -305,5 +313,24 @@ fn new_confirmers_request_history_first_from_the_hub_that_advertises_it() -> Tes
     confirm_roles(&mut cluster, HUB, &roles)?;
     run_seconds(&mut cluster, 2)?;
     assert!((1..5).all(|hub| has_all_history(&cluster, hub)));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn history_survives_a_wipe_of_the_founder_right_after_it_has_added_confirmers() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..create_snapshot_config(3, 0)
+    })?;
+    cluster.isolate_nodes(&[HUB]);
+    write_history(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert!((1..3).all(|hub| count_fast_forwards(&cluster, hub) == 1));
+    let changes = build_changes(&cluster, &[(1, CONFIRMER_ROLES), (2, CONFIRMER_ROLES)]);
+    cluster.change_membership(HUB, changes)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        (1..3).all(|hub| get_status(cluster, hub).confirmer_state.is_some())
+    })?;
+    cluster.wipe_disk(HUB);
     finish_scenario(&mut cluster)
 }
