@@ -122,6 +122,17 @@ the count every 5 s while the link is congested.
 `kumo check --upgrade-from` with the 0.1.0 program passed two runs at `--seconds 50 --rate 150` on a loaded machine: seed 1301 with 5 hubs (21,803 entries,
 4,436 under rules version 1) and 1302 with 3 (26,875 and 5,671). Replaying the first record under version 2 throughout gives 3,180 violations.
 
+## 204,000 seeds on 812a083
+
+This is after the [fixes of causal order](causal-order.md), with the stricter checker: 168,000 ordinary seeds, 18,000 fork seeds, and 18,000 of
+a new range, from 10^12 on, in which half of the faults damage a node that has unconfirmed writes.
+
+| Seed | Cause | Change | Still open |
+| --- | --- | --- | --- |
+| 603200631 | Two hubs that had fast-forwarded became confirmers, and the founder was restored before they had fetched its history. One confirmed checkpoint was lost for good. | A hub fetches the history before it reports that it is ready to confirm. | If no linked peer supplies it, the hub is ready without it, or lost history would block every later change. |
+
+An earlier run of the new range found one fault of the checker (1000000000558): it counted a restored node's staged writes only if the view had all of their log.
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in
