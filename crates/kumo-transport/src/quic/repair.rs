@@ -26,6 +26,9 @@ const PARITY_SHARES: (f64, f64) = (0.06, 0.004);
 const MAX_BURST: Duration = Duration::from_secs(3);
 /// With a shorter round trip, in seconds, a retransmission is soon enough.
 const MIN_ROUND_TRIP: f64 = 0.2;
+/// Parity doubles the bytes of a short message. So a hub gives a shorter range of bulk data none, unless bulk data has
+/// arrived or a longer range was sent within this time: the site then waits for a confirmation, or for the end of a merge.
+const AWAITED_THRESHOLD: (usize, Duration) = (8 * ROW_BYTES, Duration::from_secs(2));
 /// The headers of a parity row's packets, and their acknowledgment.
 const ROW_OVERHEAD_BYTES: usize = 120;
 /// Parity also covers two earlier pings and two pongs, since their loss would delay the bytes after them.
@@ -47,6 +50,8 @@ struct TailState {
     is_urgent: bool,
     /// Whether more bytes wait for the send window.
     is_blocked: bool,
+    /// Until when the peer is likely to wait for short messages.
+    awaited_until: Option<Instant>,
 }
 
 impl StreamTail {
@@ -67,6 +72,25 @@ impl StreamTail {
         if is_urgent {
             self.needs_parity.notify_one();
         }
+    }
+
+    pub fn record_awaited(&self) {
+        self.state.lock().awaited_until = Some(Instant::now() + AWAITED_THRESHOLD.1);
+    }
+
+    /// Returns the bytes that have no parity, their end offset, and whether the peer is likely to wait for them.
+    fn take_bytes(&self) -> (VecDeque<u8>, u64, bool) {
+        if self.state.lock().bytes.len() >= AWAITED_THRESHOLD.0 {
+            self.record_awaited();
+        }
+        let mut state = self.state.lock();
+        state.is_urgent = false;
+        let is_awaited = Some(Instant::now()) < state.awaited_until;
+        (
+            std::mem::take(&mut state.bytes),
+            state.end_offset,
+            is_awaited,
+        )
     }
 
     pub fn record_blocked(&self) {
@@ -105,11 +129,10 @@ pub(super) async fn send_parity(
                 state.get_loss_probability(),
             )
         };
-        let (mut bytes, end_offset) = {
-            let mut state = tail.state.lock();
-            state.is_urgent = false;
-            (std::mem::take(&mut state.bytes), state.end_offset)
-        };
+        let (mut bytes, end_offset, is_awaited) = tail.take_bytes();
+        if is_bulk && !is_awaited && connection.side().is_server() {
+            continue;
+        }
         // Earlier losses have been retransmitted.
         let length = bytes.len().min((2.0 * rate * round_trip) as usize);
         if length == 0 || round_trip < MIN_ROUND_TRIP || loss < MIN_LOSS {
@@ -131,6 +154,7 @@ pub(super) async fn send_parity(
             .div_duration_f64(row_cost);
         let row_count = compute_row_count(length, loss).min(affordable_count as u8);
         budget_used_until = budget_used_until.max(now) + row_cost * row_count.into();
+        tracing::debug!(is_bulk, length, row_count, "sending parity");
         let start = bytes.len() - length;
         for part in encode_parity(
             end_offset - length as u64,

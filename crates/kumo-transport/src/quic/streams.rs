@@ -132,6 +132,7 @@ impl QuicStreams {
     }
 
     pub fn consume_bytes(&mut self, stream_index: usize, byte_count: usize) {
+        self.tails[stream_index].record_awaited();
         self.receivers[stream_index]
             .reassembly
             .consume_bytes(byte_count);

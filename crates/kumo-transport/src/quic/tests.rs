@@ -396,7 +396,7 @@ async fn control_messages_overtake_bulk_data_and_need_no_retransmission_on_an_id
 }
 
 /// Returns the sorted delays of 400 bulk messages of `length` bytes, one per second, and the IP bytes per message byte.
-async fn measure_burst_delays(loss: f64, length: usize) -> (Vec<Duration>, f64) {
+async fn measure_burst_delays(loss: f64, length: usize, is_writing: bool) -> (Vec<Duration>, f64) {
     let (network, [mut device, hub]) = connect_link(Shape {
         loss,
         ..Shape::FIELD
@@ -406,6 +406,9 @@ async fn measure_burst_delays(loss: f64, length: usize) -> (Vec<Duration>, f64) 
     let message = Bytes::from_iter((0..length).map(|_| random.random::<u8>()));
     for _ in 0..400 {
         let sent_at = Instant::now();
+        if is_writing {
+            device.send_message(Channel::Bulk, vec![0]);
+        }
         hub.send_message(Channel::Bulk, message.clone());
         assert!(device.receive_message().await.1 == message);
         delays.push(sent_at.elapsed());
@@ -419,7 +422,7 @@ async fn measure_burst_delays(loss: f64, length: usize) -> (Vec<Duration>, f64) 
 #[tokio::test(start_paused = true)]
 async fn bulk_messages_need_no_retransmission_on_a_link_with_idle_time() {
     for (loss, length) in [(0.01, 500), (0.01, 60_000), (0.0, 60_000)] {
-        let (delays, overhead) = measure_burst_delays(loss, length).await;
+        let (delays, overhead) = measure_burst_delays(loss, length, length < 1_000).await;
         let [p50, p90, p98] = [200, 360, 392].map(|index| delays[index]);
         println!(
             "loss {loss}, {length} bytes: {p50:?}, {p90:?}, {p98:?}, {:?}; {overhead:.3} IP bytes per byte",
@@ -451,4 +454,10 @@ async fn measure_share_beside_cubic() {
         }
         println!();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn short_messages_to_a_site_that_writes_nothing_get_no_parity() {
+    let (_, overhead) = measure_burst_delays(0.01, 1_000, false).await;
+    assert!(overhead < 1.3, "{overhead}");
 }
