@@ -13,11 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
-    digest::EntryHash,
-    execution::{
-        CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_DISTANCE,
-        RowChanges,
-    },
+    execution::{BatchExecutor, Executor, OrderedBatch, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::ChangedRanges,
@@ -81,10 +77,9 @@ pub(crate) struct ConfirmedView {
     replay_cost: u64,
     flushed_replay_cost: u64,
     /// Its table caches the confirmed values of recently used keys.
-    executor: Executor,
+    executor: BatchExecutor,
     /// Rows with the current value of every key that the cache lacks. They omit the layers that it has.
     uncached_rows: Option<RowStack>,
-    tracker: ChangeTracker,
     changed_ranges: Arc<Mutex<ChangedRanges>>,
 }
 
@@ -100,9 +95,8 @@ impl ConfirmedView {
             flushed_checkpoint_count: 0,
             replay_cost: 0,
             flushed_replay_cost: 0,
-            executor: Executor::new(application),
+            executor: BatchExecutor::new(Executor::new(application)),
             uncached_rows: None,
-            tracker: ChangeTracker::default(),
             changed_ranges: Arc::default(),
         }
     }
@@ -171,13 +165,12 @@ impl ConfirmedView {
     }
 
     pub fn cache_bytes(&self) -> usize {
-        self.executor.table.memory_bytes()
+        self.executor.memory_bytes()
     }
 
     pub fn drop_cache(&mut self) {
-        self.executor = self.executor.clone_empty();
+        self.executor.clear_table();
         self.uncached_rows = None;
-        self.tracker = ChangeTracker::default();
     }
 
     /// Executes the entries of `batch` from offset `outcomes.len()` on, and appends their outcomes. The
@@ -192,34 +185,7 @@ impl ConfirmedView {
             .take()
             .unwrap_or_else(|| self.build_stack());
         let base = &*self.uncached_rows.insert(base);
-        let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
-        let mut declared = DeclaredSlots::with_capacity(items.len());
-        executor.table.reserve_slots(items.len() * 2 / 3);
-        for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
-            let payloads = chunk.iter().map(|&item| {
-                append_entry(&mut self.point.digest, batch, item);
-                batch.get_payload(item)
-            });
-            executor.declare_slots(payloads, &mut declared);
-        }
-        let sorted = executor.table.load_new_slots(base)?;
-        for (offset, &item) in items.iter().enumerate() {
-            if offset % PREFETCH_DISTANCE == 0 {
-                let get_group = |number| {
-                    let start = offset + number * PREFETCH_DISTANCE;
-                    declared.get_slots(start..start + PREFETCH_DISTANCE)
-                };
-                executor.table.prefetch_groups(get_group(1), get_group(2));
-            }
-            let slots = declared.iter_slots(offset);
-            let (context, payload) = (batch.get_context(item), batch.get_payload(item));
-            outcomes.push(executor.execute_entry(&context, payload, slots, base)?);
-            executor.record_changes(&mut self.tracker);
-        }
-        let table = &executor.table;
-        Ok(self
-            .tracker
-            .take_changes(table, sorted, |slot| table.get_value(slot)))
+        (self.executor).execute_batch(batch, base, &mut self.point.digest, outcomes)
     }
 
     /// Appends the entries of `batch` at `items`, whose `changes` the overlay computed.
@@ -230,9 +196,9 @@ impl ConfirmedView {
         changes: RowChanges,
     ) {
         for &item in items {
-            append_entry(&mut self.point.digest, batch, item);
+            self.point.digest.push_entry(batch.compute_hash(item));
         }
-        let table = &mut self.executor.table;
+        let table = self.executor.table_mut();
         let is_cached = changes.layer.row_count() <= MAX_CACHED_ADOPTION_ROWS;
         self.uncached_rows.take_if(|_| !is_cached);
         if is_cached || table.slot_count() > 0 {
@@ -393,10 +359,4 @@ fn commit_layers(
 fn compact_fully(store: &mut dyn ViewStore) -> StoreResult {
     while store.compact()? {}
     Ok(())
-}
-
-/// Appends the entry of `batch` at `item` to the order of `digest`.
-#[inline(always)]
-fn append_entry(digest: &mut Digest, batch: &OrderedBatch, item: EntryLocation) {
-    digest.push_entry(EntryHash::new(batch.get_id(item), batch.get_bytes(item)));
 }

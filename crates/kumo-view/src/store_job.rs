@@ -10,7 +10,7 @@ use crate::{ConfirmedPoint, SnapshotPart, rows::RowStack, snapshot::Staging};
 pub(crate) type StoreResult = Result<(), ViewStoreError>;
 pub(crate) type StoreWork = Box<dyn FnOnce(&mut dyn ViewStore) -> StoreResult + Send>;
 
-/// A flush or a compaction of the confirmed view. See [`ViewWorker::set_job_runner`](crate::ViewWorker::set_job_runner).
+/// A write to one of the view's stores. See [`ViewWorker::set_job_runner`](crate::ViewWorker::set_job_runner).
 pub struct StoreJob(Arc<Mutex<Option<JobState>>>);
 
 struct JobState {

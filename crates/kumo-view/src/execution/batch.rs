@@ -3,7 +3,7 @@
 use kumo_log::{EntryId, Payload, Slice};
 use kumo_order::EntryLocation;
 
-use crate::{Context, Writer};
+use crate::{Context, Writer, digest::EntryHash};
 
 /// Consecutive entries of the order.
 pub(crate) struct OrderedBatch<W = Writer> {
@@ -29,6 +29,15 @@ impl<W> Default for OrderedBatch<W> {
 }
 
 impl<W> OrderedBatch<W> {
+    pub fn map_writers<T>(self, map: impl FnMut(W) -> T) -> OrderedBatch<T> {
+        OrderedBatch {
+            start: self.start,
+            slices: self.slices,
+            writers: self.writers.into_iter().map(map).collect(),
+            order: self.order,
+        }
+    }
+
     /// The position after the last entry.
     pub fn end(&self) -> u64 {
         self.start + self.order.len() as u64
@@ -44,6 +53,11 @@ impl<W> OrderedBatch<W> {
         self.slices[slice as usize]
             .entries
             .get_bytes(offset as usize)
+    }
+
+    #[inline(always)]
+    pub fn compute_hash(&self, item: EntryLocation) -> EntryHash {
+        EntryHash::new(self.get_id(item), self.get_bytes(item))
     }
 
     #[inline(always)]

@@ -1,6 +1,7 @@
 //! Execution of entries over keys that are resolved to slots once.
 
 mod batch;
+mod batch_executor;
 mod changes;
 mod executor;
 mod index;
@@ -9,6 +10,7 @@ mod sort;
 mod table;
 
 pub(crate) use batch::OrderedBatch;
+pub(crate) use batch_executor::BatchExecutor;
 pub(crate) use changes::{ChangeTracker, RowChanges, build_layer};
 pub(crate) use executor::{Access, DeclaredSlots, Executor};
 pub(crate) use prefetch::{CHUNK_ENTRY_COUNT, PREFETCH_DISTANCE};

@@ -1,10 +1,13 @@
-//! The executed unconfirmed entries: spilled segments on disk, then a window in memory.
+//! The executed unconfirmed entries: spilled segments or an unrecorded prefix, then a window in memory.
 //!
 //! The overlay always starts at the confirmed length, and holds a prefix of the tail's order.
 
+mod outcome_changes;
 mod outcomes;
 mod segment;
 mod spill;
+mod spill_writes;
+mod unrecorded;
 mod window;
 
 #[cfg(feature = "fuzzing")]
@@ -12,70 +15,33 @@ pub use segment::check_segment;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use hashbrown::HashMap;
 use kumo_chain::ChainState;
-use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_log::{LogId, PublicKey};
 use kumo_order::{OrderReader, TailOrder};
 use kumo_store::{FileSystem, view_store::ViewStore};
 
-pub(crate) use self::outcomes::OutcomeList;
+pub(crate) use self::{outcome_changes::OutcomeChanges, outcomes::OutcomeList};
 use self::{
     segment::Segment,
     spill::{SegmentBounds, Spill, SpillInputs},
-    window::{ApplyOutput, Window},
+    spill_writes::SpillDisk,
+    unrecorded::UnrecordedPrefix,
+    window::Window,
 };
 use crate::{
     Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
     confirmed::ConfirmedView,
-    execution::{Executor, OrderedBatch},
+    execution::{BatchExecutor, Executor, OrderedBatch},
     rows::RowStack,
 };
 
-/// The most changed outcomes that one publication lists.
-const MAX_LISTED_CHANGES: usize = 4096;
-
-/// How entries that readers may have seen changed since the last publication.
-#[derive(Default)]
-pub(crate) struct OutcomeChanges {
-    /// The first position that was undone.
-    pub first_undone: Option<u64>,
-    pub outcomes: BTreeMap<EntryId, OutcomeCode>,
-    /// Whether `outcomes` may lack a change.
-    pub is_incomplete: bool,
-    /// For each log whose records were freed, the index of the first one and their outcomes.
-    released: HashMap<LogId, (u64, Vec<Option<OutcomeCode>>), foldhash::fast::RandomState>,
-}
-
-impl OutcomeChanges {
-    #[inline]
-    pub fn record_outcome(&mut self, id: EntryId, old: Option<OutcomeCode>, new: OutcomeCode) {
-        let old = old.or_else(|| self.find_released_outcome(id));
-        if old.is_some_and(|old| old != new && !(old.is_applied() && new.is_applied())) {
-            if self.outcomes.len() < MAX_LISTED_CHANGES || self.outcomes.contains_key(&id) {
-                self.outcomes.insert(id, new);
-            } else {
-                self.is_incomplete = true;
-            }
-        }
-    }
-
-    #[inline]
-    fn find_released_outcome(&self, id: EntryId) -> Option<OutcomeCode> {
-        let (first_index, outcomes) = self.released.get(&id.log)?;
-        *outcomes.get(id.index.checked_sub(*first_index)? as usize)?
-    }
-
-    pub fn record_undo(&mut self, position: u64) {
-        self.first_undone = Some(
-            self.first_undone
-                .map_or(position, |first| first.min(position)),
-        );
-    }
-}
-
 pub(crate) struct Overlay {
     spill: Spill,
+    /// Never present together with spilled segments.
+    unrecorded: Option<UnrecordedPrefix>,
     window: Window,
+    /// Whether the last checkpoints that met executed entries confirmed them in the same order.
+    is_order_confirmed: bool,
     outcomes: OutcomeList,
     /// The roles with which the entries were executed.
     writers: BTreeMap<PublicKey, Writer>,
@@ -90,6 +56,8 @@ impl Overlay {
     ) -> Self {
         Self {
             spill: Spill::new(store, file_system),
+            unrecorded: None,
+            is_order_confirmed: false,
             window: Window::new(Executor::new(application), 0),
             outcomes: OutcomeList::default(),
             writers: BTreeMap::new(),
@@ -111,13 +79,50 @@ impl Overlay {
         self.spill.get_end().is_some()
     }
 
-    /// Whether [`maintain`](Self::maintain) has files to delete.
+    pub fn has_written_segment(&self) -> bool {
+        self.spill.has_written_segment()
+    }
+
+    /// Whether [`free_disk_space`](Self::free_disk_space) has files to delete.
     pub fn has_stale_data(&self) -> bool {
         self.spill.has_stale_data()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.window.memory_bytes()
+        let unrecorded = self.unrecorded.as_ref();
+        self.window.memory_bytes() + unrecorded.map_or(0, UnrecordedPrefix::memory_bytes)
+    }
+
+    pub fn has_unrecorded_prefix(&self) -> bool {
+        self.unrecorded.is_some()
+    }
+
+    /// Whether the next checkpoints are expected to confirm entries in the overlay's order.
+    pub fn is_order_confirmed(&self) -> bool {
+        self.is_order_confirmed
+    }
+
+    /// Records that the node misses checkpoints, which will precede its entries.
+    pub fn expect_other_order(&mut self) {
+        self.is_order_confirmed = false;
+    }
+
+    /// Discards every entry and record. Those that are appended before the position `limit` get no record.
+    pub fn begin_unrecorded_prefix(
+        &mut self,
+        confirmed: &ConfirmedView,
+        limit: u64,
+    ) -> Result<(), ViewError> {
+        let digest = confirmed.point().digest;
+        self.discard_from(digest.length, digest.length)?;
+        self.free_records(digest.length);
+        let executor = BatchExecutor::new(self.window.create_executor());
+        self.unrecorded = Some(UnrecordedPrefix::new(executor, digest, limit));
+        Ok(())
+    }
+
+    pub fn disk_mut(&mut self) -> &mut SpillDisk {
+        &mut self.spill.disk
     }
 
     /// Whether the window exceeds `byte_count`, and has entries that a spill would remove.
@@ -132,7 +137,7 @@ impl Overlay {
     /// Discards everything, and continues at the end of `confirmed`.
     pub fn reset(&mut self, confirmed: &ConfirmedView) {
         let position = confirmed.point().digest.length;
-        if self.is_spilled() || self.window.has_records() {
+        if self.unrecorded.take().is_some() || self.is_spilled() || self.window.has_records() {
             self.changes.record_undo(position.min(self.window.start()));
             self.changes.is_incomplete = true;
         }
@@ -200,26 +205,32 @@ impl Overlay {
         if batch.writers.iter().any(has_other_roles) {
             self.reset(confirmed);
         }
-        let mut outcomes = Vec::with_capacity(batch.order.len());
+        if let Some(prefix) = &self.unrecorded {
+            let mut pairs = prefix.iter_logs().zip(&batch.order);
+            self.is_order_confirmed = pairs.all(|(log, &item)| log == batch.get_id(item).log);
+            drop(pairs);
+            self.changes.record_undo(batch.start);
+            self.discard_from(batch.start, batch.start)?;
+        }
+        let (mut outcomes, end) = (Vec::with_capacity(batch.order.len()), self.end());
         while outcomes.len() < batch.order.len()
             && self.adopt_prefix(batch, confirmed, &mut outcomes)?
         {}
         let position = batch.start + outcomes.len() as u64;
         let executed_count = (batch.order.len() - outcomes.len()) as u64;
+        if end > batch.start {
+            self.is_order_confirmed = position == end.min(batch.end());
+        }
         if executed_count == 0 {
             self.outcomes.release_before(position);
             return Ok((outcomes, 0));
         }
         self.undo_to(position, position)?;
         if frees_records {
-            for (first, outcomes) in self.window.iter_outcomes() {
-                let released = self.changes.released.entry(first.log);
-                released.or_insert((first.index, outcomes));
-            }
-            self.window = self.window.clone_empty(position);
+            self.free_records(position);
         }
         let changes = confirmed.execute_batch(batch, &mut outcomes)?;
-        if !self.changes.released.is_empty() {
+        if self.changes.has_released_outcomes() {
             for (&item, &outcome) in batch.order.iter().zip(&outcomes) {
                 self.changes
                     .record_outcome(batch.get_id(item), None, outcome);
@@ -232,13 +243,24 @@ impl Overlay {
         Ok((outcomes, executed_count))
     }
 
-    /// Undoes the entries from `position` on, and any earlier ones in the same spilled segment.
+    /// Undoes the entries from `position` on, and any earlier ones in the same spilled segment or unrecorded prefix.
     pub fn undo_to(&mut self, position: u64, confirmed_length: u64) -> Result<(), ViewError> {
         if position >= self.end() {
             return Ok(());
         }
         self.changes.record_undo(position);
-        if position >= self.window.start() {
+        self.discard_from(position, confirmed_length)
+    }
+
+    /// Like [`undo_to`](Self::undo_to), without reporting a reorder.
+    fn discard_from(&mut self, position: u64, confirmed_length: u64) -> Result<(), ViewError> {
+        let is_reached = |prefix: &mut UnrecordedPrefix| {
+            position < prefix.end.length || position == confirmed_length
+        };
+        if let Some(prefix) = self.unrecorded.take_if(is_reached) {
+            prefix.release_outcomes(&self.outcomes, &mut self.changes);
+            self.free_records(confirmed_length);
+        } else if position >= self.window.start() {
             self.window.undo_to(position);
         } else {
             self.spill.undo_to(position)?;
@@ -251,6 +273,14 @@ impl Overlay {
         }
         self.outcomes.truncate(self.end());
         Ok(())
+    }
+
+    /// Replaces the window by an empty one at `position`.
+    fn free_records(&mut self, position: u64) {
+        for (first, outcomes) in self.window.iter_outcomes() {
+            self.changes.release_outcomes(first, &outcomes);
+        }
+        self.window = self.window.clone_empty(position);
     }
 
     /// Applies up to `max_count` entries of `order` from `reader`, which is at the overlay's end. Returns how
@@ -274,36 +304,44 @@ impl Overlay {
                 || Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
             self.writers.entry(key).or_insert_with(describe).clone()
         };
-        // Ordering anchored entries loads them anyway. Loose ones are ordered without their bytes.
-        let logs = if self.window.has_undone_records()
-            && reader.position() >= order.anchored_length()
-        {
-            self.window
-                .find_records(&reader.read_ids(max_count)?, order.snapshot(), get_writer)?
-        } else {
-            self.window
-                .create_records(&OrderedBatch::read_tail(reader, max_count)?, get_writer)
-        };
         let base = self.spill.stack_on(confirmed.build_stack());
-        let ApplyOutput {
-            outcomes,
-            executed_count,
-            escrow_rejections,
-        } = self
-            .window
-            .apply_records(&logs, &base, strategy, &mut self.changes)?;
-        self.outcomes.extend(&outcomes);
-        self.outcomes.escrow_rejections.extend(escrow_rejections);
-        Ok(executed_count)
+        let output = if let Some(prefix) = &mut self.unrecorded
+            && let remaining_count @ 1.. = prefix.count_remaining_entries()
+        {
+            let batch = OrderedBatch::read_tail(reader, max_count.min(remaining_count as usize))?;
+            self.window = self.window.clone_empty(batch.end());
+            prefix.append_batch(&batch.map_writers(get_writer), &base, &mut self.changes)?
+        } else {
+            // Ordering anchored entries loads them anyway. Loose ones are ordered without their bytes.
+            let logs = if self.window.has_undone_records()
+                && reader.position() >= order.anchored_length()
+            {
+                self.window.find_records(
+                    &reader.read_ids(max_count)?,
+                    order.snapshot(),
+                    get_writer,
+                )?
+            } else {
+                self.window
+                    .create_records(&OrderedBatch::read_tail(reader, max_count)?, get_writer)
+            };
+            let base = self.stack_unrecorded_rows(base);
+            (self.window).apply_records(&logs, &base, strategy, &mut self.changes)?
+        };
+        self.outcomes.extend(&output.outcomes);
+        self.outcomes
+            .escrow_rejections
+            .extend(output.escrow_rejections);
+        Ok(output.executed_count)
     }
 
     /// Moves the window's older entries to disk. So that a shallow reorder reaches no segment, the
     /// newest entries of `order` stay in memory: half a window if they are loose, and less if anchored.
-    pub fn spill_window(
-        &mut self,
-        confirmed: &ConfirmedView,
-        order: &TailOrder,
-    ) -> Result<(), ViewError> {
+    pub fn spill_window(&mut self, confirmed: &ConfirmedView, order: &TailOrder) {
+        assert!(
+            self.unrecorded.is_none(),
+            "an unrecorded prefix cannot be spilled"
+        );
         let entry_count = self.window.entry_count();
         let loose_count = (order.length() - order.anchored_length()) as usize;
         let kept_count = (loose_count + entry_count / 16).min(entry_count / 2);
@@ -323,15 +361,17 @@ impl Overlay {
             let inputs = self.describe_inputs(confirmed, order, end.length);
             let bounds = SegmentBounds { start, end };
             self.spill
-                .push_segment(bounds, (&bytes, &changes.layer), &outcomes, &inputs)?;
+                .push_segment(bounds, (bytes, changes.layer), outcomes, &inputs);
         }
         self.window = self.window.compact();
-        Ok(())
     }
 
     /// Returns the latest view's rows, digest and unconfirmed outcomes. No entry may be left to redo.
     pub fn publish(&mut self, confirmed: &ConfirmedView) -> (RowStack, Digest, OutcomeList) {
-        if self.window.entry_count() == 0 && !self.is_spilled() {
+        if let Some(prefix) = &mut self.unrecorded {
+            prefix.finish_execution();
+        }
+        if self.window.entry_count() == 0 && !self.is_spilled() && self.unrecorded.is_none() {
             self.window = self.window.clone_empty(self.end());
             self.reset(confirmed);
         } else if self.window.needs_compaction() {
@@ -339,11 +379,9 @@ impl Overlay {
         }
         let base = self.get_window_base(confirmed);
         let (length, order_hash) = (self.end(), base.order_hash + self.window.order_hash());
+        let rows = self.stack_unrecorded_rows(self.spill.stack_on(confirmed.build_stack()));
         let (layers, hash_change) = self.window.publish_rows();
-        let rows = self
-            .spill
-            .stack_on(confirmed.build_stack())
-            .with_layers(layers);
+        let rows = rows.with_layers(layers);
         let digest = Digest {
             length,
             order_hash,
@@ -353,22 +391,21 @@ impl Overlay {
     }
 
     /// Lets a restart keep the spilled segments. The overlay must be a prefix of `order`.
-    pub fn save_spill(
-        &mut self,
-        confirmed: &ConfirmedView,
-        order: &TailOrder,
-    ) -> Result<(), ViewError> {
-        match self.spill.get_end() {
-            Some(end) => self
-                .spill
-                .save_inputs(&self.describe_inputs(confirmed, order, end.length)),
-            None => Ok(()),
+    pub fn save_spill(&mut self, confirmed: &ConfirmedView, order: &TailOrder) {
+        if let Some(end) = self.spill.get_end() {
+            self.spill
+                .save_inputs(&self.describe_inputs(confirmed, order, end.length));
         }
     }
 
-    /// Runs one step of maintenance on disk, and returns whether there was any to do.
-    pub fn maintain(&mut self) -> Result<bool, ViewError> {
-        self.spill.maintain()
+    /// Replaces the queued writes by the deletion of all data on disk. The overlay must be empty.
+    pub fn clear_disk(&mut self) {
+        self.spill.disk.push_write(spill_writes::SpillWrite::Clear);
+    }
+
+    /// Queues the deletion of unused data on disk.
+    pub fn free_disk_space(&mut self) {
+        self.spill.free_disk_space();
     }
 
     /// Moves entries that continue `outcomes` in `batch` into `confirmed`. Returns whether there were any.
@@ -402,7 +439,12 @@ impl Overlay {
     }
 
     fn get_window_base(&self, confirmed: &ConfirmedView) -> Digest {
-        self.spill.get_end().unwrap_or(confirmed.point().digest)
+        let end = self.unrecorded.as_ref().map(|prefix| prefix.end);
+        (end.or(self.spill.get_end())).unwrap_or(confirmed.point().digest)
+    }
+
+    fn stack_unrecorded_rows(&self, rows: RowStack) -> RowStack {
+        (self.unrecorded.iter()).fold(rows, |rows, prefix| rows.with_layers(&prefix.layers))
     }
 
     fn describe_inputs(

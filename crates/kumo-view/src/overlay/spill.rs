@@ -2,7 +2,7 @@
 //!
 //! A store holds the rows that the spilled entries changed, their outcomes and the list of segments.
 //! Each segment's file holds the writes that confirming or undoing it needs. All of it can be
-//! recomputed, so any failure discards it.
+//! recomputed, so a failed read discards it.
 
 use std::{collections::VecDeque, sync::Arc};
 
@@ -10,11 +10,14 @@ use kumo_log::{DecodeError, codec};
 use kumo_order::OrderMark;
 use kumo_store::{
     FileSystem, blob,
-    view_store::{IngestionMode, ViewStore, ViewStoreError, encode_change},
+    view_store::{ViewStore, ViewStoreError},
 };
 use serde::{Deserialize, Serialize};
 
-use super::segment::Segment;
+use super::{
+    segment::Segment,
+    spill_writes::{SEGMENT_DIRECTORY, SpillDisk, SpillWrite},
+};
 use crate::{
     Digest, OutcomeCode, ViewError, Writer,
     execution::RowChanges,
@@ -22,7 +25,8 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 2;
-const SEGMENT_DIRECTORY: &str = "overlay-segments";
+/// Undoing more segments waits for the disk, because the rows of each stay in memory until then.
+const MAX_QUEUED_UNDO_COUNT: usize = 4;
 
 /// The views before and after one segment.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -63,8 +67,7 @@ pub(super) struct SpillInputs {
 }
 
 pub(super) struct Spill {
-    store: Box<dyn ViewStore>,
-    file_system: Arc<dyn FileSystem>,
+    pub disk: SpillDisk,
     segments: VecDeque<SegmentBounds>,
     /// The first segment, while checkpoints are confirming it.
     first_segment: Option<Segment>,
@@ -75,8 +78,7 @@ pub(super) struct Spill {
 impl Spill {
     pub fn new(store: Box<dyn ViewStore>, file_system: Arc<dyn FileSystem>) -> Self {
         Self {
-            store,
-            file_system,
+            disk: SpillDisk::new(store, file_system),
             segments: VecDeque::new(),
             first_segment: None,
             has_stale_data: true,
@@ -88,6 +90,12 @@ impl Spill {
         self.segments.back().map(|bounds| bounds.end)
     }
 
+    /// Whether the first segment has left the memory.
+    pub fn has_written_segment(&self) -> bool {
+        let first_path = self.segments.front().map(SegmentBounds::format_path);
+        first_path.is_some_and(|path| self.disk.find_queued_file(&path).is_none())
+    }
+
     pub fn has_stale_data(&self) -> bool {
         self.has_stale_data
     }
@@ -95,11 +103,11 @@ impl Spill {
     pub fn stack_on(&self, confirmed: RowStack) -> RowStack {
         match self.segments.is_empty() {
             true => confirmed,
-            false => confirmed.with_overlay_store(self.store.snapshot()),
+            false => self.disk.stack_on(confirmed),
         }
     }
 
-    /// Forgets every segment. [`maintain`](Self::maintain) frees the disk.
+    /// Forgets every segment. [`free_disk_space`](Self::free_disk_space) deletes them.
     pub fn clear(&mut self) {
         self.has_stale_data |= !self.segments.is_empty();
         self.segments.clear();
@@ -112,9 +120,13 @@ impl Spill {
         &mut self,
         is_valid: impl FnOnce(&SpillInputs) -> bool,
     ) -> Result<Option<(SpillInputs, u64, Vec<OutcomeCode>)>, ViewError> {
-        let snapshot = self.store.snapshot();
+        if self.disk.has_queued_writes() {
+            return Ok(None);
+        }
+        let snapshot = self.disk.get_snapshot();
         let Some(metadata) = snapshot.get(METADATA_KEY)? else {
-            self.has_stale_data = !self.list_files()?.is_empty();
+            let files = self.disk.file_system.list_directory(SEGMENT_DIRECTORY);
+            self.has_stale_data = !files.map_err(ViewStoreError::Io)?.is_empty();
             return Ok(None);
         };
         if metadata.first() != Some(&FORMAT_VERSION) {
@@ -143,16 +155,15 @@ impl Spill {
     pub fn push_segment(
         &mut self,
         bounds: SegmentBounds,
-        (bytes, layer): (&[u8], &Layer),
-        outcomes: &[u8],
+        (bytes, layer): (Vec<u8>, Layer),
+        outcomes: Vec<u8>,
         inputs: &SpillInputs,
-    ) -> Result<(), ViewError> {
-        self.delete_stale_data()?;
+    ) {
+        self.delete_stale_data();
         self.segments.push_back(bounds);
-        let directory = self.file_system.create_directory(SEGMENT_DIRECTORY);
-        directory.map_err(ViewStoreError::Io)?;
-        blob::write_blob(&*self.file_system, &bounds.format_path(), bytes)?;
-        self.commit(layer, Some((bounds, Some(outcomes))), Some(inputs))
+        let path = bounds.format_path();
+        self.disk.push_write(SpillWrite::CreateFile { path, bytes });
+        self.commit(layer, Some((bounds, Some(outcomes))), Some(inputs));
     }
 
     /// Undoes every segment that ends after `position`. The first one cannot be undone, since part of it
@@ -167,10 +178,14 @@ impl Spill {
         while self.segments.len() > kept_count
             && let Some(bounds) = self.segments.pop_back()
         {
+            if self.disk.count_queued_segments() >= MAX_QUEUED_UNDO_COUNT {
+                self.disk.finish_writes()?;
+            }
             let segment = self.load_segment(&bounds)?;
             let changes = segment.compute_changes(segment.entry_count(), 0)?;
-            self.commit(&changes.layer, Some((bounds, None)), None)?;
-            self.remove_file(&bounds.format_path())?;
+            self.commit(changes.layer, Some((bounds, None)), None);
+            self.disk
+                .push_write(SpillWrite::RemoveFile(bounds.format_path()));
         }
         Ok(())
     }
@@ -196,73 +211,54 @@ impl Spill {
             self.clear();
         } else {
             self.segments.pop_front();
-            self.remove_file(&bounds.format_path())?;
+            self.disk
+                .push_write(SpillWrite::RemoveFile(bounds.format_path()));
         }
         Ok((count, changes))
     }
 
     /// Records the current `inputs`, so that a restart keeps the segments.
-    pub fn save_inputs(&mut self, inputs: &SpillInputs) -> Result<(), ViewError> {
-        self.commit(&Layer::default(), None, Some(inputs))
+    pub fn save_inputs(&mut self, inputs: &SpillInputs) {
+        self.commit(Layer::default(), None, Some(inputs));
     }
 
-    /// Runs one step of compaction or deletion, and returns whether there was any to do.
-    pub fn maintain(&mut self) -> Result<bool, ViewError> {
-        self.delete_stale_data()?;
-        // Only compaction removes the tables of a cleared store. If it fails, the store is cleared again.
-        let result = self.store.compact();
-        self.has_stale_data = result.is_err() && self.segments.is_empty();
-        Ok(result?)
+    /// Queues the deletion of stale data, and a compaction.
+    pub fn free_disk_space(&mut self) {
+        self.delete_stale_data();
+        self.disk.push_write(SpillWrite::Compact);
     }
 
-    fn delete_stale_data(&mut self) -> Result<(), ViewError> {
-        if self.has_stale_data {
-            self.store.clear()?;
-            for name in self.list_files()? {
-                self.remove_file(&format!("{SEGMENT_DIRECTORY}/{name}"))?;
-            }
-            self.has_stale_data = false;
+    fn delete_stale_data(&mut self) {
+        if std::mem::take(&mut self.has_stale_data) {
+            self.disk.push_write(SpillWrite::Clear);
         }
-        Ok(())
     }
 
     fn commit(
         &mut self,
-        layer: &Layer,
-        outcomes: Option<(SegmentBounds, Option<&[u8]>)>,
+        layer: Layer,
+        outcomes: Option<(SegmentBounds, Option<Vec<u8>>)>,
         inputs: Option<&SpillInputs>,
-    ) -> Result<(), ViewError> {
-        let mut ingestion = self.store.begin_ingestion(IngestionMode::Update)?;
-        let mut buffer = Vec::new();
-        for (key, value) in layer.iter() {
-            ingestion.write(key, Some(encode_change(value, &mut buffer)))?;
-        }
-        if let Some((bounds, outcomes)) = outcomes {
-            ingestion.write(&bounds.encode_outcomes_key(), outcomes)?;
-        }
-        let metadata =
-            inputs.map(|inputs| codec::encode(&(FORMAT_VERSION, &self.segments, inputs)));
-        ingestion.write(METADATA_KEY, metadata.as_deref())?;
-        Ok(ingestion.commit()?)
+    ) {
+        self.disk.push_write(SpillWrite::Commit {
+            layer: Arc::new(layer),
+            outcomes: outcomes.map(|(bounds, outcomes)| (bounds.encode_outcomes_key(), outcomes)),
+            metadata: inputs.map(|inputs| codec::encode(&(FORMAT_VERSION, &self.segments, inputs))),
+        });
     }
 
     fn load_segment(&self, bounds: &SegmentBounds) -> Result<Segment, ViewError> {
         let path = bounds.format_path();
-        let bytes = blob::read_blob(&*self.file_system, &path)?;
-        let bytes = bytes.ok_or_else(|| ViewError::Load(format!("file {path} is missing")))?;
-        let segment = Segment::decode(&bytes)?;
+        let segment = match self.disk.find_queued_file(&path) {
+            Some(bytes) => Segment::decode(bytes)?,
+            None => match blob::read_blob(&*self.disk.file_system, &path)? {
+                Some(bytes) => Segment::decode(&bytes)?,
+                None => return Err(ViewError::Load(format!("file {path} is missing"))),
+            },
+        };
         if bounds.start.length + segment.entry_count() as u64 != bounds.end.length {
             return Err(DecodeError::Invalid("segment entry count").into());
         }
         Ok(segment)
-    }
-
-    fn list_files(&self) -> Result<Vec<String>, ViewStoreError> {
-        let files = self.file_system.list_directory(SEGMENT_DIRECTORY)?;
-        Ok(files.into_iter().map(|file| file.name).collect())
-    }
-
-    fn remove_file(&self, path: &str) -> Result<(), ViewStoreError> {
-        Ok(self.file_system.remove_file(path)?)
     }
 }

@@ -51,6 +51,11 @@ impl RowStack {
         self
     }
 
+    pub fn with_layer(mut self, layer: Arc<Layer>) -> Self {
+        self.levels.push(Level::Memory(layer));
+        self
+    }
+
     pub fn with_layers(mut self, list: &LayerList) -> Self {
         let layers = list.layers().iter().cloned();
         self.levels.extend(layers.map(Level::Memory));

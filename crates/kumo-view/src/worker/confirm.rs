@@ -132,7 +132,9 @@ impl ViewWorker {
         let entries = &batch.entries;
         // A failure leaves the confirmed view in the middle of the batch.
         self.needs_reload = true;
-        let frees_records = self.is_work_obsolete(self.overlay.end().saturating_sub(entries.start));
+        let tail_count = self.overlay.end().saturating_sub(entries.start);
+        let frees_records =
+            self.is_work_obsolete(tail_count) || self.is_displacement_expected(tail_count);
         let (mut outcomes, executed_count) =
             self.overlay
                 .confirm_batch(entries, &mut self.confirmed, frees_records)?;

@@ -66,7 +66,7 @@ impl Maintenance {
 }
 
 impl ViewWorker {
-    /// Passes each flush and compaction to `start_job`, so that steps do not wait for the disk. The caller runs
+    /// Passes each flush, spill and compaction to `start_job`, so that steps do not wait for the disk. The caller runs
     /// the job on another thread, and then wakes the worker. Without a runner, jobs run inside a step.
     pub fn set_job_runner(&mut self, start_job: impl Fn(StoreJob) + Send + 'static) {
         self.job_runner = Some(Box::new(start_job));
@@ -86,7 +86,8 @@ impl ViewWorker {
             self.confirmed.flush()?;
             self.maintenance.is_store_compacted = false;
         }
-        self.save_spill()
+        self.save_spill();
+        Ok(self.overlay.disk_mut().finish_writes()?)
     }
 
     /// Handles the result of a finished job, and starts one for imported outcomes.
@@ -94,6 +95,7 @@ impl ViewWorker {
         if !self.maintenance.imported_outcomes.layers().is_empty() {
             self.confirmed.store_owner_mut().cancel_staging();
         }
+        self.advance_spill_writes(now)?;
         self.collect_job(now)?;
         let maintenance = &mut self.maintenance;
         if maintenance.is_job_running || maintenance.imported_outcomes.layers().is_empty() {
@@ -184,7 +186,7 @@ impl ViewWorker {
             self.start_job(job, now)?;
         } else if !is_idle || self.tracker.is_none() {
             return Ok(false);
-        } else if self.needs_early_spill() {
+        } else if self.needs_early_spill() && !self.overlay.disk_mut().has_queued_writes() {
             self.spill_overlay(now)?;
             self.publish_again();
         } else if !self.maintenance.is_store_compacted {
@@ -192,8 +194,9 @@ impl ViewWorker {
             let job = self.confirmed.create_compaction_job();
             self.start_job(job, now)?;
         } else if !self.maintenance.is_overlay_saved || self.overlay.has_stale_data() {
-            let result = self.maintain_overlay();
-            self.check_write(result, now)?;
+            self.maintenance.is_overlay_saved = true;
+            self.save_spill();
+            self.overlay.free_disk_space();
         } else {
             return Ok(false);
         }
@@ -225,11 +228,15 @@ impl ViewWorker {
 
     fn start_job(&mut self, job: StoreJob, now: Duration) -> Result<(), ViewError> {
         self.maintenance.is_job_running = true;
+        self.run_job(job);
+        self.collect_job(now)
+    }
+
+    fn run_job(&self, job: StoreJob) {
         match &self.job_runner {
             Some(start_job) => start_job(job),
             None => job.run(),
         }
-        self.collect_job(now)
     }
 
     fn collect_job(&mut self, now: Duration) -> Result<(), ViewError> {
@@ -252,22 +259,54 @@ impl ViewWorker {
         }
     }
 
-    fn maintain_overlay(&mut self) -> Result<(), ViewError> {
-        if self.overlay.maintain()? {
-            self.publish_again();
-        } else {
-            self.save_spill()?;
-            self.maintenance.is_overlay_saved = true;
+    /// Moves the older part of the overlay's window to the queue of its disk.
+    pub(super) fn spill_overlay(&mut self, now: Duration) -> Result<(), ViewError> {
+        if self.overlay.disk_mut().count_queued_segments() > 0 {
+            // Backpressure: entries are executed faster than the disk takes their segments.
+            let result = self.overlay.disk_mut().finish_writes();
+            self.check_write(result.map_err(ViewError::from), now)?;
+        }
+        if self.maintenance.can_write(now) {
+            let order = self.get_order().clone();
+            self.overlay.spill_window(&self.confirmed, &order);
+            self.maintenance.record_spill_change();
+        }
+        self.advance_spill_writes(now)
+    }
+
+    /// Handles the result of the overlay's job, and starts the next one.
+    fn advance_spill_writes(&mut self, now: Duration) -> Result<(), ViewError> {
+        loop {
+            let result = self.collect_spill_job();
+            self.check_write(result, now)?;
+            let can_write = self.maintenance.can_write(now);
+            match can_write.then(|| self.overlay.disk_mut().create_job()) {
+                Some(Some(job)) => self.run_job(job),
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    fn collect_spill_job(&mut self) -> Result<(), ViewError> {
+        match self.overlay.disk_mut().take_job_result() {
+            Some(Ok(())) if self.overlay.is_spilled() => self.publish_again(),
+            Some(Err(ViewStoreError::Corrupt(problem))) => {
+                self.overlay.reset(&self.confirmed);
+                self.overlay.clear_disk();
+                return Err(ViewError::Load(format!(
+                    "the overlay's store is corrupt: {problem}"
+                )));
+            }
+            result => result.unwrap_or(Ok(()))?,
         }
         Ok(())
     }
 
-    fn save_spill(&mut self) -> Result<(), ViewError> {
+    fn save_spill(&mut self) {
         let order = self.tracker.as_ref().map(|tracker| tracker.order());
-        match order.filter(|order| order.confirmed_length() == self.confirmed.point().digest.length)
-        {
-            Some(order) => self.overlay.save_spill(&self.confirmed, order),
-            None => Ok(()),
+        let confirmed_length = self.confirmed.point().digest.length;
+        if let Some(order) = order.filter(|order| order.confirmed_length() == confirmed_length) {
+            self.overlay.save_spill(&self.confirmed, order);
         }
     }
 

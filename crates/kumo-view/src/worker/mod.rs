@@ -31,6 +31,9 @@ use crate::{
 /// The wait after a failure, or while the history lacks what the view needs.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
+/// The typical memory of an entry's rows and slots, while it is executed without an undo record.
+const UNRECORDED_ENTRY_BYTES: usize = 128;
+
 /// Creates a view over `stores`. It reads nothing until the worker's first step.
 pub fn open_view(
     config: ViewConfig,
@@ -48,6 +51,7 @@ pub fn open_view(
         store_generation: 0,
         sync_number: 0,
         tracker: None,
+        max_unrecorded_count: (config.overlay_bytes / UNRECORDED_ENTRY_BYTES) as u64,
         round: None,
         new_entries_deadline: None,
         retry_deadline: None,
@@ -112,6 +116,8 @@ pub struct ViewWorker {
     sync_number: u64,
     /// The overlay is a prefix of this order, apart from what has been confirmed since.
     tracker: Option<OrderTracker>,
+    /// A tail of this many entries may exceed the overlay's budget even without undo records.
+    max_unrecorded_count: u64,
     round: Option<Round>,
     /// When the unconfirmed entries that the view does not have yet stop waiting for their checkpoints.
     new_entries_deadline: Option<Duration>,
@@ -201,6 +207,7 @@ impl ViewWorker {
                     self.maintenance.installed_count = import.point.checkpoint_count;
                     self.status.flushed_checkpoint_count = import.point.checkpoint_count;
                     self.status.needs_snapshot = false;
+                    self.overlay.expect_other_order();
                     self.store_generation += 1;
                     self.needs_reload = true;
                     self.share_status();
@@ -294,7 +301,7 @@ impl ViewWorker {
             self.status.flushed_checkpoint_count = self.confirmed.flushed_checkpoint_count();
         }
         self.status.overlay_bytes = self.overlay.memory_bytes();
-        self.status.is_spilled = self.overlay.is_spilled();
+        self.status.is_spilled = self.overlay.has_written_segment();
         self.status.is_reorder_deferred =
             (self.round.as_ref()).is_some_and(|round| matches!(round.phase, Phase::Deferred(_)));
         let mut shared = self.shared.status.lock();

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use kumo_order::{OrderTracker, TailOrder};
 
-use super::{Phase, Round, Step, ViewWorker, scheduler::TailWork};
+use super::{Phase, ReplicationState, Round, Step, ViewWorker, scheduler::TailWork};
 use crate::{
     Event, ViewError,
     overlay::OutcomeChanges,
@@ -46,6 +46,11 @@ impl ViewWorker {
                 return self.run_maintenance(now, Some(deadline));
             }
         }
+        if let Some(limit) = self.find_unrecorded_limit() {
+            self.overlay
+                .begin_unrecorded_prefix(&self.confirmed, limit)?;
+        }
+        let work = self.describe_tail_work();
         if work.entry_count > MAX_BATCH_ENTRIES as u64 && !work.has_records {
             // The window and the cache would otherwise reach their sizes together.
             self.confirmed.drop_cache();
@@ -54,6 +59,25 @@ impl ViewWorker {
             .start_measurement(now, is_large.then_some(work));
         self.get_round().phase = Phase::Apply;
         self.advance_tail(now)
+    }
+
+    /// Whether a tail of `entry_count` entries needs no undo records, because it is large and the next
+    /// checkpoints are expected to displace it.
+    pub(super) fn is_displacement_expected(&self, entry_count: u64) -> bool {
+        (self.config.step_entry_count as u64 / 2 + 1..self.max_unrecorded_count)
+            .contains(&entry_count)
+            && self.shared.inbox.lock().replication != ReplicationState::NoQuorum
+    }
+
+    /// The position before which the round's entries get no undo records, if it executes nearly all of such a
+    /// tail. The newest entries get them, so that concurrent writes stay cheap.
+    fn find_unrecorded_limit(&self) -> Option<u64> {
+        let order = self.get_order();
+        let entry_count = order.length() - order.confirmed_length();
+        (!self.overlay.is_order_confirmed()
+            && self.overlay.end() - order.confirmed_length() <= entry_count / 8
+            && self.is_displacement_expected(entry_count))
+        .then(|| order.length() - self.config.min_deferred_entry_count.min(entry_count / 8))
     }
 
     /// The entries of the round's order that the overlay lacks.
@@ -125,7 +149,8 @@ impl ViewWorker {
         }
         let mut reader = order.open_reader(start);
         while self.overlay.end() < end {
-            let count = MAX_BATCH_ENTRIES.min((end - self.overlay.end()) as usize);
+            let position = self.overlay.end();
+            let count = MAX_BATCH_ENTRIES.min((end - position) as usize);
             let strategy = self.config.rebase_strategy;
             let executed_count = self.overlay.append_entries(
                 &order,
@@ -134,7 +159,7 @@ impl ViewWorker {
                 &self.confirmed,
                 strategy,
             )?;
-            let reused_count = count as u64 - executed_count;
+            let reused_count = self.overlay.end() - position - executed_count;
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
             // A spill copies much of the window, so the whole budget is only for the end of a round.
@@ -142,7 +167,14 @@ impl ViewWorker {
                 true => self.config.overlay_bytes / 8 * 5,
                 false => self.config.overlay_bytes,
             };
-            if self.overlay.memory_bytes() > budget && may_spill {
+            if self.overlay.has_unrecorded_prefix() {
+                if self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill {
+                    // Only entries with records can be spilled, so all are executed again.
+                    self.max_unrecorded_count = self.overlay.end() - order.confirmed_length();
+                    self.overlay.reset(&self.confirmed);
+                    reader = order.open_reader(self.overlay.end());
+                }
+            } else if self.overlay.memory_bytes() > budget && may_spill {
                 self.spill_overlay(now)?;
             }
         }
@@ -162,14 +194,6 @@ impl ViewWorker {
             && self
                 .overlay
                 .can_shrink_to(self.config.overlay_bytes / EARLY_SPILL_DIVISOR)
-    }
-
-    pub(super) fn spill_overlay(&mut self, now: Duration) -> Result<(), ViewError> {
-        let order = self.get_order().clone();
-        let result = self.overlay.spill_window(&self.confirmed, &order);
-        result.inspect_err(|_| self.maintenance.record_write_failure(now))?;
-        self.maintenance.record_spill_change();
-        Ok(())
     }
 
     /// Publishes the overlay, after adding the local writes that the round's target lacks.
@@ -289,7 +313,7 @@ impl ViewWorker {
         self.round.as_mut().expect("a round is in progress")
     }
 
-    fn get_order(&self) -> &TailOrder {
+    pub(super) fn get_order(&self) -> &TailOrder {
         self.tracker
             .as_ref()
             .expect("the round's tail is ordered")

@@ -49,6 +49,9 @@ impl ViewWorker {
     pub(super) fn take_target(&mut self, now: Duration) {
         let mut inbox = self.shared.inbox.lock();
         let expects_checkpoints = inbox.replication != ReplicationState::NoQuorum;
+        if !expects_checkpoints {
+            self.overlay.expect_other_order();
+        }
         let is_waiting = self.new_entries_deadline.is_some_and(|time| now < time);
         if inbox.is_target_seen && is_waiting && expects_checkpoints {
             return;

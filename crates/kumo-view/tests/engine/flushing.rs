@@ -1,10 +1,15 @@
-//! When the confirmed view is written, and what goes on meanwhile.
+//! When the view is written, and what goes on meanwhile.
 
 use std::time::Duration;
 
+use kumo_store::FileSystem;
 use kumo_view::{ViewConfig, ViewKind};
 
-use crate::{application::ADD, check::check_converged, world::World};
+use crate::{
+    application::ADD,
+    check::{check_converged, check_replay},
+    world::{NEAR, World},
+};
 
 fn create_world() -> World {
     World::new(ViewConfig {
@@ -50,4 +55,38 @@ fn checkpoints_are_published_while_a_flush_waits_for_the_disk() {
     world.restart_view(|_| {});
     check_converged(&mut world);
     assert_eq!(world.handle.get_status().entries_applied, 4000);
+}
+
+#[test]
+fn a_tail_is_published_and_confirmed_while_its_spill_waits_for_the_disk() {
+    let mut world = World::new(ViewConfig {
+        overlay_bytes: 100_000,
+        ..ViewConfig::default()
+    });
+    let operations: Vec<_> = (0..2000).map(|index| [ADD, index as u8, 1]).collect();
+    world.append_operations(2, 0, &operations);
+    for confirmed_length in [0, 500] {
+        world.set_target();
+        while world.worker.step(world.now) == kumo_view::Step::Busy {}
+        assert_eq!(world.jobs.lock().unwrap().len(), 1);
+        let view = world.read(ViewKind::Latest);
+        assert_eq!(
+            (view.confirmed_length(), view.length()),
+            (confirmed_length, 2000)
+        );
+        check_replay(&view, &world.history);
+        world.confirm_entries(NEAR, 500);
+    }
+    let count_files = |world: &World| {
+        world
+            .file_system
+            .list_directory("overlay-segments")
+            .unwrap()
+            .len()
+    };
+    assert_eq!(count_files(&world), 0);
+    world.run_until_idle();
+    assert_eq!(count_files(&world), 1);
+    check_converged(&mut world);
+    assert_eq!(world.handle.get_status().entries_applied, 2000);
 }

@@ -73,10 +73,10 @@ struct Run {
 }
 
 impl Run {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, adjust_config: impl FnOnce(&mut ViewConfig)) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut pick_size = |small: usize| [0, small, 1 << 24][random.random_range(0..3)];
-        let config = ViewConfig {
+        let mut config = ViewConfig {
             overlay_bytes: pick_size(4000).max(1500),
             unflushed_bytes: pick_size(1000),
             replay_entry_count: [0, 50, 300_000][seed as usize % 3],
@@ -86,6 +86,7 @@ impl Run {
             rebase_strategy: [RebaseStrategy::ChangedInputs, RebaseStrategy::WholeSuffix]
                 [seed as usize % 2],
         };
+        adjust_config(&mut config);
         let (world, captures) = (World::new(config), Captures::default());
         world.handle.set_observer(captures.clone());
         Self {
@@ -277,15 +278,38 @@ impl Run {
     }
 }
 
-#[test]
-fn every_published_view_equals_a_plain_replay() {
+fn list_seeds(default_end: u64) -> std::ops::Range<u64> {
     let read_variable =
         |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
-    let seeds = read_variable("KUMO_VIEW_FIRST_SEED", 0)..read_variable("KUMO_VIEW_END_SEED", 80);
-    let (mut spilled_count, mut reused_count) = (0, 0);
-    for seed in seeds {
+    read_variable("KUMO_VIEW_FIRST_SEED", 0)..read_variable("KUMO_VIEW_END_SEED", default_end)
+}
+
+#[test]
+fn tails_without_undo_records_equal_a_plain_replay() {
+    for seed in list_seeds(24) {
         println!("seed {seed}");
-        let mut run = Run::new(seed);
+        let mut run = Run::new(seed, |config| {
+            config.overlay_bytes = [6000, 1 << 24][seed as usize % 2];
+            config.step_entry_count = 6;
+        });
+        for index in 0..2 * ACTION_COUNT {
+            run.world.set_quorum(true);
+            run.world.now += Duration::from_millis(300);
+            run.run_action(5);
+            if index % 8 == 0 {
+                (run.world.jobs.lock().unwrap().drain(..)).for_each(|job| job.run());
+            }
+        }
+        check_converged(&mut run.world);
+    }
+}
+
+#[test]
+fn every_published_view_equals_a_plain_replay() {
+    let (mut spilled_count, mut reused_count) = (0, 0);
+    for seed in list_seeds(80) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed, |_| {});
         let checkpoint_weight = [1, 5, 25][seed as usize % 3];
         for _ in 0..ACTION_COUNT {
             run.run_action(checkpoint_weight);

@@ -114,3 +114,23 @@ fn checkpoints_that_confirm_the_tail_interrupt_its_execution() {
     assert_eq!(world.handle.get_status().entries_applied, 4001 + 20_002);
     check_converged(&mut world);
 }
+
+#[test]
+fn a_large_tail_has_undo_records_only_while_checkpoints_confirm_its_order() {
+    let mut world = create_world(20_000, ReplicationState::Confirming);
+    let recorded_bytes = world.handle.get_status().overlay_bytes;
+    world.append_operations(3, -1, &[[ADD, 1, 1]]);
+    world.confirm_entries(FAR, 1);
+    run_for(&mut world, SECOND);
+    assert_eq!(world.read(ViewKind::Latest).length(), 20_001);
+    assert!(world.handle.get_status().overlay_bytes < recorded_bytes / 4);
+
+    let mut count_executions = || {
+        let previous_count = world.handle.get_status().entries_applied;
+        world.confirm_entries(NEAR, 1000);
+        run_for(&mut world, SECOND);
+        world.handle.get_status().entries_applied - previous_count
+    };
+    assert_eq!([(); 3].map(|()| count_executions()), [20_000, 0, 0]);
+    check_converged(&mut world);
+}

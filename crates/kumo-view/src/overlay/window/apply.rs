@@ -7,7 +7,6 @@ use prefetch_index::prefetch_index;
 use super::{Record, Version, Window};
 use crate::{
     Context, OutcomeCode, RebaseStrategy, ViewError, Writer,
-    digest::EntryHash,
     execution::{CHUNK_ENTRY_COUNT, DeclaredSlots, OrderedBatch, SlotId, Value},
     overlay::OutcomeChanges,
     rows::RowStack,
@@ -161,7 +160,7 @@ impl Window {
             log.first = id;
         }
         log.records.push_back(Record {
-            hash: EntryHash::new(id, batch.get_bytes(item)),
+            hash: batch.compute_hash(item),
             first_version: self.versions.len() as u32,
             version_count: slots.len() as u32,
             declared_count: slots.len() as u32,

@@ -117,6 +117,11 @@ impl Window {
         Self::new(self.executor.clone_empty(), start)
     }
 
+    /// Returns an executor of the same application with an empty table.
+    pub fn create_executor(&self) -> Executor {
+        self.executor.clone_empty()
+    }
+
     pub fn start(&self) -> u64 {
         self.start
     }
