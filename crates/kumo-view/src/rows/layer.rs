@@ -108,28 +108,36 @@ impl Layer {
             older.rows.len() + newer.rows.len(),
             older.bytes.len() + newer.bytes.len(),
         );
-        let mut next = 0;
-        for (key, value) in newer.iter() {
-            merged.merge_row(older, &mut next, key, value);
+        let (mut older_index, mut newer_index) = (0, 0);
+        while let Some(older_key) = older.get_key(older_index)
+            && let Some(newer_key) = newer.get_key(newer_index)
+        {
+            let order = compare_keys(older_key, newer_key);
+            let (source, index) = std::hint::select_unpredictable(
+                order.is_lt(),
+                (older, older_index),
+                (newer, newer_index),
+            );
+            let (row, start) = (source.rows[index], merged.bytes.len() as u32);
+            merged.rows.push(RowLocation { start, ..row });
+            merged
+                .bytes
+                .extend_from_slice(&source.bytes[row.start as usize..source.get_offset(index + 1)]);
+            older_index += usize::from(order.is_le());
+            newer_index += usize::from(order.is_ge());
         }
-        merged.copy_rows(older, next, older.rows.len());
+        merged.copy_rows(older, older_index, older.rows.len());
+        merged.copy_rows(newer, newer_index, newer.rows.len());
+        assert!(
+            u32::try_from(merged.bytes.len()).is_ok(),
+            "a layer is below 4 GiB"
+        );
         merged
-    }
-
-    /// Appends the rows of `older` from `next` on that sort before `key`, and then the given row. Moves `next`
-    /// past those, and past the row of `older` with `key`.
-    #[inline]
-    pub fn merge_row(&mut self, older: &Self, next: &mut usize, key: &[u8], value: Option<&[u8]>) {
-        let found = older.search_from(*next, key);
-        let (Ok(end) | Err(end)) = found;
-        self.copy_rows(older, *next, end);
-        self.push(key, value);
-        *next = end + usize::from(found.is_ok());
     }
 
     /// Appends the rows of `source` from index `start` to `end`.
     #[inline]
-    pub fn copy_rows(&mut self, source: &Self, start: usize, end: usize) {
+    fn copy_rows(&mut self, source: &Self, start: usize, end: usize) {
         if start == end {
             return;
         }
