@@ -444,7 +444,7 @@ impl<'a, const CHECK_TEXT: bool> FieldReader<'a, CHECK_TEXT> {
     ) -> Result<&'a [u8], Malformed> {
         let text = self.read_string(tag)?;
         let is_valid = (min_bytes..=max_bytes).contains(&text.len())
-            && (!CHECK_TEXT || is_ascii(text) || str::from_utf8(text).is_ok());
+            && (!CHECK_TEXT || is_ascii(text) || simdutf8::basic::from_utf8(text).is_ok());
         is_valid.then_some(text).ok_or(Malformed)
     }
 
@@ -513,6 +513,10 @@ fn is_ascii(text: &[u8]) -> bool {
         (Some((first, last)), _) if text.len() <= 16 => {
             u64::from_ne_bytes(*first) | u64::from_ne_bytes(*last)
         }
+        (Some((_, last)), _) => (text.as_chunks().0.iter())
+            .fold(u64::from_ne_bytes(*last), |bits, word| {
+                bits | u64::from_ne_bytes(*word)
+            }),
         (None, Some((first, last))) => {
             (u32::from_ne_bytes(*first) | u32::from_ne_bytes(*last)).into()
         }

@@ -85,7 +85,7 @@ impl Table {
 
 /// Appends each byte of `name` plus 1.
 ///
-/// A name of 4 to 16 bytes is written as two overlapping words, which needs no loop. Only the byte
+/// A name of 4 to 32 bytes is written as two overlapping words, which needs no loop. Only the byte
 /// 0xff would carry into the next one, and UTF-8 has none.
 #[inline(always)]
 fn write_name(output: &mut Vec<u8>, name: &[u8]) {
@@ -107,6 +107,8 @@ fn write_name(output: &mut Vec<u8>, name: &[u8]) {
     if name.len() <= 16 {
         write_words!(u64);
         write_words!(u32);
+    } else if name.len() <= 32 {
+        write_words!(u128);
     }
     output.extend(name.iter().map(|byte| byte.wrapping_add(1)));
 }

@@ -64,11 +64,22 @@ pub(crate) fn compute_instance_checksum(table: Table, row: &[u8]) -> Option<u64>
 
 /// Whether `name` has 32 hexadecimal digits with only hyphens between them.
 pub(super) fn has_uuid(name: &[u8]) -> bool {
+    // Most UUIDs are whole names or their ends. These sums are vectorized.
+    if let Some(end) = name.last_chunk::<{ UUID_DIGIT_COUNT + 4 }>() {
+        let count =
+            |matches: fn(&u8) -> bool| end.iter().map(|byte| u8::from(matches(byte))).sum::<u8>();
+        if (count(u8::is_ascii_hexdigit), count(|&byte| byte == b'-'))
+            == (UUID_DIGIT_COUNT as u8, 4)
+        {
+            return true;
+        }
+    }
     let mut digit_count = 0;
-    name.iter().any(|&byte| {
-        let is_digit = byte.is_ascii_hexdigit();
-        digit_count =
-            (digit_count + usize::from(is_digit)) * usize::from(is_digit | (byte == b'-'));
-        digit_count == UUID_DIGIT_COUNT
-    })
+    name.len() >= UUID_DIGIT_COUNT
+        && name.iter().any(|&byte| {
+            let is_digit = byte.is_ascii_hexdigit();
+            digit_count =
+                (digit_count + usize::from(is_digit)) * usize::from(is_digit | (byte == b'-'));
+            digit_count == UUID_DIGIT_COUNT
+        })
 }
