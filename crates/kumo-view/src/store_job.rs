@@ -102,7 +102,7 @@ impl StoreOwner {
         if let Some(staging) = &self.staging
             && staging.checkpoint_count == part.checkpoint_count
         {
-            staging.write_part(part.read_rows);
+            staging.write_part(part);
         }
     }
 

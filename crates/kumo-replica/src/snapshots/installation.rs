@@ -84,6 +84,7 @@ impl Installation {
             self.view.stage_snapshot(Some(SnapshotPart {
                 checkpoint_count: get_count(snapshot),
                 is_first: *index == 0,
+                is_last: *index + 1 == snapshot.manifest.row_chunks.len(),
                 read_rows: Box::new(move |sink| {
                     store.read_chunk(&hash)?.visit_rows(sink)?;
                     Ok(store.sync_chunk(&hash)?)

@@ -10,7 +10,7 @@ use kumo_store::view_store::ViewStore;
 use super::{Replacement, RowSource};
 use crate::{ConfirmedPoint, ViewError, rows::RowStack, store_job::StoreWork};
 
-/// Staged rows are synced in steps of this many bytes, which bounds what the commit waits for.
+/// Staged rows are synced in steps of this many bytes and at their end, so that the commit waits for few.
 const SYNC_BYTES: usize = 8 << 20;
 
 /// The rows of a snapshot that follow those of the previous part.
@@ -19,12 +19,14 @@ pub struct SnapshotPart {
     pub checkpoint_count: u64,
     /// Whether no part precedes this one.
     pub is_first: bool,
+    /// Whether no part follows this one.
+    pub is_last: bool,
     /// The rows. It runs in a [`StoreJob`](crate::StoreJob).
     pub read_rows: RowSource,
 }
 
 enum Request {
-    Write(RowSource),
+    Write(SnapshotPart),
     Commit {
         point: ConfirmedPoint,
         old_rows: Option<RowStack>,
@@ -58,9 +60,9 @@ impl Staging {
         (staging, Box::new(work))
     }
 
-    pub fn write_part(&self, read_rows: RowSource) {
+    pub fn write_part(&self, part: SnapshotPart) {
         // A job that has failed takes no request, which `commit_rows` reports.
-        let _ = self.requests.send(Request::Write(read_rows));
+        let _ = self.requests.send(Request::Write(part));
     }
 
     /// Commits the staged rows if they are those of `point`, and returns whether it did. `finish_job` must
@@ -90,7 +92,13 @@ fn serve_requests(
     let (mut replacement, mut unsynced_bytes) = (Replacement::begin(store)?, 0);
     for request in requests.iter().take_while(|_| sender.strong_count() > 0) {
         match request {
-            Request::Write(read_rows) => unsynced_bytes += replacement.write_rows(read_rows)?,
+            Request::Write(part) => {
+                unsynced_bytes += replacement.write_rows(part.read_rows)?;
+                if unsynced_bytes >= SYNC_BYTES || part.is_last {
+                    replacement.ingestion.sync_written()?;
+                    unsynced_bytes = 0;
+                }
+            }
             Request::Commit {
                 point,
                 old_rows,
@@ -100,10 +108,6 @@ fn serve_requests(
                 let _ = success_sender.send(());
                 break;
             }
-        }
-        if unsynced_bytes >= SYNC_BYTES {
-            replacement.ingestion.sync_written()?;
-            unsynced_bytes = 0;
         }
     }
     Ok(())

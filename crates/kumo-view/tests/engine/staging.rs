@@ -30,11 +30,13 @@ fn prepare_fast_forward() -> (World, ConfirmedCapture) {
 /// Stages each row from `first_index` on as a part, and waits until the job has written it.
 fn stage_rows(world: &mut World, capture: &ConfirmedCapture, first_index: usize) {
     let rows = read_all_rows(capture).into_iter().skip(first_index);
+    let row_count = rows.len();
     for (index, (key, value)) in rows.enumerate() {
         let (sender, receiver) = mpsc::channel();
         world.handle.stage_snapshot(Some(SnapshotPart {
             checkpoint_count: capture.point.checkpoint_count,
             is_first: index == 0,
+            is_last: index + 1 == row_count,
             read_rows: Box::new(move |sink| sink(&key, &value).map(|()| sender.send(()).unwrap())),
         }));
         world.run_until_idle();
