@@ -8,6 +8,7 @@ mod observer;
 mod report;
 mod setup;
 mod timeline;
+mod timeline_csv;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -67,6 +68,9 @@ pub struct MergeArgs {
     /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
     #[arg(long)]
     directory: Option<PathBuf>,
+    /// Writes the progress of the merge against time to this CSV file, for scripts/plot_timeline.py.
+    #[arg(long, value_name = "FILE")]
+    timeline_csv: Option<PathBuf>,
     /// The limit for each of setup, merge and verification.
     #[arg(long, default_value_t = 1_800)]
     timeout_seconds: u32,
@@ -218,6 +222,8 @@ impl Benchmark {
 
     async fn run(&self) -> anyhow::Result<MergeReport> {
         let timeout = Duration::from_secs(self.args.timeout_seconds.into());
+        // An unusable path fails before the setup, which takes minutes.
+        self.write_timeline_csv("")?;
         let setup = self
             .cluster
             .run_stage(timeout, "the setup", self.run_setup())
@@ -227,6 +233,7 @@ impl Benchmark {
             .cluster
             .run_stage(timeout, "the merge", self.measure_merge(&setup))
             .await?;
+        self.write_timeline_csv(&self.format_timeline_csv(&measurement))?;
         self.cluster.get_emulator().set_shaping(false);
         self.wait_for_operator("verify").await?;
         print_step("verifying every saved operation, all digests, and a plain replay");
