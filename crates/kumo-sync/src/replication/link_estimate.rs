@@ -5,7 +5,7 @@ use std::time::Duration;
 /// A link with a shorter round trip is on a local network.
 const MAX_LOCAL_ROUND_TRIP: Duration = Duration::from_millis(20);
 /// Below this many bytes per second, a model-based codec saves more transfer time than it costs.
-const MAX_SLOW_RATE: u64 = 1 << 20;
+pub(super) const MAX_SLOW_RATE: u64 = 1 << 20;
 /// A rate sample ends after this long and two round trips, or after [`SAMPLE_BYTES`].
 const MIN_SAMPLE_DURATION: Duration = Duration::from_secs(1);
 /// More than the transport's first window, which leaves the queue at once on a link of any rate.

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 use kumo_compress::EntryEncoder;
 use kumo_log::{DatabaseId, LogId, Run};
 
-use super::{EntryExchange, LocalLogs};
+use super::{EntryExchange, LocalLogs, encoder_load::EncoderLoad};
 use crate::{
     replication::{Access, LogRange, Message, Peers},
     topology::{LinkId, LinkKind},
@@ -22,6 +22,8 @@ const REFUSAL_DELAY: Duration = Duration::from_secs(10);
 /// The entry bytes that may follow an unsigned part before its signature. The receiver can neither store
 /// the part nor confirm what depends on it until then.
 const MAX_SIGNATURE_LAG_BYTES: usize = 1 << 20;
+/// The last batches of a backlog shrink to this many entries.
+const MIN_LAST_BATCH_ENTRIES: u64 = 1024;
 
 /// The work of encoding one batch. It borrows nothing, so another thread can run it.
 pub struct EncodeTask {
@@ -58,6 +60,7 @@ pub(super) struct CodedUpload {
     stream: Option<Stream>,
     task_count: u64,
     refused_until: Duration,
+    load: EncoderLoad,
 }
 
 #[derive(Default)]
@@ -67,7 +70,23 @@ struct Stream {
     next_index: u64,
     used_at: Duration,
     entry_byte_count: usize,
+    entry_count: u64,
     unsigned_parts: BTreeMap<LogId, UnsignedPart>,
+}
+
+impl Stream {
+    /// The entry bytes of half of `pending`. Every camp downloads a batch's checkpoint while the next batch is
+    /// uploaded, so smaller last batches shorten the time after the upload.
+    fn estimate_half_bytes(&self, pending: &BTreeMap<LogId, Range<u64>>) -> Option<usize> {
+        let entry_bytes = (self.entry_byte_count as u64).checked_div(self.entry_count)?;
+        let entry_count = MIN_LAST_BATCH_ENTRIES.max(count_entries(pending) / 2);
+        usize::try_from(entry_count.checked_mul(entry_bytes + 1)?).ok()
+    }
+}
+
+fn count_entries(pending: &BTreeMap<LogId, Range<u64>>) -> u64 {
+    let counts = pending.values().map(|indexes| indexes.end - indexes.start);
+    counts.sum()
 }
 
 /// The sent entries of a log whose signature is still to come.
@@ -93,18 +112,24 @@ impl CodedUpload {
         min_entry_count: u64,
     ) -> bool {
         let is_suitable = peers.get(link).is_some_and(|peer| {
-            peer.protocol_version >= 2 && peer.kind != LinkKind::Mesh && peer.estimate.is_slow()
+            let round_trip = peer.estimate.round_trip().unwrap_or_default();
+            peer.protocol_version >= 2
+                && peer.kind != LinkKind::Mesh
+                && peer.estimate.is_slow()
+                && !self
+                    .load
+                    .is_paused(now, round_trip, peer.estimate.send_rate())
         });
-        let counts = pending.values().map(|indexes| indexes.end - indexes.start);
         is_suitable
             && peers.is_upward(link)
             && now >= self.refused_until
-            && (self.stream.is_some() || counts.sum::<u64>() >= min_entry_count)
+            && (self.stream.is_some() || count_entries(pending) >= min_entry_count)
     }
 
     /// Takes the next batch of `pending`. With `may_split`, it may end within runs.
     pub fn create_task(
         &mut self,
+        now: Duration,
         link: LinkId,
         local: &mut impl LocalLogs,
         pending: &mut BTreeMap<LogId, Range<u64>>,
@@ -118,6 +143,7 @@ impl CodedUpload {
             stream.entry_byte_count - part.stream_offset >= MAX_SIGNATURE_LAG_BYTES
         };
         let split_logs: Vec<_> = stream.unsigned_parts.keys().copied().collect();
+        let max_bytes = max_bytes.min(stream.estimate_half_bytes(pending).unwrap_or(max_bytes));
         let runs = local.take_causal_runs(pending, max_bytes, &split_logs, |log| {
             may_split && !stream.unsigned_parts.get(log).is_some_and(is_overdue)
         });
@@ -127,7 +153,9 @@ impl CodedUpload {
         let stream = self.stream.get_or_insert(new_stream);
         let byte_counts = runs.iter().map(|run| run.slice.entries.byte_count());
         stream.entry_byte_count += byte_counts.sum::<usize>();
+        self.load.record_start(now);
         for run in &runs {
+            stream.entry_count += run.slice.entries.len() as u64;
             let part = UnsignedPart {
                 start: run.slice.start,
                 stream_offset: stream.entry_byte_count,
@@ -202,6 +230,7 @@ impl EntryExchange {
             session.upload.stream = None;
             return;
         }
+        (session.upload.load).record_finish(now, batch.bytes.len(), peer.is_drained());
         let (index, bytes) = (stream.next_index, batch.bytes.into());
         (stream.encoder, stream.next_index, stream.used_at) = (Some(batch.encoder), index + 1, now);
         peers.send(link, &Message::CodedBatch { index, bytes });

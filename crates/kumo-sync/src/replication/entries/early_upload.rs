@@ -109,7 +109,7 @@ impl EntryExchange {
         if upload.is_preferred(now, peers, link, &rest, min_entry_count) {
             let may_split = self.uplink_batch_size.allows_split_runs();
             (self.encode_tasks)
-                .extend(upload.create_task(link, local, &mut rest, max_bytes, may_split));
+                .extend(upload.create_task(now, link, local, &mut rest, max_bytes, may_split));
             session.early_pending = rest.clone();
         } else if session.early_batch_count == 1
             && let Some(batch) = local.take_batch(&mut rest, EARLY_BATCH_BYTES)

@@ -5,6 +5,7 @@
 
 mod coded_upload;
 mod early_upload;
+mod encoder_load;
 mod fetching;
 mod sending;
 mod session;

@@ -220,7 +220,7 @@ impl EntryExchange {
             let uplink_pending = is_uplink.then(|| pending.clone());
             let is_taken = if is_coded {
                 let may_split = self.uplink_batch_size.allows_split_runs();
-                let task = upload.create_task(link, local, pending, max_bytes, may_split);
+                let task = upload.create_task(now, link, local, pending, max_bytes, may_split);
                 task.map(|task| self.encode_tasks.push(task)).is_some()
             } else {
                 upload.end_stream(peers, link, pending, &mut session.early_ranges);
