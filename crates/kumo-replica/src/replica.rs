@@ -400,6 +400,10 @@ impl Replica {
                 self.snapshots
                     .store_snapshots(storage, peers, &self.history_repair, env)
             }
+            (Step::CommitEarlyCheckpoints, Running(storage)) => {
+                let target_count = self.snapshots.get_jump_target_count(storage);
+                (self.replicator).commit_early_checkpoints(storage, peers, env, target_count)
+            }
             (Step::SupplySnapshots, Running(storage)) => {
                 let links = self.snapshots.supply_snapshots(
                     storage,
@@ -409,6 +413,9 @@ impl Replica {
                     env,
                 );
                 self.replicator.set_paused_subscribers(links);
+                while let Some((link, checkpoint_count)) = self.snapshots.poll_sent_snapshot() {
+                    self.replicator.skip_checkpoints(link, checkpoint_count);
+                }
             }
             (Step::RepairOutcomes, Running(storage)) => {
                 self.snapshots.repair_outcomes(storage, peers, env)

@@ -26,6 +26,7 @@ pub(crate) enum Step {
     UploadAsRemovedMember,
     InstallSnapshot,
     StoreSnapshots,
+    CommitEarlyCheckpoints,
     SupplySnapshots,
     RepairOutcomes,
     SupplyCheckpoints,
@@ -67,6 +68,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     // An installed snapshot may remove members, so it precedes what is supplied.
     Step::InstallSnapshot,
     Step::StoreSnapshots,
+    Step::CommitEarlyCheckpoints,
     Step::SupplySnapshots,
     // A relay forwards the snapshot that it was just offered only once it has the members at it.
     Step::SendMemberUpdates,

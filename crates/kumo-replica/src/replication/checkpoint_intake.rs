@@ -16,7 +16,11 @@ use kumo_sync::{
 use crate::{
     environment::Environment,
     event::Event,
-    replication::coded_fanout::{FanoutDecoder, FanoutIntake},
+    replication::{
+        coded_fanout::{FanoutDecoder, FanoutIntake},
+        early_checkpoints::EarlyCheckpoints,
+        message_jobs::{ReplicationJobOutput, prepare_pack_completion},
+    },
     storage::ChainStorage,
 };
 
@@ -31,6 +35,7 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct CheckpointIntake {
     coded_stream: FanoutIntake,
+    early: EarlyCheckpoints,
     streams: BTreeMap<Option<LinkId>, Stream>,
 }
 
@@ -38,6 +43,7 @@ impl CheckpointIntake {
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&Some(link));
         self.coded_stream.remove_link(link);
+        self.early.remove_link(link);
     }
 
     /// The checkpoints from `link` that wait for their certificate.
@@ -57,7 +63,72 @@ impl CheckpointIntake {
         self.coded_stream.store_decoder(decoder);
     }
 
+    /// Whether `items` from `link` will wait for a jump.
+    pub fn is_early(&self, link: LinkId, items: &[CheckpointItem]) -> bool {
+        self.early.is_early(link, items)
+    }
+
     pub fn handle_checkpoints(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        if subscriptions.is_source(link)
+            && let Some(items) = self.early.defer_message(link, items)
+        {
+            self.commit_message(storage, peers, subscriptions, env, link, items);
+        }
+    }
+
+    /// Commits one message that has waited for a jump, or starts its job. `target_count` is the checkpoint
+    /// count of the jump in progress.
+    pub fn commit_early_message(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        target_count: Option<u64>,
+    ) {
+        if self.early.set_target_count(target_count) {
+            // An interrupted stream ignores gaps, so it may have dropped early checkpoints.
+            let streams = self.streams.values_mut();
+            (streams.filter(|stream| stream.is_interrupted))
+                .for_each(|stream| stream.restart_at = Some(env.now()));
+            env.wake_now();
+        }
+        let Some((link, items)) = self.early.pop_message() else {
+            return;
+        };
+        let is_known = (peers.get(link)).is_some_and(|peer| peer.access != Access::Unknown);
+        match prepare_pack_completion(storage, self, env, link, &items).filter(|_| is_known) {
+            Some(complete_packs) => env.start_urgent_job(move || {
+                let items = complete_packs(items);
+                ReplicationJobOutput::CompletedEarlyPacks { link, items }.into()
+            }),
+            None => self.finish_early_message(storage, peers, subscriptions, env, link, items),
+        }
+    }
+
+    pub fn finish_early_message(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        subscriptions: &mut Subscriptions,
+        env: &mut Environment,
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    ) {
+        self.early.finish_message();
+        self.commit_message(storage, peers, subscriptions, env, link, items);
+        env.wake_now();
+    }
+
+    fn commit_message(
         &mut self,
         storage: &mut ChainStorage,
         peers: &mut Peers,

@@ -106,7 +106,9 @@ impl CheckpointSupply {
                 0 => compute_pacing(peers, chain, link, &subscriber),
                 _ => Duration::ZERO,
             });
-            if self.paused_links.contains(&link) || !env.is_due(send_time) {
+            let is_paused = self.paused_links.contains(&link)
+                && !(peers.get(link)).is_some_and(|peer| subscriber.is_ahead_of_jump(peer));
+            if is_paused || !env.is_due(send_time) {
                 continue;
             }
             // Both ends encode a partial pack again, which pays on an uplink but not on a site's LAN.

@@ -59,6 +59,10 @@ pub(crate) enum ReplicationJobOutput {
         link: LinkId,
         items: Vec<CheckpointItem>,
     },
+    CompletedEarlyPacks {
+        link: LinkId,
+        items: Vec<CheckpointItem>,
+    },
     DecodedBatch {
         link: LinkId,
         index: u64,
@@ -148,14 +152,32 @@ pub(crate) fn prepare_coded_checkpoint(
     }))
 }
 
-/// Completes the partial packs. One that cannot be completed stays partial, and fails when handled.
 pub(crate) fn prepare_checkpoints(
     storage: &ChainStorage,
     checkpoint_intake: &CheckpointIntake,
     env: &Environment,
     link: LinkId,
-    mut items: Vec<CheckpointItem>,
+    items: Vec<CheckpointItem>,
 ) -> Option<Job> {
+    if checkpoint_intake.is_early(link, &items) {
+        return None;
+    }
+    let complete_packs = prepare_pack_completion(storage, checkpoint_intake, env, link, &items)?;
+    Some(Job::new(move || {
+        let items = complete_packs(items);
+        ReplicationJobOutput::CompletedPacks { link, items }.into()
+    }))
+}
+
+/// Returns a function that completes the partial packs of `items`, if that is worth a job. A pack that cannot
+/// be completed stays partial, and fails when handled.
+pub(crate) fn prepare_pack_completion(
+    storage: &ChainStorage,
+    checkpoint_intake: &CheckpointIntake,
+    env: &Environment,
+    link: LinkId,
+    items: &[CheckpointItem],
+) -> Option<impl FnOnce(Vec<CheckpointItem>) -> Vec<CheckpointItem> + use<>> {
     let graph = storage.graph();
     let end = items
         .iter()
@@ -167,7 +189,7 @@ pub(crate) fn prepare_checkpoints(
     }
     let tail = graph.snapshot();
     let uncertified = checkpoint_intake.list_uncertified(link);
-    let complete_packs = move || {
+    Some(move |mut items: Vec<CheckpointItem>| {
         let mut byte_count = 0;
         for index in 0..items.len() {
             let (earlier, [item, ..]) = items.split_at_mut(index) else {
@@ -187,9 +209,8 @@ pub(crate) fn prepare_checkpoints(
                 break;
             }
         }
-        Ok(ReplicationJobOutput::CompletedPacks { link, items })
-    };
-    Some(create_job(link, complete_packs))
+        items
+    })
 }
 
 fn create_job(

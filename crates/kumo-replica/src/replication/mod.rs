@@ -9,6 +9,7 @@ pub(crate) mod checkpoint_limits;
 pub(crate) mod checkpoint_supply;
 pub(crate) mod coded_fanout;
 pub(crate) mod coded_intake;
+pub(crate) mod early_checkpoints;
 pub(crate) mod entry_intake;
 pub(crate) mod fork_search;
 pub(crate) mod local_logs;
@@ -86,6 +87,11 @@ impl Replicator {
     /// Sends no checkpoints on `links`, whose peers get a snapshot instead.
     pub fn set_paused_subscribers(&mut self, links: BTreeSet<LinkId>) {
         self.checkpoint_supply.set_paused_links(links);
+    }
+
+    /// See [`Subscriptions::skip_checkpoints`].
+    pub fn skip_checkpoints(&mut self, link: LinkId, checkpoint_count: u64) {
+        self.subscriptions.skip_checkpoints(link, checkpoint_count);
     }
 
     pub fn pause_camps_until(&mut self, time: Duration) {
@@ -183,6 +189,17 @@ impl Replicator {
     ) {
         self.checkpoint_intake
             .advance(peers, &mut self.subscriptions, env, checkpoint_count);
+    }
+
+    pub fn commit_early_checkpoints(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        target_count: Option<u64>,
+    ) {
+        let (intake, subscriptions) = (&mut self.checkpoint_intake, &mut self.subscriptions);
+        intake.commit_early_message(storage, peers, subscriptions, env, target_count);
     }
 
     pub fn reattach_entries(
@@ -361,6 +378,11 @@ impl Replicator {
                 link,
                 items,
             ),
+            CompletedEarlyPacks { link, items } => {
+                let (intake, subscriptions) =
+                    (&mut self.checkpoint_intake, &mut self.subscriptions);
+                intake.finish_early_message(storage, peers, subscriptions, env, link, items)
+            }
             DecodedBatch { link, .. } | DecodedCheckpoint { link, .. }
                 if peers.get(link).is_none() => {}
             DecodedBatch {

@@ -272,7 +272,7 @@ impl Downloader {
             && !self.downloads.is_unfinished()
             && self
                 .downloads
-                .is_row_stream_offered(peers, checkpoint_count)
+                .is_row_stream_expected(peers, checkpoint_count)
     }
 }
 

@@ -171,6 +171,17 @@ impl SnapshotManager {
         self.downloader.get_progress()
     }
 
+    /// The checkpoint count of the snapshot that is being downloaded or committed in order to pass the chain.
+    pub fn get_jump_target_count(&self, storage: &ChainStorage) -> Option<u64> {
+        let target = self.downloader.get_jump_target(storage, &self.catalog);
+        target.as_ref().map(get_count)
+    }
+
+    /// See [`Uploader::poll_sent_snapshot`].
+    pub fn poll_sent_snapshot(&mut self) -> Option<(LinkId, u64)> {
+        self.uploader.poll_sent_snapshot()
+    }
+
     /// The number of times that this process skipped checkpoints.
     pub fn fast_forward_count(&self) -> u64 {
         self.installation.fast_forward_count()

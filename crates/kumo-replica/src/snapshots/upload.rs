@@ -12,8 +12,8 @@ use kumo_store::StoreError;
 use kumo_sync::{
     replication::{Access, Message, Peer, Peers, Subscriptions},
     snapshot::{
-        BaseReport, Bases, Inventory, ReplayLimits, RowPiece, RowRequest, SharedSnapshot,
-        SnapshotMessage, Uploads, send_message,
+        BaseReport, Bases, Inventory, MAX_REQUESTED_CHUNKS, ReplayLimits, RowPiece, RowRequest,
+        SharedSnapshot, SnapshotMessage, Uploads, send_message,
     },
     topology::{Lane, LinkId, LinkKind},
 };
@@ -42,6 +42,8 @@ pub(crate) struct Uploader {
     uploads: Uploads,
     row_sender: RowSender,
     bases: Bases,
+    /// For each slow link with an open `RowRequest`, the checkpoint count of its snapshot.
+    requested_counts: BTreeMap<LinkId, u64>,
 }
 
 impl Uploader {
@@ -55,6 +57,7 @@ impl Uploader {
             uploads: Uploads::default(),
             row_sender: RowSender::default(),
             bases: bases.unwrap_or_default(),
+            requested_counts: BTreeMap::new(),
         }
     }
 
@@ -69,6 +72,16 @@ impl Uploader {
     pub fn remove_link(&mut self, link: LinkId) {
         self.uploads.remove_link(link);
         self.row_sender.stop_stream(link);
+        self.requested_counts.remove(&link);
+    }
+
+    /// Takes a slow link whose requested chunks have all been queued, with their snapshot's checkpoint count.
+    pub fn poll_sent_snapshot(&mut self) -> Option<(LinkId, u64)> {
+        let is_sent = |link: &LinkId, _: &mut u64| {
+            !self.uploads.has_request(*link) && !self.row_sender.has_stream(*link)
+        };
+        let mut sent = self.requested_counts.extract_if(.., is_sent);
+        sent.find(|(link, _)| self.uploads.is_replay_withheld(*link))
     }
 
     /// Keeps a replaced snapshot for the peers that still download it.
@@ -174,6 +187,7 @@ impl Uploader {
         disclosable: &[SharedSnapshot],
     ) -> bool {
         self.row_sender.stop_stream(link);
+        self.requested_counts.remove(&link);
         let chunks: BTreeSet<_> = disclosable
             .iter()
             .flat_map(|snapshot| snapshot.manifest.iter_chunks())
@@ -222,6 +236,9 @@ impl Uploader {
         let Some(snapshot) = snapshot.cloned() else {
             return;
         };
+        if request.hashes.len() < MAX_REQUESTED_CHUNKS {
+            self.requested_counts.insert(link, request.checkpoint_count);
+        }
         let base = (self.bases.retained().iter())
             .chain(disclosable)
             .find(|base| is_stored_at(base, request.base_count))

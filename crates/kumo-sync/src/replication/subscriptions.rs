@@ -26,6 +26,15 @@ pub struct Subscriber {
     pub sent_at: Duration,
     /// The confirmed length after the last of them.
     pub sent_length: u64,
+    /// The start and the end of the indexes that were last skipped for a snapshot.
+    skipped_indexes: (u64, u64),
+}
+
+impl Subscriber {
+    /// Whether `next_index` is past a snapshot that `peer` has been sent, but has not reported yet.
+    pub fn is_ahead_of_jump(&self, peer: &Peer) -> bool {
+        peer.checkpoint_count() < self.skipped_indexes.1
+    }
 }
 
 /// The subscriptions of one node, in both directions.
@@ -66,6 +75,7 @@ impl Subscriptions {
             allows_partial_packs,
             sent_at: Duration::ZERO,
             sent_length: 0,
+            skipped_indexes: (0, 0),
         };
         self.subscribers.insert(link, subscriber);
         peers.raise_checkpoint_count(link, first_index);
@@ -84,9 +94,23 @@ impl Subscriptions {
         self.subscribers.contains_key(&link)
     }
 
-    /// The index of the next checkpoint for the peer of `link`, if it has subscribed.
-    pub fn get_next_index(&self, link: LinkId) -> Option<u64> {
-        Some(self.subscribers.get(&link)?.next_index)
+    /// The checkpoint count that `peer` reaches without a jump once the sent checkpoints have arrived, if it has
+    /// subscribed on `link`.
+    pub fn get_replayed_count(&self, link: LinkId, peer: &Peer) -> Option<u64> {
+        let subscriber = self.subscribers.get(&link)?;
+        Some(match subscriber.is_ahead_of_jump(peer) {
+            true => subscriber.skipped_indexes.0,
+            false => subscriber.next_index,
+        })
+    }
+
+    /// Continues the subscription of `link` after the snapshot at `checkpoint_count`, which has been sent there.
+    pub fn skip_checkpoints(&mut self, link: LinkId, checkpoint_count: u64) {
+        let subscriber = self.subscribers.get_mut(&link);
+        if let Some(subscriber) = subscriber.filter(|other| other.next_index < checkpoint_count) {
+            subscriber.skipped_indexes = (subscriber.next_index, checkpoint_count);
+            subscriber.next_index = checkpoint_count;
+        }
     }
 
     /// The confirmed length after the last checkpoint that was sent on `link`, or 0.

@@ -178,15 +178,19 @@ impl Downloads {
         has_reported
     }
 
-    /// Whether a peer behind a slow link recommends a snapshot past `checkpoint_count`, and could send it as a
-    /// row stream.
-    pub fn is_row_stream_offered(&self, peers: &Peers, checkpoint_count: u64) -> bool {
-        self.offers.iter().any(|(link, offer)| {
-            offer.supply == Supply::Recommended
-                && get_count(&offer.snapshot) > checkpoint_count
-                && peers.get(*link).is_some_and(|peer| {
-                    peer.protocol_version >= ROWS_PROTOCOL_VERSION && peer.estimate.is_slow()
-                })
+    /// Whether a peer that could send a row stream recommends a snapshot past `checkpoint_count`. A new uplink
+    /// counts until its first status, so that a base is built during that round trip.
+    pub fn is_row_stream_expected(&self, peers: &Peers, checkpoint_count: u64) -> bool {
+        peers.iter().any(|(link, peer)| {
+            let is_new_uplink = peer.kind == LinkKind::Upstream
+                && peer.status.is_none()
+                && peer.estimate.round_trip().is_some();
+            let is_recommended = self.offers.get(&link).is_some_and(|offer| {
+                offer.supply == Supply::Recommended && get_count(&offer.snapshot) > checkpoint_count
+            });
+            (is_new_uplink || is_recommended)
+                && peer.protocol_version >= ROWS_PROTOCOL_VERSION
+                && peer.estimate.is_slow()
         })
     }
 

@@ -32,7 +32,7 @@ pub type SharedSnapshot = Arc<CertifiedSnapshot>;
 pub const ROWS_PROTOCOL_VERSION: u8 = 2;
 
 /// The most hashes in one request.
-const MAX_REQUESTED_CHUNKS: usize = 4096;
+pub const MAX_REQUESTED_CHUNKS: usize = 4096;
 
 /// Queues `message` for `link`.
 pub fn send_message(peers: &mut Peers, link: LinkId, message: SnapshotMessage) {

@@ -161,6 +161,11 @@ impl Uploads {
         }
     }
 
+    /// Whether the peer of `link` waits for a plain chunk.
+    pub fn has_request(&self, link: LinkId) -> bool {
+        (self.links.get(&link)).is_some_and(|upload| !upload.requested.is_empty())
+    }
+
     /// Whether a peer waits for a chunk that is not in `stored`.
     pub fn has_unstored_request(&self, stored: &BTreeSet<Hash>) -> bool {
         self.links
@@ -213,7 +218,7 @@ impl Uploads {
                 continue;
             }
             let upload = self.links.entry(link).or_default();
-            let next_index = subscriptions.get_next_index(link);
+            let next_index = subscriptions.get_replayed_count(link, peer);
             let peer_count = peer.checkpoint_count().max(next_index.unwrap_or(0));
             let has_passed =
                 |lease: &mut SharedSnapshot| lease.manifest.checkpoint_count <= peer_count;

@@ -97,6 +97,10 @@ impl RowSender {
         chunks
     }
 
+    pub fn has_stream(&self, link: LinkId) -> bool {
+        self.streams.contains_key(&link)
+    }
+
     /// Ends the stream on `link`, if there is one. Returns the chunks that it has not completed.
     pub fn stop_stream(&mut self, link: LinkId) -> Vec<Hash> {
         let stream = self.streams.remove(&link);
