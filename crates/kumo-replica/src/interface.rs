@@ -93,6 +93,15 @@ pub enum Input {
         /// The sum of their lengths.
         byte_count: usize,
     },
+    /// A received bulk message waits for its [`MessageJob`](crate::MessageJob), or for that of an earlier one.
+    BulkQueued {
+        /// The link.
+        link: LinkId,
+        /// The message's length.
+        byte_count: usize,
+        /// Whether no earlier message of the link waits.
+        is_first: bool,
+    },
     /// The keys that the transport observes have changed.
     KeysObserved(ObservedKeys),
     /// The outstanding [`Output::Sync`] finished.

@@ -173,6 +173,12 @@ impl Replica {
                 Ok(message) => self.route_message(link, message),
                 Err(error) => self.env.close_link(link, &error),
             },
+            Input::BulkQueued { link, .. } if self.peers.get(link).is_none() => {}
+            Input::BulkQueued {
+                link,
+                byte_count,
+                is_first,
+            } => (self.replicator).record_queued(time.monotonic, link, byte_count, is_first),
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),
             Input::KeysObserved(keys) => self.links.set_observed_keys(keys),
             Input::Synced(result) => self.finish_sync(result),

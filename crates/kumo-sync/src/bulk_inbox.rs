@@ -75,6 +75,11 @@ impl<P, R> BulkInbox<P, R> {
         });
     }
 
+    /// The number of deliveries of `link` that have not been popped.
+    pub fn count_queued(&self, link: LinkId) -> usize {
+        self.queues.get(&link).map_or(0, VecDeque::len)
+    }
+
     /// Records the `result` of the job that was started with `sequence`.
     pub fn record_result(&mut self, link: LinkId, sequence: u64, result: R) {
         let mut queue = self.queues.get_mut(&link).into_iter().flatten();

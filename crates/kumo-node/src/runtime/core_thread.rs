@@ -177,8 +177,16 @@ impl Core {
                 bytes,
                 permit,
             } => {
+                let byte_count = bytes.len();
                 self.bulk_inbox.push_message(link, bytes, permit);
                 self.handle_queued_events(link);
+                if let queued_count @ 1.. = self.bulk_inbox.count_queued(link) {
+                    self.handle_input(Input::BulkQueued {
+                        link,
+                        byte_count,
+                        is_first: queued_count == 1,
+                    });
+                }
             }
             Event::Message {
                 link,

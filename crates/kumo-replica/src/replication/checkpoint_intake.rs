@@ -9,7 +9,7 @@ use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
-    replication::{Access, ChainRelation, CheckpointItem, Peers, Subscriptions},
+    replication::{Access, ChainRelation, CheckpointItem, Message, Peers, Subscriptions},
     topology::LinkId,
 };
 
@@ -18,6 +18,7 @@ use crate::{
     event::Event,
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
+        decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
         message_jobs::{ReplicationJobOutput, prepare_pack_completion},
     },
@@ -35,6 +36,7 @@ const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct CheckpointIntake {
     coded_stream: FanoutIntake,
+    decoder_loads: BTreeMap<LinkId, DecoderLoad>,
     early: EarlyCheckpoints,
     streams: BTreeMap<Option<LinkId>, Stream>,
 }
@@ -43,6 +45,7 @@ impl CheckpointIntake {
     pub fn remove_link(&mut self, link: LinkId) {
         self.streams.remove(&Some(link));
         self.coded_stream.remove_link(link);
+        self.decoder_loads.remove(&link);
         self.early.remove_link(link);
     }
 
@@ -59,7 +62,38 @@ impl CheckpointIntake {
         &self.coded_stream
     }
 
-    pub fn store_decoder(&mut self, decoder: FanoutDecoder) {
+    pub fn record_queued(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        byte_count: usize,
+        is_first: bool,
+    ) {
+        match self.decoder_loads.get_mut(&link).filter(|_| !is_first) {
+            Some(load) => load.record_received(byte_count),
+            None => drop(self.decoder_loads.insert(link, DecoderLoad::new(now))),
+        }
+    }
+
+    /// Keeps `decoder`, which has restored `pack_bytes`, unless packs are faster. The coded checkpoints that
+    /// still arrive are then requested again.
+    pub fn store_decoder(
+        &mut self,
+        peers: &mut Peers,
+        now: Duration,
+        link: LinkId,
+        decoder: FanoutDecoder,
+        pack_bytes: usize,
+    ) {
+        if let (Some(load), Some(peer)) = (self.decoder_loads.get_mut(&link), peers.get(link)) {
+            load.record_restored(pack_bytes);
+            if load.is_slower_than_packs(now, peer.estimate.round_trip().unwrap_or_default()) {
+                tracing::info!(
+                    "decoding checkpoints is slower than the link, so packs are requested"
+                );
+                return peers.send(link, &Message::PacksPreferred);
+            }
+        }
         self.coded_stream.store_decoder(decoder);
     }
 

@@ -49,6 +49,8 @@ const CONGESTED_LAG_RATIO: u64 = 4;
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// A subscriber that awaits this many confirmed entries gets no coded checkpoints.
 const MIN_UPLOADER_ENTRIES: u64 = 1024;
+/// For how long a subscriber gets packs after it has asked for them.
+const PACK_PREFERENCE_DURATION: Duration = Duration::from_secs(600);
 /// Converts the bytes in a send queue to entries.
 const TYPICAL_ENTRY_BYTES: usize = 8;
 
@@ -60,6 +62,8 @@ pub(crate) struct CheckpointSupply {
     congested_until: Duration,
     /// The subscribers that get a snapshot instead of their next checkpoints.
     paused_links: BTreeSet<LinkId>,
+    /// Until when each of these subscribers gets no coded checkpoints.
+    packs_preferred_until: BTreeMap<LinkId, Duration>,
 }
 
 /// An encoded message of checkpoints.
@@ -79,6 +83,19 @@ impl CheckpointSupply {
     pub fn remove_link(&mut self, link: LinkId) {
         self.fanout.remove_link(link);
         self.paused_links.remove(&link);
+        self.packs_preferred_until.remove(&link);
+    }
+
+    pub fn prefer_packs(&mut self, now: Duration, link: LinkId) {
+        self.fanout.remove_link(link);
+        (self.packs_preferred_until).insert(link, now + PACK_PREFERENCE_DURATION);
+    }
+
+    fn accepts_coded_checkpoints(&self, now: Duration, link: LinkId, peer: &Peer) -> bool {
+        peer.protocol_version >= 2
+            && peer.kind != LinkKind::Mesh
+            && peer.estimate.is_slow()
+            && (self.packs_preferred_until.get(&link)).is_none_or(|time| now >= *time)
     }
 
     pub fn set_paused_links(&mut self, links: BTreeSet<LinkId>) {
@@ -118,7 +135,9 @@ impl CheckpointSupply {
             let (first_index, receiver) = (subscriber.next_index, is_partial.then_some(link));
             // A partial pack is smaller only for the subscriber that has uploaded the backlog.
             let accepts_coded = (!is_partial || awaited_count < MIN_UPLOADER_ENTRIES)
-                && peers.get(link).is_some_and(accepts_coded_checkpoints);
+                && peers
+                    .get(link)
+                    .is_some_and(|peer| self.accepts_coded_checkpoints(env.now(), link, peer));
             let next =
                 accepts_coded.then(|| self.fanout.take_message(env.now(), link, first_index));
             let end_index = match next {
@@ -220,7 +239,7 @@ impl CheckpointSupply {
         if now >= self.congested_until
             || !peers
                 .iter()
-                .any(|(_, peer)| accepts_coded_checkpoints(peer))
+                .any(|(link, peer)| self.accepts_coded_checkpoints(now, link, peer))
         {
             return;
         }
@@ -430,10 +449,6 @@ fn encode_partial_pack(
     let full_byte_count = count_bytes(&slices);
     slices.retain(|slice| !is_known(slice.log, slice.end()));
     (count_bytes(&slices) <= full_byte_count / 2).then(|| pack::encode(&slices).bytes)
-}
-
-fn accepts_coded_checkpoints(peer: &Peer) -> bool {
-    peer.protocol_version >= 2 && peer.kind != LinkKind::Mesh && peer.estimate.is_slow()
 }
 
 fn estimate_header_bytes(record: &HistoryRecord) -> usize {

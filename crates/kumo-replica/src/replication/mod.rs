@@ -9,6 +9,7 @@ pub(crate) mod checkpoint_limits;
 pub(crate) mod checkpoint_supply;
 pub(crate) mod coded_fanout;
 pub(crate) mod coded_intake;
+pub(crate) mod decoder_load;
 pub(crate) mod early_checkpoints;
 pub(crate) mod entry_intake;
 pub(crate) mod fork_search;
@@ -113,6 +114,17 @@ impl Replicator {
 
     pub fn recheck_offers(&mut self) {
         self.exchange.recheck_offers();
+    }
+
+    /// See [`Input::BulkQueued`](crate::Input::BulkQueued).
+    pub fn record_queued(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        byte_count: usize,
+        is_first: bool,
+    ) {
+        (self.checkpoint_intake).record_queued(now, link, byte_count, is_first);
     }
 
     pub fn handle_chain_change(&mut self) {
@@ -322,6 +334,7 @@ impl Replicator {
                 self.subscriptions
                     .handle_subscribe(peers, link, first_index, allows_partial_packs);
             }
+            Message::PacksPreferred => self.checkpoint_supply.prefer_packs(env.now(), link),
             Message::Unsubscribe => self.subscriptions.handle_unsubscribe(peers, link),
             Message::Have(ranges) => self.exchange.handle_have(env.now(), peers, link, ranges),
             Message::Want { sequence, .. } => {
@@ -410,7 +423,8 @@ impl Replicator {
                 decoder,
                 item,
             } => {
-                self.checkpoint_intake.store_decoder(decoder);
+                let intake = &mut self.checkpoint_intake;
+                intake.store_decoder(peers, env.now(), link, decoder, item.pack.len());
                 self.checkpoint_intake.handle_checkpoints(
                     storage,
                     peers,

@@ -95,6 +95,8 @@ pub enum Message {
     ChainComparison(Bytes),
     /// A decision of the operator of the sending confirmer. Needs version 2.
     OperatorRequest(Bytes),
+    /// The sender decodes a `CodedCheckpoint` more slowly than its pack would arrive. Needs version 2.
+    PacksPreferred,
 }
 
 impl Message {
