@@ -221,6 +221,9 @@ impl Replica {
     pub fn poll_output(&mut self) -> Option<Output> {
         self.env.poll_output().or_else(|| {
             let Transmit { link, lane, bytes } = self.peers.poll_transmit()?;
+            if self.replicator.exchange().is_uplink(link) {
+                self.env.counters_mut().uplink_message_bytes += bytes.len() as u64;
+            }
             Some(Output::Send { link, lane, bytes })
         })
     }

@@ -101,6 +101,7 @@ pub(crate) struct Counters {
     pub closed_link_count: u64,
     pub received_entry_count: u64,
     pub sync_count: u64,
+    pub uplink_message_bytes: u64,
     pub written_entry_count: u64,
 }
 
@@ -209,6 +210,7 @@ impl StatusSources<'_> {
                 ("links_closed", counters.closed_link_count),
                 ("snapshot_jumps", self.snapshots.fast_forward_count()),
                 ("syncs", counters.sync_count),
+                ("uplink_message_bytes_sent", counters.uplink_message_bytes),
             ],
             ..Status::default()
         }

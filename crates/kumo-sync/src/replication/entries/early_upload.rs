@@ -74,6 +74,11 @@ impl EntryExchange {
         self.sessions.entry(link).or_default().is_uplink = true;
     }
 
+    /// Whether `link` leads from this device to a confirmer.
+    pub fn is_uplink(&self, link: LinkId) -> bool {
+        (self.sessions.get(&link)).is_some_and(|session| session.is_uplink)
+    }
+
     /// Sends the next early batch on an uplink whose backlog has just been announced.
     pub(super) fn send_early_batch(
         &mut self,

@@ -87,6 +87,8 @@ struct Latencies {
 struct TruckLink {
     truck_upload_bytes: u64,
     upload_bytes_per_operation: f64,
+    /// Without anything that the transport adds. Release 0.1.0 does not count them.
+    upload_message_bytes_per_operation: Option<f64>,
     truck_download_bytes: u64,
     /// The transmission time of those bytes in the slower direction, with outages, if the link has a rate.
     truck_link_floor_seconds: Option<f64>,
@@ -315,8 +317,16 @@ impl Benchmark {
         let seconds = directions
             .into_iter()
             .filter_map(|(bytes, rate)| Some(bytes as f64 / rate?));
+        let count_message_bytes = |&node: &usize| {
+            let [before, after] = [&measurement.before, &measurement.after]
+                .map(|nodes| nodes[node].status.counters.get("uplink_message_bytes_sent"));
+            after?.checked_sub(*before?)
+        };
+        let message_bytes: Option<u64> = self.truck.iter().map(count_message_bytes).sum();
         TruckLink {
             truck_upload_bytes: upload_bytes,
+            upload_message_bytes_per_operation: message_bytes
+                .map(|bytes| bytes as f64 / setup.backlog_count.max(1) as f64),
             upload_bytes_per_operation: upload_bytes as f64 / setup.backlog_count.max(1) as f64,
             truck_download_bytes: download_bytes,
             truck_link_floor_seconds: seconds.reduce(f64::max).map(|seconds| {
