@@ -104,3 +104,8 @@ pub(crate) fn generate_row_streams(values: &[Vec<u8>]) -> Vec<Vec<u8>> {
         .flat_map(|value| [encode_step(4, &value[..5]), encode_step(5, value)]);
     vec![encode_step(0, &bytes), steps.flatten().collect()]
 }
+
+/// For each action of `check_row_assembly`, an input that takes it between two delivered pieces.
+pub(crate) fn generate_row_actions() -> Vec<Vec<u8>> {
+    Vec::from_iter((0..8).map(|action| vec![0, 0, 0, action, 3, 2, 0, 0, 0]))
+}

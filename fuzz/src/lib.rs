@@ -16,6 +16,7 @@ pub use formats::{check_batch, check_entry, check_pack, check_records, check_sna
 pub use http::check_http;
 pub use kumo_cli::check_csv;
 pub use kumo_node::check_invitation;
+pub use kumo_replica::check_row_assembly;
 pub use kumo_store::view_store::check_page;
 pub use kumo_view::check_segment;
 pub use ledger::{check_ledger_json, check_ledger_operations};
@@ -28,7 +29,7 @@ use kumo_log::codec::{read_varint, write_varint};
 pub type Check = fn(&[u8]);
 
 /// Each target's name and check.
-pub const TARGETS: [(&str, Check); 21] = [
+pub const TARGETS: [(&str, Check); 22] = [
     ("csv", check_csv),
     ("http", check_http),
     ("bundle_framing", check_bundle_framing),
@@ -41,6 +42,7 @@ pub const TARGETS: [(&str, Check); 21] = [
     ("ledger_json", check_ledger_json),
     ("ledger_operations", check_ledger_operations),
     ("entry_stream", check_entry_stream),
+    ("row_assembly", check_row_assembly),
     ("row_stream", check_row_stream),
     ("pack", check_pack),
     ("records", check_records),

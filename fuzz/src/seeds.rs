@@ -12,7 +12,7 @@ use kumo_replica::{Reply, Request};
 use kumo_store::snapshot::{RowChunker, SnapshotStore};
 use kumo_sync::replication::{Envelope, Message};
 
-use crate::compression::{generate_entry_streams, generate_row_streams};
+use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::encode_step;
 use crate::network::{DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, create_genesis, get_keypair};
 use crate::peers::{ACTION_COUNT, action};
@@ -72,6 +72,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("segment", vec![segment]),
         ("csv", generate_tables()),
         ("entry_stream", generate_entry_streams(&runs[1])),
+        ("row_assembly", generate_row_actions()),
         ("row_stream", generate_row_streams(&operations)),
         ("http", generate_requests()),
         (

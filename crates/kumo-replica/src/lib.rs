@@ -61,5 +61,7 @@ pub use records::copy_idempotency_records;
 pub use replica::Replica;
 pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::message_jobs::MessageJob;
+#[cfg(feature = "fuzzing")]
+pub use snapshots::check_row_assembly;
 pub use snapshots::{SnapshotConfig, SnapshotProgress};
 pub use status::{ConfirmerState, PeerStatus, Status};

@@ -26,6 +26,8 @@ use kumo_sync::{
 };
 use kumo_view::ViewHandle;
 
+#[cfg(feature = "fuzzing")]
+pub use self::rows::fuzzing::check_row_assembly;
 use self::rows::{DecodingJob, EncodingJob};
 
 use crate::{

@@ -6,6 +6,10 @@
 
 mod decoder;
 mod encoder;
+#[cfg(any(test, feature = "fuzzing"))]
+mod fixture;
+#[cfg(any(test, feature = "fuzzing"))]
+pub mod fuzzing;
 mod receiver;
 mod sender;
 #[cfg(test)]
