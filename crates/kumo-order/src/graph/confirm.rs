@@ -92,6 +92,9 @@ impl Graph {
             states.push((tail.id, tail.slot, *state));
         }
 
+        // Only the state of waits, anchors and waivers depends on the skipped checkpoints.
+        let needs_examination =
+            self.counts.staged > 0 || !self.log_anchors.is_empty() || !self.waivers.is_empty();
         self.state.chain = chain.clone();
         let mut is_withdrawn = false;
         for branch in &losing_branches {
@@ -102,7 +105,10 @@ impl Graph {
             is_withdrawn |= state.is_closed && self.close_log(log);
         }
         let first_intact_generation = self.state.first_intact_generation;
-        self.withdraw_held_entries();
+        match is_withdrawn || needs_examination {
+            true => self.withdraw_held_entries(),
+            false => self.state.generation += 1,
+        }
         if !is_withdrawn {
             self.state.first_intact_generation = first_intact_generation;
         }
