@@ -116,7 +116,8 @@ impl Uploader {
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
             available: offers.available.as_ref(),
-            fast_forward_target: offers.fast_forward_target.as_ref(),
+            jump_target: offers.jump_target.as_ref(),
+            bases: Some(&self.bases),
         };
         let estimate_bytes = |indexes: Range<u64>| {
             (indexes.start >= history.get_first_index())

@@ -92,6 +92,16 @@ impl Bases {
         self.informed_links = recipients.into_keys().collect();
     }
 
+    /// The checkpoint count of the snapshot that the member `key` will name as its base, if that is retained.
+    pub(super) fn find_base_count(&self, key: &PublicKey) -> Option<u64> {
+        let report = self.reports.get(key)?;
+        let mut counts = self
+            .retained
+            .iter()
+            .map(|base| base.manifest.checkpoint_count);
+        counts.find(|count| *count == report.next_count)
+    }
+
     /// Whether a report has changed since the last [`Self::select_retained`].
     pub fn needs_selection(&self) -> bool {
         !self.is_selection_current

@@ -33,6 +33,9 @@ pub const ROWS_PROTOCOL_VERSION: u8 = 2;
 
 /// The most hashes in one request.
 pub const MAX_REQUESTED_CHUNKS: usize = 4096;
+/// The most row streams of a supplier. Each has a model of about 30 MB, and one core encodes for about this many
+/// 2 Mbit/s links. Further peers get plain chunks.
+pub const MAX_ROW_STREAM_COUNT: usize = 3;
 
 /// Queues `message` for `link`.
 pub fn send_message(peers: &mut Peers, link: LinkId, message: SnapshotMessage) {

@@ -72,6 +72,7 @@ struct Supplier {
     peers: Peers,
     subscriptions: Subscriptions,
     uploads: Uploads,
+    bases: Bases,
 }
 
 impl Supplier {
@@ -91,7 +92,8 @@ impl Supplier {
         let inventory = Inventory {
             newest: Some(snapshot),
             available: Some(snapshot),
-            fast_forward_target: None,
+            jump_target: None,
+            bases: Some(&self.bases),
         };
         let estimate_bytes = |indexes: std::ops::Range<u64>| Some(indexes.end - indexes.start);
         self.uploads.advance(
@@ -129,7 +131,35 @@ fn a_snapshot_is_recommended_only_if_replay_is_larger_by_the_margin() {
 }
 
 #[test]
-fn a_peer_that_fast_forwards_keeps_its_snapshot_and_then_replays() {
+fn devices_with_a_base_get_a_snapshot_for_a_shorter_replay_while_streams_are_available() {
+    for (checkpoint_count, expected_count) in [(32, 0), (33, MAX_ROW_STREAM_COUNT)] {
+        let (mut supplier, base) = (Supplier::default(), create_snapshot(10));
+        for index in 0..5 {
+            add_peer(
+                &mut supplier.peers,
+                LinkId(index),
+                LinkKind::Downstream,
+                0..10,
+            );
+            let report = BaseReport {
+                next_count: 10,
+                stored_count: 10,
+            };
+            (supplier.bases).record_report(PublicKey([index as u8; 32]), report, None);
+        }
+        supplier
+            .bases
+            .select_retained([&base].into_iter(), |_| true);
+        let snapshot = create_snapshot(checkpoint_count);
+        let mut offers = supplier.offer(&snapshot);
+        offers.retain(|(_, supply)| *supply == Supply::Recommended);
+        assert_eq!(offers.len(), expected_count);
+        assert_eq!(supplier.offer(&snapshot), []);
+    }
+}
+
+#[test]
+fn a_peer_that_jumps_keeps_its_snapshot_and_then_replays() {
     let (mut supplier, newer) = (Supplier::default(), create_snapshot(1000));
     supplier.set_device_count(0);
     assert_eq!(

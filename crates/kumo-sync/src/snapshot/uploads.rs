@@ -8,7 +8,10 @@ use std::{
 
 use kumo_log::Hash;
 
-use super::{MAX_REQUESTED_CHUNKS, SharedSnapshot, SnapshotMessage, Supply, send_message};
+use super::{
+    Bases, MAX_REQUESTED_CHUNKS, MAX_ROW_STREAM_COUNT, ROWS_PROTOCOL_VERSION, SharedSnapshot,
+    SnapshotMessage, Supply, send_message,
+};
 use crate::{
     replication::{Access, Peer, Peers, Subscriptions},
     topology::{LinkId, LinkKind},
@@ -18,6 +21,9 @@ use crate::{
 const RETENTION_TIME: Duration = Duration::from_secs(1800);
 /// The most snapshots that are kept for that reason.
 const MAX_RETAINED_COUNT: usize = 8;
+/// For a peer that can get only the changed rows, a snapshot counts as its size divided by this. Those rows take
+/// fewer bytes than their checkpoints, but both ends read every row.
+const ROW_STREAM_DIVISOR: u64 = 8;
 
 /// How much larger than a snapshot the checkpoints that it replaces must be, for a fast-forward.
 #[derive(Clone, Copy, Debug)]
@@ -36,8 +42,21 @@ pub struct Inventory<'a> {
     pub newest: Option<&'a SharedSnapshot>,
     /// The newest one that it stores or can build, and has all later checkpoints of.
     pub available: Option<&'a SharedSnapshot>,
-    /// The one that it is downloading in order to fast-forward.
-    pub fast_forward_target: Option<&'a SharedSnapshot>,
+    /// The one that it is downloading in order to jump.
+    pub jump_target: Option<&'a SharedSnapshot>,
+    /// The bases that a row stream can use.
+    pub bases: Option<&'a Bases>,
+}
+
+impl Inventory<'_> {
+    /// The checkpoint count of the base that a row stream to `peer` would have.
+    fn find_base_count(&self, peer: &Peer) -> Option<u64> {
+        let accepts_rows =
+            peer.protocol_version >= ROWS_PROTOCOL_VERSION && peer.estimate.is_slow();
+        self.bases
+            .filter(|_| accepts_rows)?
+            .find_base_count(&peer.key)
+    }
 }
 
 /// What each peer was offered and has requested.
@@ -211,6 +230,7 @@ impl Uploads {
         estimate_bytes: impl Fn(Range<u64>) -> Option<u64>,
     ) {
         let mut offers = Vec::new();
+        let mut lease_count = self.links.values().flat_map(|upload| &upload.lease).count();
         for (link, peer) in peers.iter() {
             if peer.access != Access::Member
                 || peer.status.is_none_or(|status| status.needs_genesis)
@@ -232,6 +252,8 @@ impl Uploads {
             // A newer offer would make the peer fast-forward twice, where replay usually costs less.
             let inventory = Inventory {
                 available: lease.as_ref().or(inventory.available),
+                bases: (inventory.bases)
+                    .filter(|_| lease.is_some() || lease_count < MAX_ROW_STREAM_COUNT),
                 ..inventory
             };
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
@@ -241,6 +263,7 @@ impl Uploads {
                 .lease
                 .take_if(|_| !is_fast_forward && upload.requested.is_empty());
             if let Some((snapshot, Supply::Recommended)) = offer {
+                lease_count += usize::from(upload.lease.is_none());
                 upload.lease.get_or_insert_with(|| snapshot.clone());
             }
             // A node's route to the hubs has newer snapshots than the node, unless it is behind.
@@ -288,6 +311,19 @@ impl Upload {
             return Some((target, Supply::Forwarded));
         }
         let snapshot = inventory.available?;
+        let prefers_rows = |replay_bytes: u64| {
+            let min_bytes =
+                (snapshot.byte_count / ROW_STREAM_DIVISOR).saturating_add(limits.margin_bytes);
+            // The rows also have the changes between the base and the peer's last checkpoint.
+            let is_recent = |base_count: u64| {
+                estimate_bytes(base_count.min(peer_count)..peer_count)
+                    .is_some_and(|bytes| bytes <= replay_bytes)
+            };
+            !self.is_streaming
+                && peer.kind != LinkKind::Mesh
+                && replay_bytes > min_bytes
+                && inventory.find_base_count(peer).is_some_and(is_recent)
+        };
         let max_replay_bytes = match self.is_streaming || peer.kind == LinkKind::Mesh {
             true => snapshot
                 .byte_count
@@ -296,8 +332,9 @@ impl Upload {
             false => snapshot.byte_count.saturating_add(limits.margin_bytes),
         };
         let is_recommended = is_ahead(&snapshot)
-            && estimate_bytes(peer_count..snapshot.manifest.checkpoint_count)
-                .is_none_or(|replay_bytes| replay_bytes > max_replay_bytes);
+            && estimate_bytes(peer_count..snapshot.manifest.checkpoint_count).is_none_or(
+                |replay_bytes| replay_bytes > max_replay_bytes || prefers_rows(replay_bytes),
+            );
         Some((
             snapshot,
             if is_recommended {

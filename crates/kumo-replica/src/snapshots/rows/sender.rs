@@ -5,15 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use kumo_log::Hash;
 use kumo_store::{StoreError, snapshot::SnapshotStore};
 use kumo_sync::{
-    snapshot::{RowPiece, RowRequest, SharedSnapshot},
+    snapshot::{MAX_ROW_STREAM_COUNT, RowPiece, RowRequest, SharedSnapshot},
     topology::LinkId,
 };
 
 use super::{WINDOW_BYTES, count_window_bytes, encoder::StreamEncoder};
-
-/// Each stream has a model of about 30 MB, and one core encodes for about this many 2 Mbit/s links. Further
-/// peers get plain chunks.
-pub(super) const MAX_STREAM_COUNT: usize = 3;
 
 /// The streams to this node's peers. One job runs at a time, so they take one core at most.
 #[derive(Default)]
@@ -65,7 +61,7 @@ impl EncodingJob {
 
 impl RowSender {
     /// Starts a stream of the row chunks of `snapshot` that `request` names, unless there are
-    /// [`MAX_STREAM_COUNT`] streams. Returns the chunks that it will carry.
+    /// [`MAX_ROW_STREAM_COUNT`] streams. Returns the chunks that it will carry.
     pub fn start_stream(
         &mut self,
         link: LinkId,
@@ -76,7 +72,7 @@ impl RowSender {
     ) -> Vec<Hash> {
         let mut chunks = snapshot.manifest.row_chunks.clone();
         chunks.retain(|hash| request.hashes.contains(hash));
-        if chunks.is_empty() || self.streams.len() >= MAX_STREAM_COUNT {
+        if chunks.is_empty() || self.streams.len() >= MAX_ROW_STREAM_COUNT {
             return Vec::new();
         }
         let base_chunks = base.iter().flat_map(|base| &base.manifest.row_chunks);

@@ -1,9 +1,9 @@
 use kumo_log::Hash;
+use kumo_sync::{snapshot::MAX_ROW_STREAM_COUNT, topology::LinkId};
 
 use super::{
     fixture::{LINK, Rows, Transfer, generate_rows},
     receiver::WindowExceeded,
-    sender::MAX_STREAM_COUNT,
     *,
 };
 
@@ -141,7 +141,7 @@ fn streams_are_limited_and_take_turns_at_one_job() {
         .map(LinkId)
         .filter(|link| transfer.send_request(*link))
         .collect();
-    assert_eq!(links.len(), MAX_STREAM_COUNT);
+    assert_eq!(links.len(), MAX_ROW_STREAM_COUNT);
     for expected in links.repeat(2) {
         let mut job = transfer.sender.poll_job(|_| true).unwrap();
         assert_eq!(job.link, expected);
