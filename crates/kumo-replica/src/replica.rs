@@ -410,7 +410,7 @@ impl Replica {
                     .store_snapshots(storage, peers, &self.history_repair, env)
             }
             (Step::CommitEarlyCheckpoints, Running(storage)) => {
-                let target_count = self.snapshots.get_jump_target_count(storage);
+                let target_count = self.snapshots.get_fast_forward_target_count(storage);
                 (self.replicator).commit_early_checkpoints(storage, peers, env, target_count)
             }
             (Step::SupplySnapshots, Running(storage)) => {

@@ -97,7 +97,7 @@ impl CheckpointIntake {
         self.coded_stream.store_decoder(decoder);
     }
 
-    /// Whether `items` from `link` will wait for a jump.
+    /// Whether `items` from `link` will wait for a fast-forward.
     pub fn is_early(&self, link: LinkId, items: &[CheckpointItem]) -> bool {
         self.early.is_early(link, items)
     }
@@ -118,8 +118,8 @@ impl CheckpointIntake {
         }
     }
 
-    /// Commits one message that has waited for a jump, or starts its job. `target_count` is the checkpoint
-    /// count of the jump in progress.
+    /// Commits one message that has waited for a fast-forward, or starts its job. `target_count` is the checkpoint
+    /// count of the fast-forward in progress.
     pub fn commit_early_message(
         &mut self,
         storage: &mut ChainStorage,

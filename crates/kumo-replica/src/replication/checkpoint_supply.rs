@@ -124,7 +124,7 @@ impl CheckpointSupply {
                 _ => Duration::ZERO,
             });
             let is_paused = self.paused_links.contains(&link)
-                && !(peers.get(link)).is_some_and(|peer| subscriber.is_ahead_of_jump(peer));
+                && !(peers.get(link)).is_some_and(|peer| subscriber.is_ahead_of_fast_forward(peer));
             if is_paused || !env.is_due(send_time) {
                 continue;
             }

@@ -1,4 +1,4 @@
-//! Checkpoints that follow a snapshot, and arrive before the chain has jumped to it.
+//! Checkpoints that follow a snapshot, and arrive before the chain has fast-forwarded to it.
 //!
 //! A supplier sends them right after the snapshot's last chunk, so that a slow link is not idle while this node
 //! commits the snapshot and reports that.
@@ -13,7 +13,7 @@ const MAX_MEMORY_BYTES: usize = 16 << 20;
 /// The waiting messages of one link.
 #[derive(Default)]
 pub(crate) struct EarlyCheckpoints {
-    /// The checkpoint count of the snapshot that the chain is to jump to.
+    /// The checkpoint count of the snapshot that the chain is to fast-forward to.
     target_count: Option<u64>,
     link: Option<LinkId>,
     messages: VecDeque<Vec<CheckpointItem>>,
@@ -23,7 +23,7 @@ pub(crate) struct EarlyCheckpoints {
 }
 
 impl EarlyCheckpoints {
-    /// Returns whether a jump has just been finished or abandoned.
+    /// Returns whether a fast-forward has just been finished or abandoned.
     pub fn set_target_count(&mut self, target_count: Option<u64>) -> bool {
         std::mem::replace(&mut self.target_count, target_count).is_some() && target_count.is_none()
     }
@@ -62,7 +62,7 @@ impl EarlyCheckpoints {
         None
     }
 
-    /// Takes the oldest message, unless it waits for the jump or for [`Self::finish_message`].
+    /// Takes the oldest message, unless it waits for the fast-forward or for [`Self::finish_message`].
     pub fn pop_message(&mut self) -> Option<(LinkId, Vec<CheckpointItem>)> {
         let is_due = self.target_count.is_none() && !self.is_message_taken;
         let items = self.messages.pop_front_if(|_| is_due)?;

@@ -174,8 +174,10 @@ impl SnapshotManager {
     }
 
     /// The checkpoint count of the snapshot that is being downloaded or committed in order to pass the chain.
-    pub fn get_jump_target_count(&self, storage: &ChainStorage) -> Option<u64> {
-        let target = self.downloader.get_jump_target(storage, &self.catalog);
+    pub fn get_fast_forward_target_count(&self, storage: &ChainStorage) -> Option<u64> {
+        let target = self
+            .downloader
+            .get_fast_forward_target(storage, &self.catalog);
         target.as_ref().map(get_count)
     }
 

@@ -81,7 +81,7 @@ impl Uploader {
             !self.uploads.has_request(*link) && !self.row_sender.has_stream(*link)
         };
         let mut sent = self.requested_counts.extract_if(.., is_sent);
-        sent.find(|(link, _)| self.uploads.is_replay_withheld(*link))
+        sent.find(|(link, _)| self.uploads.is_replay_paused(*link))
     }
 
     /// Keeps a replaced snapshot for the peers that still download it.
@@ -116,7 +116,7 @@ impl Uploader {
         let inventory = Inventory {
             newest: offers.newest.as_ref(),
             available: offers.available.as_ref(),
-            jump_target: offers.jump_target.as_ref(),
+            fast_forward_target: offers.fast_forward_target.as_ref(),
             bases: Some(&self.bases),
         };
         let estimate_bytes = |indexes: Range<u64>| {

@@ -1,7 +1,9 @@
 //! A returning device gets only the rows that changed.
 
+use std::time::Duration;
+
 use kumo_log::Hash;
-use kumo_sim::{Cluster, NodeId, Violation};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
@@ -18,8 +20,7 @@ fn measure_snapshot_bytes(cluster: &Cluster, node: NodeId) -> u64 {
 
 /// The device follows the hubs, leaves between two snapshots, and misses more of them than a hub keeps for
 /// interrupted downloads.
-fn leave_device_behind() -> Result<Cluster, Violation> {
-    let mut config = create_config(1);
+fn leave_device_behind(mut config: ClusterConfig) -> Result<Cluster, Violation> {
     config.snapshots.replay_limits.streaming_margin_bytes = u64::MAX;
     let mut cluster = start_cluster_with(config)?;
     let format_put = |key: u64, seed: u64| {
@@ -47,7 +48,7 @@ fn leave_device_behind() -> Result<Cluster, Violation> {
 
 /// The same, until the device has built its own snapshot.
 fn leave_device_with_base() -> Result<Cluster, Violation> {
-    let mut cluster = leave_device_behind()?;
+    let mut cluster = leave_device_behind(create_config(1))?;
     run_seconds(&mut cluster, 610)?;
     Ok(cluster)
 }
@@ -101,9 +102,27 @@ fn a_device_whose_base_is_damaged_gets_whole_rows() -> TestResult {
 
 #[test]
 fn a_device_that_returns_before_it_has_built_its_base_builds_it_first() -> TestResult {
-    let mut cluster = leave_device_behind()?;
+    let mut cluster = leave_device_behind(create_config(1))?;
     assert_eq!(measure_snapshot_bytes(&cluster, DEVICE), 0);
     let byte_count = measure_catch_up(&mut cluster)?;
     assert!(byte_count < UNCHANGED_BYTES / 2, "{byte_count}");
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn the_checkpoints_after_a_snapshot_arrive_without_another_round_trip() -> TestResult {
+    let (mut config, delay) = (create_config(1), Duration::from_millis(100));
+    (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
+    let mut cluster = leave_device_behind(config)?;
+    confirm_write(&mut cluster, 0)?;
+    assert!(get_status(&cluster, 0).snapshot_length < cluster.chain().confirmed_length());
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| count_fast_forwards(cluster, DEVICE) == 1)?;
+    cluster.run_for(delay)?;
+    let expected_count = cluster.chain().checkpoint_count();
+    assert_eq!(
+        get_status(&cluster, DEVICE).checkpoint_count,
+        expected_count
+    );
     finish_scenario(&mut cluster)
 }

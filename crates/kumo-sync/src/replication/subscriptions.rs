@@ -32,7 +32,7 @@ pub struct Subscriber {
 
 impl Subscriber {
     /// Whether `next_index` is past a snapshot that `peer` has been sent, but has not reported yet.
-    pub fn is_ahead_of_jump(&self, peer: &Peer) -> bool {
+    pub fn is_ahead_of_fast_forward(&self, peer: &Peer) -> bool {
         peer.checkpoint_count() < self.skipped_indexes.1
     }
 }
@@ -94,11 +94,11 @@ impl Subscriptions {
         self.subscribers.contains_key(&link)
     }
 
-    /// The checkpoint count that `peer` reaches without a jump once the sent checkpoints have arrived, if it has
+    /// The checkpoint count that `peer` reaches without a fast-forward once the sent checkpoints have arrived, if it has
     /// subscribed on `link`.
     pub fn get_replayed_count(&self, link: LinkId, peer: &Peer) -> Option<u64> {
         let subscriber = self.subscribers.get(&link)?;
-        Some(match subscriber.is_ahead_of_jump(peer) {
+        Some(match subscriber.is_ahead_of_fast_forward(peer) {
             true => subscriber.skipped_indexes.0,
             false => subscriber.next_index,
         })

@@ -92,7 +92,7 @@ impl Supplier {
         let inventory = Inventory {
             newest: Some(snapshot),
             available: Some(snapshot),
-            jump_target: None,
+            fast_forward_target: None,
             bases: Some(&self.bases),
         };
         let estimate_bytes = |indexes: std::ops::Range<u64>| Some(indexes.end - indexes.start);
@@ -159,7 +159,7 @@ fn devices_with_a_base_get_a_snapshot_for_a_shorter_replay_while_streams_are_ava
 }
 
 #[test]
-fn a_peer_that_jumps_keeps_its_snapshot_and_then_replays() {
+fn a_peer_that_fast_forwards_keeps_its_snapshot_and_then_replays() {
     let (mut supplier, newer) = (Supplier::default(), create_snapshot(1000));
     supplier.set_device_count(0);
     assert_eq!(

@@ -42,8 +42,8 @@ pub struct Inventory<'a> {
     pub newest: Option<&'a SharedSnapshot>,
     /// The newest one that it stores or can build, and has all later checkpoints of.
     pub available: Option<&'a SharedSnapshot>,
-    /// The one that it is downloading in order to jump.
-    pub jump_target: Option<&'a SharedSnapshot>,
+    /// The one that it is downloading in order to fast-forward.
+    pub fast_forward_target: Option<&'a SharedSnapshot>,
     /// The bases that a row stream can use.
     pub bases: Option<&'a Bases>,
 }

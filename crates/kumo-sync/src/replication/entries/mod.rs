@@ -97,7 +97,7 @@ impl EntryExchange {
         self.recheck_offers();
     }
 
-    /// Checks every unmet offer again, since confirmed or stored lengths have jumped.
+    /// Checks every unmet offer again, since confirmed or stored lengths have fast-forwarded.
     pub fn recheck_offers(&mut self) {
         self.sessions
             .values_mut()
