@@ -7,7 +7,7 @@ use kumo_log::Hash;
 use kumo_store::{StoreError, snapshot::Chunk};
 use kumo_sync::{
     replication::Peers,
-    snapshot::{Downloads, RowPiece, SharedSnapshot, Supply, send_message},
+    snapshot::{Downloads, RowPiece, SharedSnapshot, SnapshotMessage, Supply, send_message},
     topology::{LinkId, LinkKind},
 };
 use kumo_view::ViewHandle;
@@ -81,12 +81,30 @@ impl Downloader {
         targets.into_iter().flatten().find(is_ahead).cloned()
     }
 
-    pub fn decode_rows(&mut self, catalog: &Catalog, env: &mut Environment) {
+    pub fn decode_rows(&mut self, peers: &mut Peers, catalog: &Catalog, env: &mut Environment) {
         if !self.downloads.is_unfinished() {
             self.row_receiver.discard_state();
         }
         if let Some(mut job) = self.row_receiver.poll_job(catalog.store()) {
             env.start_urgent_job(move || SnapshotJobOutput::DecodedRows(job.run(), job).into());
+        }
+        self.request_undecoded_chunks(peers, env);
+    }
+
+    /// Once the link is idle and the download waits only for a slow decoder, asks for the remaining chunks
+    /// plain, from the other end.
+    fn request_undecoded_chunks(&mut self, peers: &mut Peers, env: &mut Environment) {
+        let queued = self.row_receiver.iter_queued_chunks();
+        let hashes = Vec::from_iter(queued.filter(|hash| self.downloads.is_missing(hash)));
+        if (1..=hashes.len()).contains(&self.downloads.count_missing())
+            && env.is_due(self.row_receiver.record_stream_end(env.now()))
+            && let Some(link) = self.row_receiver.poll_idle_link()
+        {
+            tracing::info!(
+                chunk_count = hashes.len(),
+                "requesting undecoded rows as plain chunks"
+            );
+            send_message(peers, link, SnapshotMessage::ChunkRequest(hashes));
         }
     }
 

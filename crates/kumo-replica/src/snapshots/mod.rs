@@ -304,7 +304,7 @@ impl SnapshotManager {
         self.view
             .set_replication_state(get_replication_state(storage, peers, awaits_snapshot));
         self.uploader.encode_rows(peers, env);
-        self.downloader.decode_rows(&self.catalog, env);
+        self.downloader.decode_rows(peers, &self.catalog, env);
         let offers = select_offers(
             storage,
             &self.catalog,

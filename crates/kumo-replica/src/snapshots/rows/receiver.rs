@@ -1,6 +1,6 @@
 //! The row stream that a node receives: its request, the pieces that wait, and where it resumes.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::Hash;
@@ -16,6 +16,8 @@ use super::{WINDOW_BYTES, count_window_bytes, decoder::StreamDecoder};
 const ACKNOWLEDGMENT_BYTES: u64 = WINDOW_BYTES / 16;
 /// After one failure a download asks for rows without a base, and after this many for plain chunks.
 const MAX_FAILURE_COUNT: u8 = 2;
+/// A decoder is slow if this long after the stream's last piece, it has decoded under a third of the queue.
+const DECODING_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The pieces of this node's download. One job runs at a time, because each piece needs the model that the
 /// previous one left.
@@ -38,6 +40,8 @@ struct Stream {
     received_bytes: u64,
     decoded_bytes: u64,
     acknowledged_bytes: u64,
+    /// When the last piece arrived, and `decoded_bytes` at that time.
+    end: Option<(Duration, u64)>,
 }
 
 /// The decoding of one piece.
@@ -82,6 +86,7 @@ impl RowReceiver {
             received_bytes: 0,
             decoded_bytes: 0,
             acknowledged_bytes: 0,
+            end: None,
         });
         SnapshotMessage::RowRequest(RowRequest {
             stream_id: self.last_stream_id,
@@ -152,6 +157,31 @@ impl RowReceiver {
             byte_count: stream.decoded_bytes,
         };
         Some((stream.link, message))
+    }
+
+    /// Whether a piece still needs the base that it was coded against.
+    pub fn has_pieces(&self) -> bool {
+        !self.pieces.is_empty()
+    }
+
+    /// The chunks whose last piece is queued, the newest first.
+    pub fn iter_queued_chunks(&self) -> impl Iterator<Item = Hash> {
+        let pieces = self.pieces.iter().rev();
+        pieces.filter_map(|piece| piece.is_chunk_end.then_some(piece.rows.chunk))
+    }
+
+    /// Records that every piece of the download has arrived. Returns when [`Self::poll_idle_link`] is due.
+    pub fn record_stream_end(&mut self, now: Duration) -> Duration {
+        self.stream.as_mut().map_or(Duration::MAX, |stream| {
+            stream.end.get_or_insert((now, stream.decoded_bytes)).0 + DECODING_TIMEOUT
+        })
+    }
+
+    /// Closes the stream that has ended. Returns its link if the decoder is slow, so that plain chunks would help.
+    pub fn poll_idle_link(&mut self) -> Option<LinkId> {
+        let stream = self.stream.take_if(|stream| stream.end.is_some())?;
+        let progress_bytes = stream.decoded_bytes - stream.end?.1;
+        (stream.received_bytes - stream.decoded_bytes > 2 * progress_bytes).then_some(stream.link)
     }
 
     /// Discards the stream after a piece failed to decode, and makes the next request depend on less.

@@ -154,3 +154,23 @@ fn streams_are_limited_and_take_turns_at_one_job() {
     assert!(transfer.send_request(job.link));
     assert!(!transfer.sender.finish_job(job, None));
 }
+
+#[test]
+fn only_a_slow_decoder_asks_for_plain_chunks_after_the_last_piece() {
+    for (decoded_count, expected) in [(1, Some(LINK)), (2, None)] {
+        let mut transfer = Transfer::new(&Rows::new(), &generate_rows(1, 400, 20));
+        transfer.send_request(LINK);
+        while transfer.deliver_piece().is_some() {}
+        let missing = transfer.list_missing().into_iter().rev();
+        assert!(transfer.receiver.iter_queued_chunks().eq(missing));
+        transfer.receiver.record_stream_end(Default::default());
+        for _ in 0..decoded_count {
+            let job = transfer.receiver.poll_job(&transfer.device_store).unwrap();
+            transfer.run_decoding_job(job).unwrap();
+        }
+        assert_eq!(transfer.receiver.poll_idle_link(), expected);
+        assert_eq!(transfer.receiver.poll_idle_link(), None);
+        transfer.decode_pieces().unwrap();
+        transfer.assert_complete();
+    }
+}
