@@ -35,6 +35,11 @@ impl Downloader {
         self.downloads.target()
     }
 
+    /// The target of a download that is in progress or interrupted.
+    pub fn unfinished_target(&self) -> Option<&SharedSnapshot> {
+        self.downloads.unfinished_target()
+    }
+
     pub fn is_unfinished(&self) -> bool {
         self.downloads.is_unfinished()
     }
@@ -172,6 +177,11 @@ impl Downloader {
         {
             self.downloads.stop(peers);
         }
+        for (link, peer) in peers.iter() {
+            if peer.kind == LinkKind::Upstream && storage.is_confirmer(&peer.key) {
+                self.downloads.presume_offer(link);
+            }
+        }
         if self.downloads.target().is_none()
             && !catalog.is_job_running()
             && !self.needs_base(storage, peers, candidates)
@@ -212,11 +222,6 @@ impl Downloader {
         env: &mut Environment,
         min_count: Option<u64>,
     ) {
-        for (link, peer) in peers.iter() {
-            if peer.kind == LinkKind::Upstream && storage.is_confirmer(&peer.key) {
-                self.downloads.presume_offer(link);
-            }
-        }
         let now = env.now();
         let own_count = storage.checkpoint_count().max(catalog.get_intact_count());
         let downloads = &mut self.downloads;
@@ -277,7 +282,7 @@ impl Downloader {
         }
     }
 
-    /// Whether a device should build its copy target before it starts to download, as the base of a row stream.
+    /// Whether a device should build its copy target before it starts or resumes a download, as the base of a row stream.
     pub fn needs_base(
         &self,
         storage: &ChainStorage,
@@ -287,7 +292,8 @@ impl Downloader {
         let checkpoint_count = storage.checkpoint_count();
         (candidates.get_buildable()).is_some_and(|base| get_count(base) <= checkpoint_count)
             && !candidates.needs_repair()
-            && !self.downloads.is_unfinished()
+            && self.downloads.target().is_none()
+            && !self.row_receiver.has_pieces()
             && self
                 .downloads
                 .is_row_stream_expected(peers, checkpoint_count)

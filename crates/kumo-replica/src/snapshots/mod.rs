@@ -548,7 +548,10 @@ impl SnapshotManager {
         let needed = read
             .map(|snapshot| &snapshot.manifest)
             .chain(self.certification.iter_manifests());
-        let upcoming = [self.candidates.copy_target(), self.downloader.target()];
+        let upcoming = [
+            self.candidates.copy_target(),
+            self.downloader.unfinished_target(),
+        ];
         self.pruning
             .remove_chunks(&mut self.catalog, env, needed.collect(), upcoming)
     }

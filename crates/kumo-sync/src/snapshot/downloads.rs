@@ -162,6 +162,11 @@ impl Downloads {
         self.download.is_some() || self.interrupted.is_some()
     }
 
+    /// The snapshot of such a download.
+    pub fn unfinished_target(&self) -> Option<&SharedSnapshot> {
+        self.target().or(self.interrupted.as_ref())
+    }
+
     /// Tells each peer that recommends a snapshot which this node has passed, because it pauses the
     /// replay of later checkpoints until it knows. Returns whether there was one.
     pub fn report_passed_offers(&mut self, peers: &mut Peers, checkpoint_count: u64) -> bool {
