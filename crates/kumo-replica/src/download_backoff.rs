@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use kumo_store::StoreError;
+use kumo_sync::fetch::Backoff;
 
 /// The size of the first probe. It doubles whenever a download fails although the probe succeeded.
 const MIN_PROBE_BYTES: usize = 1 << 20;
 /// The delay before each probe, which doubles likewise.
-const MIN_PROBE_DELAY: Duration = Duration::from_secs(1);
+const PROBE_DELAY: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(32));
 /// The largest probe then exceeds the largest message.
 const MAX_DOUBLING_COUNT: u32 = 5;
 
@@ -82,7 +83,7 @@ impl DownloadBackoff {
                 return Duration::MAX;
             }
             *has_probe_failed = true;
-            *probe_at = now + MIN_PROBE_DELAY * (1 << doubling_count);
+            *probe_at = now + PROBE_DELAY.compute_delay(doubling_count);
         }
         *probe_at
     }
@@ -110,7 +111,7 @@ impl DownloadBackoff {
             }
             _ => return,
         };
-        let probe_at = now + MIN_PROBE_DELAY * (1 << doubling_count);
+        let probe_at = now + PROBE_DELAY.compute_delay(doubling_count);
         self.state = State::Paused {
             has_probe_failed: false,
             cause,

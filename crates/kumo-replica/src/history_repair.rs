@@ -5,15 +5,16 @@
 use std::{ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
-use kumo_store::{HistoryRecord, StoreError};
+use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
 use kumo_sync::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
     replication::{Access, CheckpointItem, Message, Peers},
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
 
 use crate::{
-    confirmation::ConfirmerRole, environment::Environment,
+    confirmation::ConfirmerRole, environment::Environment, jobs::JobOutput,
     replication::checkpoint_intake::IntakeError, snapshots::catalog::Catalog,
     storage::ChainStorage,
 };
@@ -24,7 +25,7 @@ const MAX_REPLY_CHECKPOINTS: usize = 4096;
 /// How often the history is checked for damage that a read on another thread has found.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a peer may take to reply before the next one is asked.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(20);
+const REPLY_TIMEOUT: Backoff = Backoff::constant(Duration::from_secs(20));
 /// The pause between two replies and their fsync calls, which leaves time for confirmation.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a confirmer may block a majority with a damaged checkpoint before it gives that up.
@@ -39,14 +40,11 @@ pub(crate) struct HistoryRepair {
     unverified_indexes: Option<Range<u64>>,
     /// Since when a majority has lacked a checkpoint that is damaged here.
     blocking_since: Option<Duration>,
-    /// The link that was asked last.
-    source: Option<LinkId>,
-    is_awaiting_reply: bool,
-    /// Whether `source` supplied the last range, so that it is asked again.
-    is_source_useful: bool,
-    request_at: Duration,
-    /// The requests since the last useful reply.
-    attempt_count: usize,
+    request: RequestTracker,
+    /// When the history is checked next, unless a request is outstanding.
+    check_at: Duration,
+    /// Whether a job is storing a reply. At most one does.
+    is_storing: bool,
 }
 
 impl HistoryRepair {
@@ -57,9 +55,8 @@ impl HistoryRepair {
         peers: &Peers,
         indexes: &Range<u64>,
     ) -> bool {
-        self.choose_history_source(storage, peers, indexes)
-            .is_none()
-            || self.attempt_count > 2 * peers.iter().count()
+        rank_sources(storage, peers, indexes).is_empty()
+            || self.request.failure_count() as usize >= 2 * peers.iter().count()
     }
 
     /// Whether this node has all history that its peers can supply. A new confirmer must have it, or the loss of
@@ -78,42 +75,28 @@ impl HistoryRepair {
         catalog: &Catalog,
         env: &mut Environment,
     ) {
-        let is_source_closed = self.source.is_some_and(|link| peers.get(link).is_none());
-        if !(self.is_awaiting_reply && is_source_closed || env.is_due(self.request_at)) {
+        let deadline = self.request.get_deadline(peers, REPLY_TIMEOUT);
+        if self.is_storing || !env.is_due(deadline.unwrap_or(self.check_at)) {
             return;
         }
-        let unverified_indexes = Some(self.scrub_history(storage, env));
-        let request = catalog
-            .find_missing_history(storage, view, env)
-            .filter(|_| !peers.is_download_paused())
-            .and_then(|indexes| {
-                Some((
-                    self.choose_history_source(storage, peers, &indexes)?,
-                    indexes,
-                ))
-            });
-        let delay = if request.is_some() {
-            REPLY_TIMEOUT
-        } else {
-            CHECK_INTERVAL
-        };
-        *self = Self {
-            unverified_indexes,
-            blocking_since: self
-                .abandon_blocking_checkpoint(role, storage, peers, view, catalog, env),
-            source: request.as_ref().map(|(link, _)| *link),
-            is_awaiting_reply: request.is_some(),
-            is_source_useful: false,
-            attempt_count: match request {
-                Some(_) if !self.is_source_useful => self.attempt_count + 1,
-                _ => 0,
-            },
-            request_at: env.now() + delay,
-        };
-        env.wake_at(self.request_at);
-        if let Some((link, indexes)) = request {
+        self.request.fail_request();
+        self.unverified_indexes = Some(self.scrub_history(storage, env));
+        if let Some(indexes) = catalog.find_missing_history(storage, view, env)
+            && !peers.is_download_paused()
+            && let Some(link) = rank_sources(storage, peers, &indexes).select_next(&self.request)
+        {
+            self.request.start_request(env.now(), link);
             peers.send(link, &Message::HistoryRequest(indexes));
+        } else {
+            (self.request, self.check_at) = (RequestTracker::default(), env.now() + CHECK_INTERVAL);
         }
+        self.blocking_since =
+            self.abandon_blocking_checkpoint(role, storage, peers, view, catalog, env);
+        env.wake_at(
+            self.request
+                .get_deadline(peers, REPLY_TIMEOUT)
+                .unwrap_or(self.check_at),
+        );
     }
 
     /// Reads the newest unverified checkpoints of a confirmer, so that it finds damage while other copies
@@ -188,7 +171,7 @@ impl HistoryRepair {
         storage: &mut ChainStorage,
         view: &ViewHandle,
         catalog: &Catalog,
-        env: &Environment,
+        env: &mut Environment,
         link: LinkId,
         items: Vec<CheckpointItem>,
     ) {
@@ -198,68 +181,71 @@ impl HistoryRepair {
         else {
             return self.finish_history_request(env, link, false);
         };
-        let is_requested = last.checkpoint.index.checked_add(1) == Some(missing.end)
+        let is_requested = !self.is_storing
+            && last.checkpoint.index.checked_add(1) == Some(missing.end)
             && items.len() as u64 <= missing.end - missing.start;
-        match is_requested.then(|| store_history(storage, env, items)) {
-            Some(Ok(())) => return self.finish_history_request(env, link, true),
+        match is_requested.then(|| prepare_backfill(storage, env, items)) {
+            Some(Ok(job)) => {
+                self.is_storing = true;
+                return env.start_job(move || JobOutput::Backfill(link, job.run()));
+            }
             Some(Err(error)) => tracing::warn!("cannot use refetched checkpoints: {error}"),
             None => {}
         }
         self.finish_history_request(env, link, false);
     }
 
-    fn finish_history_request(&mut self, env: &Environment, link: LinkId, is_useful: bool) {
-        let now = env.now();
-        if self.source == Some(link) {
-            (self.is_awaiting_reply, self.is_source_useful) = (false, is_useful);
-            self.request_at = now
-                + if is_useful {
-                    REQUEST_INTERVAL
-                } else {
-                    CHECK_INTERVAL
-                };
+    pub fn finish_backfill(
+        &mut self,
+        storage: &mut ChainStorage,
+        env: &Environment,
+        link: LinkId,
+        result: BackfillResult,
+    ) {
+        assert!(self.is_storing, "a backfill finished twice");
+        self.is_storing = false;
+        let result = storage.finish_backfill(result);
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+        if let Err(error) = &result {
+            tracing::warn!("cannot store refetched checkpoints: {error}");
         }
+        self.finish_history_request(env, link, result.is_ok());
     }
 
-    /// Takes turns among the members that may have the end of `indexes`, first those that advertise it.
-    fn choose_history_source(
-        &self,
-        storage: &ChainStorage,
-        peers: &Peers,
-        indexes: &Range<u64>,
-    ) -> Option<LinkId> {
-        let suppliers = peers.iter().filter(|(_, peer)| {
-            let is_advertised = peer
-                .status
-                .is_some_and(|status| status.first_checkpoint_index < indexes.end);
-            // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
-            let was_confirmer = storage
-                .chain()
-                .membership()
-                .has_ever_had_role(&peer.key, Role::Confirmer);
-            peer.access == Access::Member && (is_advertised || was_confirmer)
-        });
-        let mut links: Vec<_> = suppliers.map(|(link, _)| link).collect();
-        let HistoryRepair {
-            source,
-            is_source_useful,
-            attempt_count,
-            ..
-        } = *self;
-        let is_preferred = |link: &LinkId| {
-            let status = peers.get(*link).and_then(|peer| peer.status);
-            status.is_some_and(|status| {
-                status.first_checkpoint_index < indexes.end
-                    && indexes.end <= status.checkpoint_count
-            })
-        };
-        if !is_source_useful && attempt_count < links.iter().copied().filter(is_preferred).count() {
-            links.retain(is_preferred);
+    fn finish_history_request(&mut self, env: &Environment, link: LinkId, is_useful: bool) {
+        if self.request.source() != Some(link) {
+            return;
         }
-        let is_next =
-            |link: &&LinkId| Some(**link) > source || is_source_useful && Some(**link) == source;
-        links.iter().find(is_next).or(links.first()).copied()
+        if is_useful {
+            self.request.complete_request();
+            self.check_at = env.now() + REQUEST_INTERVAL;
+        } else {
+            self.request.fail_request();
+            self.check_at = env.now() + CHECK_INTERVAL;
+        }
     }
+}
+
+/// The members that may have the end of `indexes`, first those that advertise it.
+fn rank_sources(
+    storage: &ChainStorage,
+    peers: &Peers,
+    indexes: &Range<u64>,
+) -> SourceSelector<bool> {
+    let membership = storage.chain().membership();
+    let candidates = peers.iter().filter_map(|(link, peer)| {
+        let status = peer
+            .status
+            .filter(|status| status.first_checkpoint_index < indexes.end);
+        let is_advertised = status.is_some_and(|status| indexes.end <= status.checkpoint_count);
+        // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
+        let is_candidate =
+            status.is_some() || membership.has_ever_had_role(&peer.key, Role::Confirmer);
+        (peer.access == Access::Member && is_candidate).then_some((link, !is_advertised))
+    });
+    SourceSelector::with_priorities(peers, candidates)
 }
 
 /// Replies with the readable end of `indexes`, which is empty if the link is busy.
@@ -292,11 +278,11 @@ pub(crate) fn handle_history_request(
     peers.send(link, &Message::History(items));
 }
 
-fn store_history(
+fn prepare_backfill(
     storage: &mut ChainStorage,
     env: &Environment,
     items: Vec<CheckpointItem>,
-) -> Result<(), IntakeError> {
+) -> Result<BackfillJob, IntakeError> {
     let chain = storage.chain();
     items
         .iter()
@@ -308,10 +294,12 @@ fn store_history(
         audit_signatures: Vec::new(),
     };
     let records: Vec<_> = items.into_iter().map(to_record).collect();
-    let result = storage.backfill_history(&records);
-    storage
-        .download_backoff_mut()
-        .record_download(env.now(), &result);
+    let result = storage.begin_backfill(&records);
+    if result.is_err() {
+        storage
+            .download_backoff_mut()
+            .record_download(env.now(), &result);
+    }
     Ok(result?)
 }
 

@@ -1,7 +1,8 @@
 //! Work that runs off the replica's thread, and its results.
 
 use kumo_log::pack::Pack;
-use kumo_store::SpillResult;
+use kumo_store::{BackfillResult, SpillResult};
+use kumo_sync::topology::LinkId;
 
 use crate::{
     confirmation::pack_jobs::PackSlot, replication::message_jobs::ReplicationJobOutput,
@@ -30,6 +31,8 @@ pub(crate) enum JobOutput {
     /// The job only dropped a value.
     Dropped,
     Spill(SpillResult),
+    /// Old checkpoints from this link were written.
+    Backfill(LinkId, BackfillResult),
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     Snapshot(SnapshotJobOutput),

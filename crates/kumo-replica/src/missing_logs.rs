@@ -8,16 +8,18 @@ use std::{
 use kumo_chain::Role;
 use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey, codec};
 use kumo_order::build_waiver_heads;
-use kumo_sync::replication::{EntryExchange, Peers};
+use kumo_sync::{
+    fetch::Backoff,
+    replication::{EntryExchange, Peers},
+};
 
 use crate::{
     Reply, RequestError, confirmation::ConfirmerRole, environment::Environment, forks::Forks,
     local_writer::LocalWriter, records::RecordKind, storage::ChainStorage,
 };
 
-/// The time between two scans doubles from the first to the second while the staged count is constant.
-const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_SCAN_INTERVAL: Duration = Duration::from_secs(16);
+/// The time between two scans, which grows while the staged count is constant.
+const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// The wait before another writer's entry is reported, since its dependency is usually in transit.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// How long a confirmer in a working majority waits for a missing entry before it waives the log.
@@ -84,7 +86,8 @@ impl EntrySources<'_> {
 pub(crate) struct MissingLogs {
     waiver_timeout: Duration,
     scanned_at: Duration,
-    scan_interval: Duration,
+    /// The scans since the staged count last changed.
+    scan_count: u32,
     /// The number of staged entries at the last scan.
     staged_count: u64,
     /// When this process first missed each entry.
@@ -100,7 +103,7 @@ impl MissingLogs {
         Self {
             waiver_timeout: DEFAULT_WAIVER_TIMEOUT,
             scanned_at: Duration::ZERO,
-            scan_interval: MIN_SCAN_INTERVAL,
+            scan_count: 0,
             staged_count: 0,
             first_missed_at: BTreeMap::new(),
             confirming_waits: record.unwrap_or_default(),
@@ -111,17 +114,17 @@ impl MissingLogs {
     /// When the next scan is due, now that `staged_count` entries are staged.
     fn schedule_scan(&mut self, staged_count: u64) -> Duration {
         if std::mem::replace(&mut self.staged_count, staged_count) != staged_count {
-            self.scan_interval = MIN_SCAN_INTERVAL;
+            self.scan_count = 0;
         }
-        self.scanned_at + self.scan_interval
+        self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)
     }
 
     fn record_scan(&mut self, now: Duration, missing: &MissingEntries, is_confirming: bool) {
         // Only the planned interval counts, so a pause of the process adds no waiting time.
-        let interval = self.scan_interval;
+        let interval = SCAN_INTERVAL.compute_delay(self.scan_count);
         assert!(now >= self.scanned_at + interval, "the scan is not due");
         self.scanned_at = now;
-        self.scan_interval = MAX_SCAN_INTERVAL.min(2 * interval);
+        self.scan_count += 1;
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
         self.confirming_waits
@@ -182,7 +185,7 @@ impl MissingLogs {
         let (now, missing) = (env.now(), find_missing_entries(storage, sources));
         let is_confirming = role.is_confirming;
         self.record_scan(now, &missing, is_confirming);
-        env.wake_at(now + self.scan_interval);
+        env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
         let key = RecordKind::MissingEntryWaits.build_key(&[]);
         if let Some(record) = self.take_record()
             && let Err(error) = storage.put_record(&key, record)

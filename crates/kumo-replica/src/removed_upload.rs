@@ -15,6 +15,7 @@ use kumo_log::{
 };
 use kumo_store::{RecordChange, StoreError};
 use kumo_sync::{
+    fetch::Backoff,
     replication::{Access, Message, Peer, Peers},
     topology::LinkId,
 };
@@ -24,8 +25,8 @@ use crate::{
     environment::Environment, local_writer::LocalWriter, records::RecordKind, storage::ChainStorage,
 };
 
-/// A removed node gets no acknowledgment, so it repeats an upload. The interval doubles from this one.
-const FIRST_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// A removed node gets no acknowledgment, so it repeats an upload.
+const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(24 * 3600));
 
 /// The longest chain at which this node has appended an entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -51,8 +52,8 @@ impl Receivers {
 
 #[derive(Debug, Default)]
 pub(crate) struct RemovedUpload {
-    /// For each link whose peer reports the removal: the time of the next upload, and the interval after it.
-    schedules: BTreeMap<LinkId, (Duration, Duration)>,
+    /// For each link whose peer reports the removal: the time of the next upload, and the number of earlier ones.
+    schedules: BTreeMap<LinkId, (Duration, u32)>,
 }
 
 impl RemovedUpload {
@@ -70,16 +71,16 @@ impl RemovedUpload {
         let reports_removal = |peer: &Peer| peer.status.is_some_and(|s| s.is_receiver_removed);
         let links = peers.iter().filter(|(_, peer)| reports_removal(peer));
         for link in links.map(|(link, _)| link).collect::<Vec<_>>() {
-            let (mut upload_at, mut interval) =
-                *schedules.get(&link).unwrap_or(&(now, FIRST_RETRY_INTERVAL));
+            let (mut upload_at, mut upload_count) = *schedules.get(&link).unwrap_or(&(now, 0));
             if env.is_due(upload_at) {
-                (upload_at, interval) = (now + interval, 2 * interval);
+                upload_at = now + RETRY_DELAY.compute_delay(upload_count);
+                upload_count += 1;
                 env.wake_at(upload_at);
                 if let Err(error) = upload_stored_runs(storage, peers, writer, env, link, written) {
                     tracing::error!("cannot read entries for a peer: {error}");
                 }
             }
-            self.schedules.insert(link, (upload_at, interval));
+            self.schedules.insert(link, (upload_at, upload_count));
         }
     }
 }

@@ -664,6 +664,9 @@ impl Replica {
         match output {
             JobOutput::Dropped => {}
             JobOutput::Spill(result) => self.maintenance.finish_spill(storage, env, result),
+            JobOutput::Backfill(link, result) => self
+                .history_repair
+                .finish_backfill(storage, env, link, result),
             JobOutput::Pack(slot, pack) => self.confirmation.finish_pack_job(slot, pack),
             JobOutput::Replication(output) => self.replicator.finish_job(
                 self.confirmation.get_role(env),

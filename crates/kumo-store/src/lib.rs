@@ -23,7 +23,7 @@ pub use boot_marker::{BootMarker, FileBootMarker, MAX_MARKER_LENGTH, MemoryBootM
 pub use error::StoreError;
 pub use frame::MAX_PAYLOAD_LENGTH;
 pub use fs::{DiskFileSystem, FileSystem, MemoryFileSystem};
-pub use history::{CertifiedHeader, HistoryReader, HistoryRecord};
+pub use history::{BackfillJob, BackfillResult, CertifiedHeader, HistoryReader, HistoryRecord};
 pub use removed_files::RemovedFiles;
 pub use report::{DamagedRange, RecoveryReport};
 pub use storage::{Storage, StorageConfig};

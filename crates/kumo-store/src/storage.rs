@@ -13,7 +13,9 @@ use kumo_order::{Graph, Insertion, LosingBranch};
 
 use crate::error::StoreError;
 use crate::fs::FileSystem;
-use crate::history::{History, HistoryReader, HistoryRecord, SegmentLimits};
+use crate::history::{
+    BackfillJob, BackfillResult, History, HistoryReader, HistoryRecord, SegmentLimits,
+};
 use crate::removed_files::RemovedFiles;
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
@@ -299,7 +301,22 @@ impl Storage {
     /// damaged history; see [`HistoryReader::find_missing_range`]. Checks their hashes and packs,
     /// but not their certificates. Blocks until they are durable.
     pub fn backfill_history(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
-        self.run_write(|storage| storage.history.backfill(records))
+        if records.is_empty() {
+            return Ok(());
+        }
+        let result = self.begin_backfill(records)?.run();
+        self.finish_backfill(result)
+    }
+
+    /// Like [`backfill_history`](Self::backfill_history), but returns the write and its syncs as a job.
+    /// Pass its result to [`finish_backfill`](Self::finish_backfill). Nothing is pruned until then.
+    pub fn begin_backfill(&mut self, records: &[HistoryRecord]) -> Result<BackfillJob, StoreError> {
+        self.run_write(|storage| storage.history.begin_backfill(records))
+    }
+
+    /// Makes the checkpoints that a job has stored readable.
+    pub fn finish_backfill(&mut self, result: BackfillResult) -> Result<(), StoreError> {
+        self.run_write(|storage| storage.history.finish_backfill(result))
     }
 
     /// Gives up the checkpoints from the damaged `index` on, and stops the storage. The next

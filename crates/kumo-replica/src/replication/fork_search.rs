@@ -9,40 +9,43 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::Head;
 use kumo_order::Graph;
-use kumo_sync::replication::{Access, EntryExchange, Peers};
+use kumo_sync::{
+    fetch::Backoff,
+    replication::{Access, EntryExchange, Peers},
+};
 
 use crate::{environment::Environment, forks::Forks, storage::ChainStorage};
 
 /// The time between two searches, and the wait before an entry is first requested.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(10);
-/// The wait before each further request doubles up to this.
-const MAX_REQUEST_INTERVAL: Duration = Duration::from_secs(320);
+/// The wait before each request.
+const REQUEST_DELAY: Backoff = Backoff::new(SEARCH_INTERVAL, Duration::from_secs(320));
 /// Each request makes every peer send a run, and a stolen key can stage many entries.
 const MAX_REQUESTS_PER_SEARCH: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct ForkSearch {
     search_at: Duration,
-    /// For each blocking head: when to request it next, and the wait before that.
-    schedules: BTreeMap<Head, (Duration, Duration)>,
+    /// For each blocking head: when to request it next, and how often it was requested.
+    schedules: BTreeMap<Head, (Duration, u32)>,
 }
 
 impl ForkSearch {
     /// Returns the blocking heads that are due, at most one per log, the longest overdue first.
     fn select_heads(&mut self, graph: &Graph, now: Duration) -> Vec<Head> {
-        let first_schedule = (now + SEARCH_INTERVAL, SEARCH_INTERVAL);
+        let first_schedule = (now + SEARCH_INTERVAL, 0);
         let get_schedule = |head| (head, *self.schedules.get(&head).unwrap_or(&first_schedule));
         self.schedules = iter_blocking_heads(graph).map(get_schedule).collect();
         let mut due: Vec<_> = self.schedules.iter_mut().collect();
         due.retain(|(_, (request_at, _))| *request_at <= now);
         due.sort_by_key(|(_, (request_at, _))| *request_at);
         let mut heads: Vec<Head> = Vec::new();
-        for (head, (request_at, interval)) in due {
+        for (head, (request_at, request_count)) in due {
             if heads.len() < MAX_REQUESTS_PER_SEARCH
                 && heads.iter().all(|other| other.log != head.log)
             {
-                *interval = MAX_REQUEST_INTERVAL.min(*interval * 2);
-                *request_at = now + *interval;
+                *request_count += 1;
+                *request_at = now + REQUEST_DELAY.compute_delay(*request_count);
                 heads.push(*head);
             }
         }

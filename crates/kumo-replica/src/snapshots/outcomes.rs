@@ -9,6 +9,7 @@ use std::time::Duration;
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
 use kumo_sync::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
     replication::{Access, LogRange, Peers},
     snapshot::{SharedSnapshot, SnapshotMessage, send_message},
     topology::LinkId,
@@ -31,9 +32,8 @@ const MAX_SCANNED_PAGES: usize = 4096;
 const MAX_FORWARDING_HOPS: usize = 16;
 /// The most requests of peers that wait for a job. Further ones are dropped, and repeated.
 const MAX_PENDING_REPLIES: usize = 64;
-/// The delay before a request is repeated. It doubles with each attempt.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The delay before a request is repeated.
+const REQUEST_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
 /// How long a fast-forward keeps the old view, whose receipts are tentative, while the outcomes are fetched.
 const MAX_INSTALLATION_DELAY: Duration = Duration::from_secs(5);
 
@@ -61,8 +61,7 @@ pub(crate) struct OutcomeRepair {
     scanned_state: Option<(u64, bool)>,
     is_scanning: bool,
     missing: Vec<LogRange>,
-    request_at: Duration,
-    attempt_count: u32,
+    request: RequestTracker,
     install_at: Duration,
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
@@ -77,8 +76,7 @@ impl OutcomeRepair {
             scanned_state: None,
             is_scanning: false,
             missing: Vec::new(),
-            request_at: Duration::ZERO,
-            attempt_count: 0,
+            request: RequestTracker::default(),
             install_at: Duration::ZERO,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
@@ -96,7 +94,7 @@ impl OutcomeRepair {
 
     fn add_missing(&mut self, ranges: Vec<LogRange>) {
         self.missing.extend(ranges);
-        (self.request_at, self.attempt_count) = (Duration::ZERO, 0);
+        self.request = RequestTracker::default();
     }
 
     /// Requests the outcomes of this node's entries that `chain` confirms and the published view does not.
@@ -188,17 +186,16 @@ impl OutcomeRepair {
         peers: &mut Peers,
         env: &mut Environment,
     ) {
-        if !env.is_due(self.request_at) {
+        let deadline = self.request.get_deadline(peers, REQUEST_TIMEOUT);
+        if deadline.is_some_and(|deadline| !env.is_due(deadline)) {
             return;
         }
-        let attempt_count = self.attempt_count;
-        let Some(link) = select_outcome_source(storage, peers, attempt_count as usize) else {
+        self.request.fail_request();
+        let Some(link) = rank_sources(storage, peers).select_next(&self.request) else {
             return;
         };
+        self.request.start_request(env.now(), link);
         let ranges = limit_ranges(&self.missing);
-        let timeout = REQUEST_TIMEOUT * (1 << attempt_count.min(8));
-        let request_at = env.now() + timeout.min(MAX_REQUEST_TIMEOUT);
-        (self.request_at, self.attempt_count) = (request_at, attempt_count + 1);
         send_message(
             peers,
             link,
@@ -207,7 +204,11 @@ impl OutcomeRepair {
                 ranges,
             },
         );
-        env.wake_at(request_at);
+        env.wake_at(
+            self.request
+                .get_deadline(peers, REQUEST_TIMEOUT)
+                .unwrap_or(Duration::MAX),
+        );
     }
 
     pub fn handle_outcome_request(
@@ -225,8 +226,9 @@ impl OutcomeRepair {
         }
         if !storage.is_confirmer(&env.key()) {
             return_path.push(link.0);
-            if let Some(source) =
-                select_outcome_source(storage, peers, 0).filter(|source| *source != link)
+            if let Some(source) = rank_sources(storage, peers)
+                .select_best(|link| link)
+                .filter(|source| *source != link)
             {
                 send_message(
                     peers,
@@ -326,25 +328,17 @@ impl OutcomeRepair {
             self.view.import_outcomes(first, outcomes);
             self.progressed_at = env.now();
             // The confirmer that answered is asked again at once.
-            if std::mem::take(&mut self.request_at) > Duration::ZERO {
-                self.attempt_count = self.attempt_count.saturating_sub(1);
-            }
+            self.request.complete_request();
         }
         self.missing.retain(|range| !range.indexes.is_empty());
     }
 }
 
-fn select_outcome_source(
-    storage: &ChainStorage,
-    peers: &Peers,
-    attempt_count: usize,
-) -> Option<LinkId> {
-    let is_source = |link, key| storage.is_confirmer(key) || peers.is_upward(link);
+fn rank_sources(storage: &ChainStorage, peers: &Peers) -> SourceSelector {
     let sources = peers
         .iter()
-        .filter(|(link, peer)| is_source(*link, &peer.key));
-    let links: Vec<_> = sources.map(|(link, _)| link).collect();
-    links.get(attempt_count.checked_rem(links.len())?).copied()
+        .filter(|(link, peer)| storage.is_confirmer(&peer.key) || peers.is_upward(*link));
+    SourceSelector::new(peers, sources.map(|(link, _)| link))
 }
 
 /// Drops the reply if the peer is no member, or the link's queue holds many already.

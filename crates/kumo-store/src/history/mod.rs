@@ -16,6 +16,7 @@ use parking_lot::RwLock;
 use crate::blob::write_frames_atomically;
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
+use crate::fs::FileSystem;
 use crate::removed_files::RemovedFiles;
 use crate::sync_job::{SyncPoint, SyncTarget};
 pub use reader::HistoryReader;
@@ -45,6 +46,27 @@ pub(crate) struct History {
     durable_state_index: u64,
     has_unsynced_records: bool,
     has_unsynced_directory: bool,
+    /// Whether a job is writing a segment, possibly under the name of one that pruning would remove.
+    is_backfilling: bool,
+}
+
+/// The durable write of one backfilled segment, which any thread may run.
+pub struct BackfillJob {
+    file_system: Arc<dyn FileSystem>,
+    info: SegmentInfo,
+    frames: FrameBuffer,
+}
+
+/// The result of a [`BackfillJob`].
+pub struct BackfillResult(Result<SegmentInfo, StoreError>);
+
+impl BackfillJob {
+    /// Writes and syncs the segment.
+    pub fn run(self) -> BackfillResult {
+        let path = self.info.format_path();
+        let result = write_frames_atomically(&*self.file_system, &path, &self.frames);
+        BackfillResult(result.map(|()| self.info))
+    }
 }
 
 impl History {
@@ -101,10 +123,14 @@ impl History {
         Ok(())
     }
 
-    /// Durably stores consecutive `records` that end where a stored checkpoint begins.
-    pub fn backfill(&mut self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+    /// Verifies consecutive `records` that end where a stored checkpoint begins.
+    pub fn begin_backfill(&mut self, records: &[HistoryRecord]) -> Result<BackfillJob, StoreError> {
+        assert!(!self.is_backfilling, "two backfills are outstanding");
         let (Some(first), Some(last)) = (records.first(), records.last()) else {
-            return Ok(());
+            return Err(StoreError::new_invalid_checkpoint(
+                0,
+                "the backfill is empty",
+            ));
         };
         self.reader
             .probe_damage(last.checkpoint.index.saturating_add(1));
@@ -128,8 +154,18 @@ impl History {
         if active.is_some_and(|(active, _)| info.indexes.end > active.indexes.start) {
             self.seal_active()?;
         }
+        self.is_backfilling = true;
+        Ok(BackfillJob {
+            file_system: self.reader.file_system.clone(),
+            info,
+            frames,
+        })
+    }
+
+    pub fn finish_backfill(&mut self, result: BackfillResult) -> Result<(), StoreError> {
+        self.is_backfilling = false;
+        let info = result.0?;
         let path = info.format_path();
-        write_frames_atomically(&*self.reader.file_system, &path, &frames)?;
 
         let catalog = &mut *self.reader.catalog.lock();
         catalog.cache.retain(|(other, _)| *other != path);
@@ -150,7 +186,11 @@ impl History {
     /// whose chain state is durable stays, with everything after it.
     pub fn prune(&mut self, first_index: u64) -> Result<RemovedFiles, StoreError> {
         let mut catalog = self.reader.catalog.lock();
-        let limit = first_index.min(self.durable_state_index);
+        let limit = if self.is_backfilling {
+            0
+        } else {
+            first_index.min(self.durable_state_index)
+        };
         let is_obsolete =
             |info: &mut SegmentInfo| info.indexes.end <= limit && info.indexes.start < limit;
         let obsolete: Vec<_> = catalog.segments.extract_if(.., is_obsolete).collect();

@@ -64,6 +64,7 @@ impl History {
             durable_state_index,
             has_unsynced_records: false,
             has_unsynced_directory: false,
+            is_backfilling: false,
         })
     }
 }

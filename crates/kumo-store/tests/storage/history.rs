@@ -86,6 +86,22 @@ fn a_fast_forward_keeps_unconfirmed_entries_and_its_gap_can_be_backfilled() {
 }
 
 #[test]
+fn a_backfill_job_runs_beside_appends_and_delays_pruning() {
+    let (_, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..4);
+    storage
+        .install_chain_state(FIXTURE.chains[20].clone())
+        .unwrap();
+    let job = storage.begin_backfill(get_records(4..20)).unwrap();
+    save_checkpoints(&mut storage, 20..24);
+    storage.prune_history(20).unwrap();
+    let result = job.run();
+    assert_eq!(storage.history().find_missing_range(0), Some(4..20));
+    storage.finish_backfill(result).unwrap();
+    assert_eq!(storage.history().find_missing_range(0), None);
+}
+
+#[test]
 fn records_that_do_not_link_to_the_chain_are_refused() {
     let (_, mut storage) = create_storage();
     let is_invalid = |error| matches!(error, StoreError::InvalidCheckpoint { .. });

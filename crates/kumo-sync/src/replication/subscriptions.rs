@@ -6,14 +6,16 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{Access, Message, Peer, Peers};
-use crate::topology::{LinkId, LinkKind};
+use crate::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
+    topology::{LinkId, LinkKind},
+};
 
 /// How long a peer may be ahead, with no progress here, before it is asked.
 const LAG_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long an auxiliary source may deliver nothing before the next peer is tried. It doubles with
 /// each such change, so that a slow link completes a large message.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(120);
+const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(120));
 
 /// A peer that receives this node's checkpoints.
 #[derive(Clone, Copy, Debug)]
@@ -42,12 +44,10 @@ impl Subscriber {
 pub struct Subscriptions {
     subscribers: BTreeMap<LinkId, Subscriber>,
     standing_source: Option<LinkId>,
-    auxiliary_source: Option<LinkId>,
-    /// When a checkpoint last arrived, or when no peer was last known to be ahead.
-    progress_at: Duration,
+    /// The auxiliary subscription. Any new checkpoint is progress, and so is the start of a lag.
+    auxiliary: RequestTracker,
     checkpoint_count: u64,
     was_behind: bool,
-    stall_count: u32,
 }
 
 impl Subscriptions {
@@ -55,7 +55,9 @@ impl Subscriptions {
     pub fn remove_link(&mut self, link: LinkId) {
         self.subscribers.remove(&link);
         self.standing_source.take_if(|source| *source == link);
-        self.auxiliary_source.take_if(|source| *source == link);
+        if self.auxiliary.source() == Some(link) {
+            self.auxiliary.cancel_request();
+        }
     }
 
     /// Starts or restarts a peer's subscription.
@@ -120,7 +122,7 @@ impl Subscriptions {
 
     /// Whether this node has subscribed to the peer of `link`.
     pub fn is_source(&self, link: LinkId) -> bool {
-        [self.standing_source, self.auxiliary_source].contains(&Some(link))
+        [self.standing_source, self.auxiliary.source()].contains(&Some(link))
     }
 
     /// The subscribers that lack a checkpoint which this node can supply, and have room for it.
@@ -179,7 +181,7 @@ impl Subscriptions {
 
     /// Ends the auxiliary subscription, because checkpoints arrive another way.
     pub fn end_auxiliary(&mut self, peers: &mut Peers) {
-        replace_source(&mut self.auxiliary_source, None, peers);
+        replace_source(&mut self.auxiliary.cancel_request(), None, peers);
     }
 
     /// Chooses the sources. Returns when to call again.
@@ -206,7 +208,7 @@ impl Subscriptions {
                 self.standing_source == Some(*link),
             )
         });
-        if standing.is_some() && standing == self.auxiliary_source {
+        if standing.is_some() && standing == self.auxiliary.source() {
             self.end_auxiliary(peers);
         }
         replace_source(&mut self.standing_source, standing, peers);
@@ -216,33 +218,43 @@ impl Subscriptions {
                 && peer.checkpoint_count() > local.checkpoint_count
                 && can_supply(peer)
         });
-        let ahead: Vec<_> = ahead.map(|(link, _)| link).collect();
+        let ahead = SourceSelector::new(peers, ahead.map(|(link, _)| link));
         let has_progressed = local.checkpoint_count != self.checkpoint_count;
         let has_fallen_behind = !ahead.is_empty() && !self.was_behind;
         if has_progressed || has_fallen_behind {
-            (self.progress_at, self.stall_count) = (now, 0);
+            self.auxiliary.record_progress(now);
+            self.auxiliary.reset_failures();
         }
         (self.checkpoint_count, self.was_behind) = (local.checkpoint_count, !ahead.is_empty());
         self.select_auxiliary(now, peers, &ahead)
     }
 
-    fn select_auxiliary(&mut self, now: Duration, peers: &mut Peers, ahead: &[LinkId]) -> Duration {
-        let timeout = match self.auxiliary_source {
+    fn select_auxiliary(
+        &mut self,
+        now: Duration,
+        peers: &mut Peers,
+        ahead: &SourceSelector,
+    ) -> Duration {
+        let mut source = self.auxiliary.source();
+        let deadline = match self.auxiliary.get_deadline(peers, STALL_TIMEOUT) {
             None if ahead.is_empty() => return Duration::MAX,
-            None => LAG_TIMEOUT,
-            Some(_) => (STALL_TIMEOUT * (1 << self.stall_count.min(8))).min(MAX_STALL_TIMEOUT),
+            None => self.auxiliary.progress_at() + LAG_TIMEOUT,
+            Some(deadline) => deadline,
         };
-        if now < self.progress_at + timeout {
-            return self.progress_at + timeout;
+        if now < deadline {
+            return deadline;
         }
-        let following = ahead
-            .iter()
-            .find(|link| Some(**link) > self.auxiliary_source);
-        let next = following.or(ahead.first()).copied();
-        self.stall_count += u32::from(self.auxiliary_source.is_some());
-        self.progress_at = now;
-        replace_source(&mut self.auxiliary_source, next, peers);
-        now + STALL_TIMEOUT
+        let next = match self.auxiliary.fail_request() {
+            Some(_) => ahead.select_next(&self.auxiliary),
+            None => ahead.select_best(|link| link),
+        };
+        replace_source(&mut source, next, peers);
+        if let Some(link) = next {
+            self.auxiliary.start_request(now, link);
+        }
+        self.auxiliary
+            .get_deadline(peers, STALL_TIMEOUT)
+            .unwrap_or(Duration::MAX)
     }
 }
 

@@ -12,6 +12,7 @@ use super::{
     send_message,
 };
 use crate::{
+    fetch::{Backoff, RequestTracker, SourceSelector},
     replication::Peers,
     topology::{LinkId, LinkKind},
 };
@@ -19,7 +20,7 @@ use crate::{
 /// How long a peer that could replay may deliver no checkpoint before a recommendation is followed.
 const REPLAY_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a source may deliver no chunk before another one is asked.
-const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+const STALL_TIMEOUT: Backoff = Backoff::constant(Duration::from_secs(30));
 /// How long a source that refused or stalled is passed over.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
@@ -46,16 +47,11 @@ struct Offer {
 struct Download {
     snapshot: SharedSnapshot,
     missing: BTreeSet<Hash>,
-    source: Option<Source>,
+    request: RequestTracker,
+    /// The chunks of that request that have not arrived.
+    requested: BTreeSet<Hash>,
     /// Whether a peer has refused its chunks since the last one arrived.
     is_refused: bool,
-}
-
-#[derive(Debug)]
-struct Source {
-    link: LinkId,
-    requested: BTreeSet<Hash>,
-    progressed_at: Duration,
 }
 
 impl Downloads {
@@ -141,9 +137,7 @@ impl Downloads {
             return;
         };
         download.missing.remove(hash);
-        if let Some(source) = &mut download.source {
-            source.requested.remove(hash);
-        }
+        download.requested.remove(hash);
         self.record_progress(now);
     }
 
@@ -151,9 +145,7 @@ impl Downloads {
     pub fn record_progress(&mut self, now: Duration) {
         if let Some(download) = &mut self.download {
             download.is_refused = false;
-            if let Some(source) = &mut download.source {
-                source.progressed_at = now;
-            }
+            download.request.record_progress(now);
         }
     }
 
@@ -271,7 +263,8 @@ impl Downloads {
         self.download = Some(Download {
             missing: missing.copied().collect(),
             snapshot,
-            source: None,
+            request: RequestTracker::default(),
+            requested: BTreeSet::new(),
             is_refused: false,
         });
         self.interrupted = None;
@@ -285,13 +278,11 @@ impl Downloads {
 
     /// Withdraws the outstanding request. The next [`Self::advance`] makes a new one.
     pub fn cancel_request(&mut self, peers: &mut Peers) {
-        let source = (self.download.as_mut()).and_then(|download| download.source.take());
-        if let Some(source) = source.filter(|source| !source.requested.is_empty()) {
-            send_message(
-                peers,
-                source.link,
-                SnapshotMessage::ChunkRequest(Vec::new()),
-            );
+        if let Some(download) = &mut self.download
+            && let Some(link) = download.request.cancel_request()
+            && !download.requested.is_empty()
+        {
+            send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
         }
     }
 
@@ -305,13 +296,9 @@ impl Downloads {
         is_confirmer: impl Fn(LinkId) -> bool,
         build_request: impl FnOnce(LinkId, u64, Vec<Hash>) -> SnapshotMessage,
     ) -> Duration {
-        let source = self
-            .download
-            .as_ref()
-            .and_then(|download| download.source.as_ref());
-        if let Some(link) = source
-            .filter(|source| now >= source.progressed_at + STALL_TIMEOUT)
-            .map(|source| source.link)
+        if let Some(Download { request, .. }) = self.download
+            && let Some(link) = request.source()
+            && request.get_deadline(peers, STALL_TIMEOUT) <= Some(now)
         {
             send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
             self.postpone_source(now, link);
@@ -323,32 +310,11 @@ impl Downloads {
         else {
             return Duration::MAX;
         };
-        download
-            .source
-            .take_if(|source| source.requested.is_empty());
-        let current = download.source.as_ref().map(|source| source.link);
-        let rank = |(&link, offer): (&LinkId, &Offer)| {
-            let (kind, is_silent) = peers.get(link).map(|peer| (peer.kind, peer.is_silent))?;
-            // A peer with an older snapshot may itself wait for these chunks from this node.
-            let is_usable = offer.retry_at <= now
-                && get_count(&offer.snapshot) >= get_count(&download.snapshot)
-                && (offer.supply != Supply::Forwarded || kind == LinkKind::Upstream);
-            // A peer that offered this snapshot keeps it while this node is behind it.
-            let is_other = Some(link) != current
-                && get_count(&offer.snapshot) != get_count(&download.snapshot);
-            // A device is usually on this node's LAN, and a confirmer behind its uplink.
-            is_usable.then_some((
-                (
-                    is_silent,
-                    is_other,
-                    is_confirmer(link),
-                    kind != LinkKind::Upstream,
-                    Some(link) != current,
-                ),
-                link,
-            ))
-        };
-        let Some((_, link)) = self.offers.iter().filter_map(rank).min() else {
+        if download.requested.is_empty() {
+            download.request.complete_request();
+        }
+        let current = download.request.source();
+        let Some(link) = select_source(&self.offers, download, now, peers, is_confirmer) else {
             let is_refused = download.is_refused;
             self.interrupted = self.stop(peers).filter(|_| !is_refused);
             return now + RETRY_DELAY;
@@ -362,11 +328,8 @@ impl Downloads {
                 .take(MAX_REQUESTED_CHUNKS)
                 .copied()
                 .collect();
-            download.source = Some(Source {
-                link,
-                requested: hashes.iter().copied().collect(),
-                progressed_at: now,
-            });
+            download.request.start_request(now, link);
+            download.requested = hashes.iter().copied().collect();
             let request = match peers.get(link).map(|peer| peer.protocol_version) {
                 Some(ROWS_PROTOCOL_VERSION..) => {
                     build_request(link, get_count(&download.snapshot), hashes)
@@ -376,19 +339,52 @@ impl Downloads {
             send_message(peers, link, request);
         }
         download
-            .source
-            .as_ref()
-            .map_or(now, |source| source.progressed_at)
-            + STALL_TIMEOUT
+            .request
+            .get_deadline(peers, STALL_TIMEOUT)
+            .expect("a request is outstanding")
     }
 
     /// Returns whether `link` was the source.
     fn drop_source(&mut self, link: LinkId) -> bool {
-        let source = self.download.as_mut().map(|download| &mut download.source);
-        source
-            .and_then(|source| source.take_if(|source| source.link == link))
+        let request = self.download.as_mut().map(|download| &mut download.request);
+        request
+            .filter(|request| request.source() == Some(link))
+            .and_then(RequestTracker::fail_request)
             .is_some()
     }
+}
+
+/// The best peer that can continue `download`.
+fn select_source(
+    offers: &BTreeMap<LinkId, Offer>,
+    download: &Download,
+    now: Duration,
+    peers: &Peers,
+    is_confirmer: impl Fn(LinkId) -> bool,
+) -> Option<LinkId> {
+    let (current, count) = (download.request.source(), get_count(&download.snapshot));
+    let is_upstream = |link| {
+        peers
+            .get(link)
+            .is_some_and(|peer| peer.kind == LinkKind::Upstream)
+    };
+    let candidates = offers.iter().filter_map(|(&link, offer)| {
+        // A peer with an older snapshot may itself wait for these chunks from this node.
+        let is_usable = offer.retry_at <= now
+            && get_count(&offer.snapshot) >= count
+            && (offer.supply != Supply::Forwarded || is_upstream(link));
+        // A peer that offered this snapshot keeps it while this node is behind it.
+        let is_other = Some(link) != current && get_count(&offer.snapshot) != count;
+        is_usable.then_some((link, is_other))
+    });
+    // A device is usually on this node's LAN, and a confirmer behind its uplink.
+    SourceSelector::with_priorities(peers, candidates).select_best(|link| {
+        (
+            is_confirmer(link),
+            !is_upstream(link),
+            Some(link) != current,
+        )
+    })
 }
 
 fn get_count(snapshot: &SharedSnapshot) -> u64 {

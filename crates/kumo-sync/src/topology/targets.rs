@@ -9,6 +9,7 @@ use std::{
 use kumo_log::PublicKey;
 
 use super::{Address, MemberSet, SiteId};
+use crate::fetch::Backoff;
 
 /// The most unauthenticated addresses that are kept. The oldest is dropped first.
 const MAX_DISCOVERED_ADDRESSES: usize = 256;
@@ -97,8 +98,8 @@ impl Target {
             Some(DialResult::Unrecognized) => (Duration::from_millis(500), Duration::from_secs(8)),
             Some(DialResult::Redundant) => (Duration::from_secs(4), MAX_REDUNDANT_DELAY),
         };
-        let exponent = self.attempt_count.saturating_sub(1).min(12);
-        self.last_result_at + (first_delay * (1 << exponent)).min(max_delay)
+        let backoff = Backoff::new(first_delay, max_delay);
+        self.last_result_at + backoff.compute_delay(self.attempt_count.saturating_sub(1))
     }
 
     /// Whether the node is not of `own_site`, and may be on the same LAN.

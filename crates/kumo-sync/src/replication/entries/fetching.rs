@@ -1,19 +1,20 @@
 //! Requesting the entries that peers offer, from one peer per log.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use kumo_log::{EntryId, Head, LogId};
 
 use super::{EntryExchange, LocalLogs, MESH_DELAY};
 use crate::{
+    fetch::{Backoff, RequestTracker},
     replication::{Access, LogRange, Message, Peers},
     topology::{LinkId, LinkKind},
 };
 
 /// How long a peer may deliver nothing before another is asked for the same log.
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// The first and the longest delay before entries that did not arrive are requested again.
-const RETRY_DELAYS: Range<Duration> = Duration::from_millis(250)..Duration::from_secs(30);
+const STALL_TIMEOUT: Backoff = Backoff::constant(Duration::from_secs(5));
+/// The delay before entries that did not arrive are requested again.
+const RETRY_DELAY: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(30));
 /// How long a confirmer waits for another's offer before it fetches this many entries from a camp.
 const LONG_TAIL_DELAY: Duration = Duration::from_secs(2);
 const LONG_TAIL_ENTRY_COUNT: u64 = 1 << 19;
@@ -86,10 +87,10 @@ impl EntryExchange {
         };
         let unmet: Vec<_> = completed.filter(is_unmet).collect();
         if unmet.is_empty() {
-            session.retry_delay = Duration::ZERO;
+            session.wants.reset_failures();
             return;
         }
-        session.retry_delay = (session.retry_delay * 2).clamp(RETRY_DELAYS.start, RETRY_DELAYS.end);
+        session.wants.record_failure();
         for (log, _) in unmet {
             let mut indexes = ranges.remove(&log).unwrap_or_default();
             if let Some(state) = session.logs.get(&log).filter(|_| !indexes.is_empty()) {
@@ -97,7 +98,10 @@ impl EntryExchange {
                 indexes.end = indexes.end.max(state.offer.end);
             }
             session.missing.remove(&log);
-            session.record_offer(LogRange { log, indexes }, now + session.retry_delay);
+            session.record_offer(
+                LogRange { log, indexes },
+                now + compute_retry_delay(&session.wants),
+            );
         }
         self.recheck_offers();
     }
@@ -105,7 +109,7 @@ impl EntryExchange {
     /// Records that a run which ends at `head` arrived on `link`, stored or not.
     pub fn record_received(&mut self, now: Duration, link: LinkId, head: Head, is_stored: bool) {
         let session = self.sessions.entry(link).or_default();
-        session.progress_at = now;
+        session.wants.record_progress(now);
         let Some(state) = session.get_log(head.log) else {
             return;
         };
@@ -115,7 +119,7 @@ impl EntryExchange {
                 log: head.log,
                 indexes: state.offer.start..head.length,
             };
-            session.record_offer(range, now + session.retry_delay);
+            session.record_offer(range, now + compute_retry_delay(&session.wants));
         }
     }
 
@@ -203,7 +207,9 @@ impl EntryExchange {
                 Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
                     let other = self.sessions.get(&request.link);
-                    ready_at = ready_at.max(other.map_or(now, |s| s.progress_at + STALL_TIMEOUT));
+                    let deadline =
+                        other.and_then(|other| other.wants.get_deadline(peers, STALL_TIMEOUT));
+                    ready_at = ready_at.max(deadline.unwrap_or(now));
                 }
                 None => {}
             }
@@ -227,10 +233,16 @@ impl EntryExchange {
         });
         session.request_at = request_at;
         if !ranges.is_empty() {
-            (session.want_count, session.progress_at) = (sequence, now);
+            session.want_count = sequence;
+            session.wants.start_request(now, link);
             peers.send(link, &Message::Want { sequence, ranges });
         }
         self.sessions.insert(link, session);
         request_at
     }
+}
+
+fn compute_retry_delay(wants: &RequestTracker) -> Duration {
+    let doubling_count = wants.failure_count().checked_sub(1);
+    doubling_count.map_or(Duration::ZERO, |count| RETRY_DELAY.compute_delay(count))
 }

@@ -9,7 +9,7 @@ use std::{
 use kumo_log::LogId;
 
 use super::coded_upload::CodedUpload;
-use crate::replication::LogRange;
+use crate::{fetch::RequestTracker, replication::LogRange};
 
 /// The most logs that are tracked for one peer. Its offers of further logs are ignored.
 const MAX_LOGS_PER_PEER: usize = 100_000;
@@ -72,8 +72,8 @@ pub(super) struct Session {
     pub missing: BTreeMap<LogId, Duration>,
     pub request_at: Duration,
     pub want_count: u64,
-    pub progress_at: Duration,
-    pub retry_delay: Duration,
+    /// The progress and the failures of all `Want` messages on this link.
+    pub wants: RequestTracker,
 }
 
 impl Session {
