@@ -47,6 +47,9 @@ Each link starts with both sides' last checkpoint hash, and the longer side comp
 chains of equal length, and a node that is offered a snapshot instead. The first version still closed the link on a refused checkpoint. The tablet then
 reconnected and sent the same checkpoints every 1.5 s, so the link now stays open, with no subscription.
 
+Refusing entries only after the comparison was not enough. A tablet uploads before the hub's answer, so the test once found its offline write confirmed
+by itself, which nothing orders after the lost checkpoints that it had seen. A hub now also refuses a device that is ahead of it until that has compared.
+
 ## One large run
 
 On real processes in the dev profile, three restored hubs confirmed 70,000 writes over a lost chain of 150,001 writes from four writers, and two tablets
@@ -58,7 +61,7 @@ joined it from a snapshot.
 
 - A device of the chosen chain does not leave a relay that has the other one. Its status names the cause.
 - A lost chain whose start every node has pruned cannot be merged, since a log has no gaps. The hubs must follow it instead.
-- Entries from a peer are refused once its chain is known to differ. An upload that wins that race is ordered once, but possibly before
-  lost entries that it had seen.
+- A device of release 0.1.0 compares nothing, and devices do not wait for each other's comparison. A write that reaches the chosen chain that way is
+  ordered once, but possibly before lost entries that it had seen.
 - A lost chain's fork proofs remove their writers, but do not close their logs.
 - The simulator does not run these commands. `kumo-cli`'s `disasters.rs` runs each recipe on real processes.

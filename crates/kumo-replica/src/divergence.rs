@@ -91,6 +91,9 @@ impl DivergenceMonitor {
             // A comparison reads the disk, so a link gets one.
             Ok(Comparison::Position { index, hash }) if !state.is_position_received => {
                 state.is_position_received = true;
+                if index >= storage.checkpoint_count() {
+                    return peers.set_chain_relation(link, ChainRelation::Pending);
+                }
                 let Some(own_hash) = storage.find_checkpoint_hash(index) else {
                     return;
                 };
@@ -105,10 +108,11 @@ impl DivergenceMonitor {
             }
             _ => return,
         };
-        match is_diverged {
-            true => peers.set_chain_relation(link, ChainRelation::Diverged),
-            false => drop(self.faults.remove(&(ChainFault::Diverged, key))),
+        if is_diverged {
+            return peers.set_chain_relation(link, ChainRelation::Diverged);
         }
+        peers.set_chain_relation(link, ChainRelation::Compatible);
+        self.faults.remove(&(ChainFault::Diverged, key));
     }
 
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.

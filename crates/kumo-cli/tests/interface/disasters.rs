@@ -91,6 +91,13 @@ fn hubs_that_confirmed_over_a_backup_merge_the_lost_chain_once() {
     start_hubs(&mut hubs);
     hubs[0].wait_until_ready();
 
+    // Only a longer chain halts a hub, and the restored hubs confirm a varying number of checkpoints.
+    for value in 0..8 {
+        confirm_write(
+            &hubs[0],
+            json!({"type": "kv.put", "key": "key", "value": value}),
+        );
+    }
     let mut writes = vec![(
         "hub",
         confirm_write(&hubs[0], build_receive("north", "rice", 10)),

@@ -178,7 +178,11 @@ impl EntryIntake {
             return env.close_link(link, &"the removed member has exhausted its upload quota");
         }
         // Entries of another chain must follow its checkpoints, which only an operator can merge.
-        let is_known = peer.access != Access::Unknown && !peer.is_diverged();
+        // A device's first batch precedes the comparison, and is requested again if the chains match.
+        let may_diverge = peer.is_comparison_pending(storage.checkpoint_count())
+            && storage.is_confirmer(&env.key())
+            && !storage.is_confirmer(&peer.key);
+        let is_known = peer.access != Access::Unknown && !peer.is_diverged() && !may_diverge;
         let result = read_directory(&batch.bytes)
             .map_err(BatchError::from)
             .and_then(|directory| {

@@ -80,7 +80,11 @@ pub struct Peer {
 /// How a peer's confirmed chain relates to this node's. A link only moves down this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ChainRelation {
-    /// No difference is known.
+    /// Neither side has compared the chains.
+    Unknown,
+    /// The peer's chain is longer, so only the peer can compare them.
+    Pending,
+    /// One chain is a prefix of the other.
     Compatible,
     /// The chains contradict each other, so the peer is no route to a majority.
     Diverged,
@@ -91,7 +95,13 @@ pub enum ChainRelation {
 impl Peer {
     /// Whether it is known to have another confirmed chain.
     pub fn is_diverged(&self) -> bool {
-        self.chain_relation != ChainRelation::Compatible
+        self.chain_relation >= ChainRelation::Diverged
+    }
+
+    /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain.
+    pub fn is_comparison_pending(&self, checkpoint_count: u64) -> bool {
+        self.chain_relation == ChainRelation::Pending
+            && (self.status).is_none_or(|status| status.checkpoint_count > checkpoint_count)
     }
 
     /// The number of checkpoints that the peer is known to have.
@@ -206,7 +216,7 @@ impl Peers {
             reported_count: 0,
             is_subscribed: false,
             upstream_count: 0,
-            chain_relation: ChainRelation::Compatible,
+            chain_relation: ChainRelation::Unknown,
             sent_status: None,
             next_status_at: now,
             announcements: (now, 0),
