@@ -2,15 +2,17 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
-use kumo_view::{Application, Conflict, Context, KeyList, Reason, Slot};
+use kumo_view::{Application, Conflict, Context, KeyList, Reason, Rows, Slot, ViewError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use crate::Ledger;
-use crate::application::contains_operation;
 use crate::json::normalize_name;
-use crate::operation::{Count, Operation, Transfer, Withdrawal, list_resolved_ids};
+use crate::operation::{
+    Count, Malformed, Operation, Transfer, Withdrawal, list_resolved_ids, visit_operations,
+};
 use crate::overlay::RowOverlay;
 use crate::rows::{Balance, Handoff, Table, decode_key};
 use crate::rules::{Executor, declare_keys, is_marker_key};
@@ -33,34 +35,26 @@ pub struct Movement {
     pub balance: i64,
 }
 
-/// Follows one item at one site through history, with running balances.
-///
-/// What a count or a correction changes depends on the rows, so the card runs the rules again on the
-/// entries that concern its item, and on all handoffs, whose names the items share.
-pub struct StockCard {
-    site: String,
-    item: String,
-    lot_balances: BTreeMap<String, i64>,
-    /// The last written stock row of each lot.
-    lot_rows: BTreeMap<String, Balance>,
-    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+/// The stock cards that need an entry.
+pub enum CardScope<'a> {
+    /// Those of these items.
+    Items(Vec<&'a [u8]>),
+    /// Every card, because the entry uses a name that the items share.
+    AllItems,
 }
 
-impl StockCard {
-    /// Starts the card at the beginning of history.
-    pub fn new(site: &str, item: &str) -> Self {
-        Self {
-            site: normalize_name(site).into_owned(),
-            item: normalize_name(item).into_owned(),
-            lot_balances: BTreeMap::new(),
-            lot_rows: BTreeMap::new(),
-            rows: BTreeMap::new(),
-        }
+impl CardScope<'_> {
+    /// Whether no card needs the entry.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Items(items) if items.is_empty())
     }
+}
 
-    /// Whether the card needs the entry with `operation`.
-    pub fn is_relevant(&self, operation: &[u8]) -> bool {
-        contains_operation(operation, |operation| match operation {
+/// Returns the stock cards that need the entry with `operation`.
+pub fn get_card_scope(operation: &[u8]) -> CardScope<'_> {
+    let (mut items, mut has_shared_name) = (Vec::new(), false);
+    let result = visit_operations::<false, Malformed>(operation, |operation, _| {
+        match operation {
             Operation::Receive(stock, _)
             | Operation::Adjust(stock, _)
             | Operation::Issue(Withdrawal { stock, .. })
@@ -69,26 +63,96 @@ impl StockCard {
                 ..
             })
             | Operation::Count(Count { stock, .. })
-            | Operation::Reserve { stock, .. } => stock.item == self.item.as_bytes(),
+            | Operation::Reserve { stock, .. } => items.push(stock.item),
             Operation::CreateTask { .. }
             | Operation::ChangeTask(..)
             | Operation::Mutate(_)
-            | Operation::Transact(..) => false,
-            _ => true,
-        })
+            | Operation::Transact(..) => {}
+            _ => has_shared_name = true,
+        }
+        Ok(())
+    });
+    match result {
+        Err(Malformed) => CardScope::Items(Vec::new()),
+        Ok(()) if has_shared_name => CardScope::AllItems,
+        Ok(()) => CardScope::Items(items),
+    }
+}
+
+/// Follows one item at one site through history, with running balances.
+///
+/// What a count or a correction changes depends on the rows, so the card runs the rules again on the
+/// entries that concern its item, and on all handoffs, whose names the items share.
+pub struct StockCard<'a> {
+    /// The rows before the first entry. At the beginning of history there are none.
+    base: Option<&'a dyn Rows>,
+    failure: Option<ViewError>,
+    site: String,
+    item: String,
+    lot_balances: BTreeMap<String, i64>,
+    /// The last written stock row of each lot.
+    lot_rows: BTreeMap<String, Balance>,
+    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+}
+
+impl<'a> StockCard<'a> {
+    /// Starts the card at the beginning of history.
+    pub fn new(site: &str, item: &str) -> Self {
+        Self {
+            base: None,
+            failure: None,
+            site: normalize_name(site).into_owned(),
+            item: normalize_name(item).into_owned(),
+            lot_balances: BTreeMap::new(),
+            lot_rows: BTreeMap::new(),
+            rows: BTreeMap::new(),
+        }
+    }
+
+    /// Starts the card after the entries that gave `rows`. [`finish`](Self::finish) must follow.
+    pub fn resume(site: &str, item: &str, rows: &'a dyn Rows) -> Result<Self, ViewError> {
+        let mut card = Self {
+            base: Some(rows),
+            ..Self::new(site, item)
+        };
+        let prefix = card.encode_prefix();
+        rows.scan(&prefix, None, &mut |key, value| {
+            let Some((lot, row)) = decode_lot_row(&prefix, key, Some(value)) else {
+                return ControlFlow::Break(());
+            };
+            card.lot_balances.insert(lot.clone(), row.quantity as i64);
+            card.lot_rows.insert(lot, row);
+            ControlFlow::Continue(())
+        })?;
+        Ok(card)
+    }
+
+    /// Fails if a read of the rows of [`resume`](Self::resume) did, which invalidates the movements.
+    pub fn finish(self) -> Result<(), ViewError> {
+        self.failure.map_or(Ok(()), Err)
+    }
+
+    /// The item, as operations spell it.
+    pub fn item(&self) -> &str {
+        &self.item
+    }
+
+    /// Whether the card needs the entry with `operation`.
+    pub fn is_relevant(&self, operation: &[u8]) -> bool {
+        match get_card_scope(operation) {
+            CardScope::Items(items) => items.contains(&self.item.as_bytes()),
+            CardScope::AllItems => true,
+        }
     }
 
     /// Returns the movements of the next relevant entry of the order, which the view applied.
     pub fn record_operation(&mut self, context: &Context<'_>, bytes: &[u8]) -> Vec<Movement> {
-        let prefix = Table::Stock.encode_key(&[self.site.as_bytes(), self.item.as_bytes(), b""]);
+        let prefix = self.encode_prefix();
         let writes = RefCell::new(Vec::new());
         let record_write = |key: &[u8], value: Option<&[u8]>| {
-            if key.starts_with(&prefix)
-                && let Ok([_, _, lot]) = decode_key(key)
-            {
-                let balance = value.and_then(|value| Balance::decode(value).ok());
-                writes.borrow_mut().push((lot, balance.unwrap_or_default()));
-            }
+            writes
+                .borrow_mut()
+                .extend(decode_lot_row(&prefix, key, value));
         };
         let mut overlay = self.begin_entry(bytes);
         overlay.write_listener = Some(&record_write);
@@ -126,8 +190,13 @@ impl StockCard {
         self.end_entry(overlay);
     }
 
-    fn begin_entry<'a>(&mut self, operation: &[u8]) -> RowOverlay<'a> {
-        let mut overlay = RowOverlay::default();
+    /// Returns what the keys of the card's stock rows start with.
+    fn encode_prefix(&self) -> Vec<u8> {
+        Table::Stock.encode_key(&[self.site.as_bytes(), self.item.as_bytes(), b""])
+    }
+
+    fn begin_entry(&mut self, operation: &[u8]) -> RowOverlay<'a> {
+        let mut overlay = self.base.map(RowOverlay::new).unwrap_or_default();
         overlay.rows = std::mem::take(&mut self.rows);
         overlay.begin_entry(operation);
         overlay
@@ -136,6 +205,10 @@ impl StockCard {
     /// Keeps the rows that later relevant entries need.
     fn end_entry(&mut self, overlay: RowOverlay<'_>) {
         self.rows = overlay.rows;
+        if self.base.is_some() {
+            self.failure = self.failure.take().or(overlay.failure);
+            return;
+        }
         for key in overlay.keys {
             let is_table = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
             let is_other_item = is_table(&[Table::Stock, Table::Loss, Table::LastCount])
@@ -239,6 +312,13 @@ impl StockCard {
             }
         }
     }
+}
+
+/// Returns the lot and balance of a stock row whose key starts with `prefix`.
+fn decode_lot_row(prefix: &[u8], key: &[u8], value: Option<&[u8]>) -> Option<(String, Balance)> {
+    let [_, _, lot] = key.starts_with(prefix).then(|| decode_key(key))?.ok()?;
+    let balance = value.and_then(|value| Balance::decode(value).ok());
+    Some((lot, balance.unwrap_or_default()))
 }
 
 /// Finds the operations that name a row that one given operation names.

@@ -23,6 +23,8 @@ pub enum Domain {
     Outcomes = 6,
     /// A confirmer's report of why it has no quorum, or an admin's word that disks are intact.
     Recovery = 9,
+    /// A confirmer's answer to a member's query.
+    QueryAnswer = 15,
     /// A member's announcement of its address.
     Address = 16,
 }

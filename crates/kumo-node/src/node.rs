@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -78,6 +79,7 @@ pub struct Node {
 
 struct Inner {
     runtime: Runtime,
+    data_path: PathBuf,
     database: DatabaseId,
     keypair: Keypair,
     settings: Settings,
@@ -124,6 +126,7 @@ impl Node {
         let inner = Inner {
             unmerged_bundles: directory.list_unmerged_bundles(),
             runtime,
+            data_path: directory.data_path(),
             database: identity.database,
             keypair: identity.keypair,
             settings,
@@ -143,6 +146,11 @@ impl Node {
     /// The node's member key.
     pub fn public_key(&self) -> PublicKey {
         self.inner.keypair.public_key()
+    }
+
+    /// The directory that a wipe removes. An application may keep derived data in a subdirectory.
+    pub fn data_path(&self) -> &Path {
+        &self.inner.data_path
     }
 
     /// The settings in effect.

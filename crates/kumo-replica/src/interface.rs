@@ -199,6 +199,10 @@ pub enum Request {
     ImportRecord(Bytes),
     /// Reports that every record of a bundle with checkpoints was imported.
     FinishImport,
+    /// Sends a query to the nearest confirmer. Answered with [`Reply::Answer`].
+    QueryHub(Bytes),
+    /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.
+    ServeQuery(Option<Bytes>),
 }
 
 /// Identifies a write across retries.
@@ -238,6 +242,10 @@ pub enum Reply {
     },
     /// The number of further confirmers that must approve.
     MissingApprovals(usize),
+    /// A member's query, for this confirmer to answer.
+    Query(Bytes),
+    /// A confirmer's answer, unless none gave one.
+    Answer(Option<Bytes>),
     /// The request was carried out.
     Done,
 }

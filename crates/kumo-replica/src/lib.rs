@@ -19,6 +19,7 @@ mod event;
 mod forks;
 mod group_commit;
 mod history_repair;
+mod hub_queries;
 mod interface;
 mod jobs;
 mod lag;

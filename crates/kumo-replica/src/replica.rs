@@ -23,6 +23,7 @@ use crate::{
     forks::Forks,
     group_commit::{GroupCommit, Waiter},
     history_repair::{HistoryRepair, handle_history_request},
+    hub_queries::HubQueries,
     jobs::JobOutput,
     lag::CheckpointLag,
     links::{LinkMonitor, handle_genesis, request_genesis},
@@ -60,6 +61,7 @@ pub struct Replica {
     forks: Forks,
     group_commit: GroupCommit,
     history_repair: HistoryRepair,
+    hub_queries: HubQueries,
     lag: CheckpointLag,
     links: LinkMonitor,
     maintenance: StorageMaintenance,
@@ -99,6 +101,7 @@ impl Replica {
             forks: Forks::read(&storage),
             group_commit: GroupCommit::default(),
             history_repair: HistoryRepair::default(),
+            hub_queries: HubQueries::default(),
             lag: CheckpointLag::default(),
             links: LinkMonitor::default(),
             maintenance: StorageMaintenance::default(),
@@ -622,6 +625,12 @@ impl Replica {
                 self.confirmation
                     .handle_pack_request(peers, &self.writer, link, hash)
             }
+            (Message::Query(query), Running(storage)) if is_member => self
+                .hub_queries
+                .handle_query(storage.chain(), peers, env, link, query),
+            (Message::Answer { nonce, answer }, Running(storage)) => self
+                .hub_queries
+                .handle_answer(storage.chain(), peers, env, link, nonce, answer),
             (Message::Pack(pack), _) if is_member => self.confirmation.handle_pack(pack),
             (Message::HistoryRequest(indexes), Running(storage)) if is_member => {
                 handle_history_request(storage, peers, link, indexes)
@@ -691,6 +700,14 @@ impl Replica {
             (Request::AcknowledgeLoss, _) => {
                 self.storage.acknowledge_losses()?;
                 return Ok(Some(Reply::Done));
+            }
+            (Request::QueryHub(query), _) => {
+                self.hub_queries.start_query(peers, env, id, query);
+                return Ok(None);
+            }
+            (Request::ServeQuery(answer), _) => {
+                self.hub_queries.serve_query(peers, env, id, answer);
+                return Ok(None);
             }
             (Request::ImportRecord(record), _) => return self.import_record(&record).map(Some),
             (Request::TrustDisk | Request::FinishImport, AwaitingGenesis) => Reply::Done,
@@ -844,6 +861,8 @@ impl Replica {
         self.peers.remove(link);
         self.replicator.remove_link(link);
         self.divergence.remove_link(link);
+        self.hub_queries
+            .remove_link(&mut self.peers, &mut self.env, link);
         self.recovery.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);

@@ -91,6 +91,15 @@ impl ViewReader {
         }
     }
 
+    /// Returns the confirmed prefix of this view.
+    pub fn to_confirmed(&self) -> Self {
+        Self::new(
+            self.shared.clone(),
+            self.published.clone(),
+            ViewKind::Confirmed,
+        )
+    }
+
     /// The rules of the view.
     pub fn application(&self) -> &dyn Application {
         &*self.shared.application

@@ -125,13 +125,32 @@ async function readHistoryBefore(end, limit) {
   }
 }
 
+/** Lists the operations of the member named `search`, oldest first. @type {PageRenderer} */
+async function renderWriterHistory({ search, after, limit }) {
+  try {
+    /** @type {{items: HistoryItem[], next: string | null, confirmed_length: number}} */
+    const page = await getJson("/v1/history", { writer: search, after, limit });
+    return { elements: [createHistoryTable(page.items, page.confirmed_length)], next: page.next };
+  } catch (error) {
+    if (!(error instanceof ApiError && error.code === "not_found")) throw error;
+    return { elements: [createElement("p", {}, `No device is named ${isolateName(search)}.`)], next: null };
+  }
+}
+
+/** @param {HistoryItem[]} entries @param {number} confirmedLength */
+function createHistoryTable(entries, confirmedLength) {
+  const operations = entries.filter(({ kind }) => kind === "operation");
+  const rows = operations.map((entry) => createHistoryRow(entry, confirmedLength));
+  return createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
+}
+
 /** Lists operations, newest first. The cursor is the position of the previous page's oldest entry. @type {PageRenderer} */
-export async function renderHistory({ after, limit }, status) {
+export async function renderHistory(query, status) {
+  if (query.search !== "") return renderWriterHistory(query, status);
+  const { after, limit } = query;
   const end = after === "" ? status.length : Number(after);
   const page = await readHistoryBefore(end, Math.min(limit, end));
   if (!page) return { elements: [createElement("p", {}, "This device has no older history. A hub has.")], next: null };
-  const operations = page.items.filter(({ kind }) => kind === "operation").reverse();
-  const rows = operations.map((entry) => createHistoryRow(entry, page.confirmed_length));
-  const table = createTable(HISTORY_HEADINGS, rows, "This page has no operation.");
+  const table = createHistoryTable([...page.items].reverse(), page.confirmed_length);
   return { elements: [table], next: page.items[0]?.position ? String(page.items[0].position) : null };
 }

@@ -24,7 +24,7 @@ const PAGES = [
   { name: "conflicts", label: "Conflicts", render: renderConflicts, searchLabel: "Item, title or device" },
   { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
   { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
-  { name: "history", label: "History", render: renderHistory, searchLabel: null },
+  { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
 ];
 
 /** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */
@@ -136,9 +136,11 @@ const refreshPage = serializeCalls(async () => {
       if (selection !== getSelection().selection) return;
       showPageFailure(null);
       getElement("filter").hidden = page.searchLabel === null;
+      /** @type {HTMLElement} */ (getFilterInput("site").parentElement).style.display = page.hidesSite ? "none" : "";
+      getFilterInput("item").placeholder = page.name === "history" ? "All devices" : "Part of a name";
       getElement("search-label").textContent = page.searchLabel;
       patchChildren(getElement("tabs"), tabs);
-      patchChildren(getElement("page"), [...elements, createListNavigation(page.searchLabel ? query.site : "", next)]);
+      patchChildren(getElement("page"), [...elements, createListNavigation(page.hidesSite ? "" : query.site, next)]);
       patchChildren(getElement("writes"), writes);
       rendered = { selection, viewVersion };
     };
@@ -190,8 +192,8 @@ getElement("filter").onsubmit = (event) => event.preventDefault();
 getElement("filter").oninput = () => selectRows([]);
 window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   consumeLinkToken();
-  // Tasks have no item, so a search does not carry over between them and the other pages.
-  if ([oldURL, newURL].some((url) => url.endsWith("#tasks"))) getFilterInput("item").value = "";
+  // Tasks and history have no item, so a search does not carry over between them and the other pages.
+  if ([oldURL, newURL].some((url) => /#(tasks|history)$/.test(url))) getFilterInput("item").value = "";
   cursors = [];
   refreshAll();
 });

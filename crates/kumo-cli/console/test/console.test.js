@@ -116,3 +116,13 @@ test("shows a conflict's competitor, and corrects it in one step", async () => {
     [1, -1, 1, -1],
   );
 });
+
+test("filters history by device", async () => {
+  await openTab("History");
+  await page.getByPlaceholder("All devices").fill("hu");
+  await page.getByText("No device is named").waitFor();
+  await page.getByPlaceholder("All devices").fill("hub");
+  await findRow("hub", "Issue 1 × Tarpaulin pallet at North camp").waitFor();
+  const writers = await page.locator("#page tbody td:nth-child(2)").allTextContents();
+  assert.deepEqual([...new Set(writers)], ["hub"]);
+});

@@ -200,6 +200,9 @@ pub struct HistoryFilter {
     /// First position, from 0.
     #[arg(long)]
     from: Option<u64>,
+    /// Only the entries of the present or removed member with this name or public key.
+    #[arg(long)]
+    writer: Option<String>,
 }
 
 #[derive(Deserialize)]

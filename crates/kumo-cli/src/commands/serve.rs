@@ -17,7 +17,7 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::http::status::convert_clock_offset;
-use crate::http::{build_router, divide_blocking_pool, serve_connections};
+use crate::http::{build_router, divide_blocking_pool, serve_connections, serve_searches};
 use crate::output::print_json;
 
 /// How long responses in progress may take after the node has stopped.
@@ -199,6 +199,7 @@ pub fn serve_api(
     let router = build_router(node.clone(), directory.read_api_token()?);
     let node = node.clone();
     let server = async move {
+        tokio::spawn(serve_searches(node.clone()));
         serve_connections(listener, router, node.wait_until_stopped()).await;
         Ok(())
     };

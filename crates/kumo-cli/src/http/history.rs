@@ -6,12 +6,12 @@ use axum::extract::State;
 use kumo_ledger::query::Page;
 use kumo_log::{Hash, LogId};
 use kumo_node::Node;
-use kumo_view::ViewError;
+use kumo_view::{ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, ToSchema};
 
-use super::entry_json::{EntryWriter, HistoryItem};
+use super::entry_json::EntryWriter;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::MAX_PAGE_CUT_LENGTHS;
@@ -26,18 +26,8 @@ const TYPICAL_ITEM_BYTES: usize = 512;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct RangeQuery {
-    /// The first position or index, from 0. `after` takes precedence.
+    /// The first index, from 0. `after` takes precedence.
     from: Option<u64>,
-}
-
-impl Parameters<RangeQuery> {
-    fn get_start(&self) -> ApiResult<u64> {
-        let after_cursor = self
-            .page
-            .parse_numeric_cursor()?
-            .map(|last| last.saturating_add(1));
-        Ok(after_cursor.or(self.route.from).unwrap_or(0))
-    }
 }
 
 /// Returns `items`, which are numbered from `start`, as a page of a list of `total_count` items.
@@ -63,15 +53,13 @@ pub fn explain_history_error(node: &Node, error: ViewError) -> ApiError {
     }
 }
 
-/// Lists the entries of the order. It is a 410 `pruned` where the node no longer has them.
-#[utoipa::path(get, path = "/v1/history", params(RangeQuery, ReadQuery, PageQuery),
-    responses((status = 200, description = "One page", body = inline(List<HistoryItem>))))]
-pub async fn list_history(
-    State(state): State<ApiState>,
-    parameters: Parameters<RangeQuery>,
+/// Answers with up to `limit` entries from position `start` on.
+pub async fn respond_with_history(
+    state: ApiState,
+    reader: ViewReader,
+    start: u64,
+    limit: usize,
 ) -> ApiResult {
-    let (start, limit) = (parameters.get_start()?, parameters.page.limit());
-    let reader = parameters.read.open_view(&state.node).await?;
     let lengths @ Lengths {
         confirmed_length,
         length,
@@ -119,7 +107,10 @@ pub async fn list_checkpoints(
     State(state): State<ApiState>,
     parameters: Parameters<RangeQuery>,
 ) -> ApiResult {
-    let (start, limit) = (parameters.get_start()?, parameters.page.limit());
+    let (start, limit) = (
+        parameters.page.get_start(parameters.route.from)?,
+        parameters.page.limit(),
+    );
     respond_from_view(
         parameters.read.open_view(&state.node).await?,
         Cost::Heavy,

@@ -41,6 +41,7 @@ use kumo_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+pub use self::audit::serve_searches;
 use self::error::ApiError;
 pub use self::lengths::Lengths;
 pub use self::operations::NDJSON_MEDIA_TYPE;
@@ -55,8 +56,8 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(operations::get_receipt))
         .routes(routes!(ledger::list_stock))
         .routes(routes!(ledger::list_sites))
-        .routes(routes!(audit::list_card_lines))
-        .routes(routes!(audit::list_competitors))
+        .routes(routes!(audit::routes::list_card_lines))
+        .routes(routes!(audit::competitors::list_competitors))
         .routes(routes!(ledger::list_losses))
         .routes(routes!(ledger::list_tasks))
         .routes(routes!(ledger::list_handoffs))
@@ -68,7 +69,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(ledger::list_early_receipts))
         .routes(routes!(ledger::list_values))
         .routes(routes!(ledger::get_value))
-        .routes(routes!(history::list_history))
+        .routes(routes!(audit::routes::list_history))
         .routes(routes!(history::list_checkpoints))
         .routes(routes!(history::get_digest))
         .routes(routes!(events::stream_events))

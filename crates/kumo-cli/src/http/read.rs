@@ -106,12 +106,20 @@ pub async fn respond_from_scan<T: Serialize>(
     reader: ViewReader,
     scan: impl FnOnce(&ViewReader, &CancellationToken) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult {
-    let cancellation = CancellationToken::new();
-    let _guard = cancellation.clone().drop_guard();
-    respond_from_view(reader, Cost::Scan, move |reader| {
-        scan(reader, &cancellation)
+    let lengths = Lengths::from(&reader);
+    run_scan(move |cancellation| {
+        lengths.respond(scan(&reader, cancellation).map_err(|error| error.with_lengths(lengths))?)
     })
     .await
+}
+
+/// Runs `scan` on the blocking pool. Dropping the future cancels its token.
+pub async fn run_scan<T: Send + 'static>(
+    scan: impl FnOnce(&CancellationToken) -> ApiResult<T> + Send + 'static,
+) -> ApiResult<T> {
+    let cancellation = CancellationToken::new();
+    let _guard = cancellation.clone().drop_guard();
+    Cost::Scan.run(move || scan(&cancellation)).await
 }
 
 /// Answers with the object that `read` computes from `reader`.

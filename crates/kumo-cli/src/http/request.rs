@@ -57,6 +57,14 @@ pub struct PageQuery {
 }
 
 impl PageQuery {
+    /// Returns the number that follows the cursor, or else `from`.
+    pub fn get_start(&self, from: Option<u64>) -> ApiResult<u64> {
+        let after_cursor = self
+            .parse_numeric_cursor()?
+            .map(|last| last.saturating_add(1));
+        Ok(after_cursor.or(from).unwrap_or(0))
+    }
+
     pub fn limit(&self) -> usize {
         self.limit.unwrap_or(DEFAULT_PAGE_LIMIT)
     }

@@ -4,7 +4,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::replication::contest_last_pallet;
-use crate::support::{TestNode, build_issue, build_receive, send_request};
+use crate::support::{TestNode, build_issue, build_receive, send_request, wait_until};
 
 #[test]
 fn stock_card_follows_every_kind_of_movement() {
@@ -143,4 +143,112 @@ fn running_balances_follow_the_order_and_not_a_backdated_clock() {
         "{lines}"
     );
     assert_eq!([0, 1, 2].map(|index| &lines[index]["balance"]), [5, 0, 2]);
+}
+
+/// Returns the items of every page of `path`, in pages of two.
+fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
+    let (mut items, mut cursor) = (Vec::new(), String::new());
+    loop {
+        let page = node.get(&format!("{path}&limit=2{cursor}")).expect_ok();
+        items.extend_from_slice(page["items"].as_array().unwrap());
+        match page["next"].as_str() {
+            Some(next) => cursor = format!("&after={next}"),
+            None => return items,
+        }
+    }
+}
+
+fn list_fields(items: &[Value], field: &str) -> Value {
+    items.iter().map(|item| item[field].clone()).collect()
+}
+
+#[test]
+fn a_device_without_history_audits_through_its_relay_and_a_hub() {
+    const CARD: &str = "/v1/stock-card?site=a&item=rice";
+    const STOLEN_HISTORY: &str = "/v1/history?writer=stolen";
+    let mut hub = TestNode::start_founder();
+    hub.write_confirmed(&[
+        build_receive("a", "rice", 100),
+        json!({"type": "handoff.offer", "handoff": "h", "from": "a", "to": "b", "item": "rice", "quantity": 10}),
+    ]);
+    let mut stolen = hub.start_member("stolen", &["writer"]);
+    stolen.write_confirmed(&[build_issue("a", "rice", 1), build_issue("a", "rice", 2)]);
+    hub.write_confirmed(&[build_receive("a", "salt", 7)]);
+    stolen.kill();
+    stolen.start(&["--site", "stolen", "--peer", &hub.listen_address]);
+    stolen.wait_for_same_view(&hub);
+    stolen.write_confirmed(&[build_issue("a", "rice", 3)]);
+    hub.run_text(&["member", "remove", "stolen"], b"");
+    let scanned_card = read_all_pages(&hub, CARD);
+    assert_eq!(
+        list_fields(&scanned_card, "balance"),
+        json!([100, 90, 89, 87, 84])
+    );
+    let mut stolen_entries = read_all_pages(&hub, "/v1/history?from=0");
+    stolen_entries.retain(|item| item["writer"] == "stolen");
+    assert_eq!(stolen_entries.len(), 3);
+
+    hub.write_until_snapshot();
+    let segment_path = hub.data_directory().join("data/card-index/00000000.v1");
+    wait_until("the hub has indexed its history", || segment_path.exists());
+    let relay = hub.start_member("relay", &["writer"]);
+    let mut tablet = hub.initialize_peer();
+    let member =
+        json!({"name": "tablet", "public_key": tablet.identity["public_key"], "roles": ["writer"]});
+    hub.post("/v1/members", &member).expect_ok();
+    tablet.start(&["--site", "relay", "--peer", &relay.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    tablet
+        .get("/v1/history")
+        .assert_error(410, "pruned", "position");
+    for node in [&hub, &relay, &tablet] {
+        wait_until("the node reaches the hub", || node.get(CARD).status == 200);
+        assert_eq!(read_all_pages(node, CARD), scanned_card);
+        assert_eq!(read_all_pages(node, STOLEN_HISTORY), stolen_entries);
+    }
+    tablet
+        .get("/v1/history?writer=nobody")
+        .assert_error(404, "not_found", "nobody");
+
+    let intact_bytes = std::fs::read(&segment_path).unwrap();
+    for index in (0..intact_bytes.len()).step_by(29) {
+        let mut bytes = intact_bytes.clone();
+        bytes[index] ^= 1;
+        std::fs::write(&segment_path, bytes).unwrap();
+        assert_eq!(hub.get_items(CARD), json!(scanned_card), "byte {index}");
+    }
+
+    hub.kill();
+    tablet
+        .get(CARD)
+        .assert_error(410, "pruned", "no hub answered");
+}
+
+#[test]
+fn searches_continue_into_unconfirmed_entries() {
+    let mut hub = TestNode::start_founder();
+    let device = hub.start_member("tablet", &["writer"]);
+    device.write_confirmed(&[
+        json!({"type": "stock.receive", "site": "a", "item": "rice", "lot": "L", "quantity": 5}),
+        build_receive("a", "rice", 100),
+        build_receive("a", "rice flour", 1),
+        json!({"type": "handoff.offer", "handoff": "h", "from": "a", "to": "b", "item": "rice", "quantity": 10}),
+    ]);
+    hub.kill();
+    for operation in [
+        build_issue("a", "rice", 90),
+        json!({"type": "handoff.cancel", "handoff": "h"}),
+    ] {
+        device.post("/v1/operations", &operation).expect_ok();
+    }
+    let card = read_all_pages(&device, "/v1/stock-card?site=a&item=rice");
+    assert_eq!(list_fields(&card, "balance"), json!([5, 105, 95, 5, 15]));
+    assert_eq!(
+        list_fields(&card[2..4], "status"),
+        json!(["confirmed", "tentative"])
+    );
+    let entries = read_all_pages(&device, "/v1/history?writer=tablet");
+    assert_eq!(list_fields(&entries, "index"), json!([0, 1, 2, 3, 4, 5]));
+    let export = device.run_text(&["history", "--writer", "tablet", "--csv"], b"");
+    assert_eq!(export.lines().count(), 7, "{export}");
 }

@@ -10,6 +10,7 @@ use kumo_log::{
 use serde::{Deserialize, Serialize};
 
 use super::compact_checkpoints;
+use super::queries::{Query, QueryAnswer};
 use crate::{snapshot::SnapshotMessage, topology::Lane};
 
 /// The first byte of every encoded message.
@@ -97,6 +98,15 @@ pub enum Message {
     OperatorRequest(Bytes),
     /// The sender decodes a `CodedCheckpoint` more slowly than its pack would arrive. Needs version 2.
     PacksPreferred,
+    /// Asks the nearest confirmer to read history. Needs version 2.
+    Query(Query),
+    /// The end of the `Query` with `nonce`. Needs version 2.
+    Answer {
+        /// The query's nonce.
+        nonce: [u8; 16],
+        /// `None` if no confirmer answered.
+        answer: Option<QueryAnswer>,
+    },
 }
 
 impl Message {
@@ -110,6 +120,9 @@ impl Message {
             | Self::CodedBatch { .. }
             | Self::CodedCheckpoint { .. }
             | Self::OperatorRequest(_)
+            | Self::Answer {
+                answer: Some(_), ..
+            }
             | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
             Self::Snapshot(message) => message.lane(),

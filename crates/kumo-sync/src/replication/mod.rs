@@ -12,6 +12,7 @@ mod link_estimate;
 mod message;
 mod peers;
 mod probes;
+mod queries;
 mod subscriptions;
 #[cfg(test)]
 mod tests;
@@ -24,4 +25,5 @@ pub use message::{
 };
 pub use peers::{Access, ChainRelation, Peer, Peers, Transmit};
 pub use probes::ProbeRouter;
+pub use queries::{Query, QueryAnswer};
 pub use subscriptions::{Subscriber, Subscriptions};

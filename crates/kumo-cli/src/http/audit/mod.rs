@@ -1,0 +1,11 @@
+//! Reads that search history: stock cards, one writer's entries, and the entries that caused a conflict.
+
+mod card;
+mod card_index;
+pub mod competitors;
+mod page;
+pub mod routes;
+mod search;
+mod writer;
+
+pub use search::serve_searches;

@@ -1,0 +1,113 @@
+//! The routes of the stock card and of history.
+
+use axum::extract::State;
+use kumo_ledger::names::clean_name;
+use kumo_ledger::query::Page;
+use kumo_node::Node;
+use kumo_view::ViewReader;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use utoipa::IntoParams;
+
+use super::card::{CardLine, CardSearch};
+use super::search::Search;
+use super::writer::WriterSearch;
+use crate::http::entry_json::HistoryItem;
+use crate::http::error::{ApiError, ApiResult};
+use crate::http::history::respond_with_history;
+use crate::http::lengths::Lengths;
+use crate::http::names::resolve_member_name;
+use crate::http::read::List;
+use crate::http::request::{PageQuery, Parameters, ReadQuery};
+use crate::http::state::ApiState;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct CardQuery {
+    site: String,
+    item: String,
+}
+
+/// Lists every change of one item at one site, with running balances.
+///
+/// A device that has pruned its history asks a hub. It is a 410 `pruned` if none answers.
+#[utoipa::path(get, path = "/v1/stock-card", params(CardQuery, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<CardLine>))))]
+pub async fn list_card_lines(
+    State(state): State<ApiState>,
+    Parameters { read, page, route }: Parameters<CardQuery>,
+) -> ApiResult {
+    let skipped_count = page.parse_numeric_cursor()?.unwrap_or(0);
+    let reader = read.open_view(&state.node).await?;
+    let read_card = |[site, item]: [String; 2]| {
+        let search = CardSearch {
+            site,
+            item,
+            skipped_count,
+            limit: page.limit(),
+        };
+        read_page(&state.node, &reader, Search::Card(search))
+    };
+    // As in other lists, the names as they are spelled take precedence over their clean forms.
+    let names = [route.site, route.item];
+    let clean_names = names.each_ref().map(|name| clean_name(name).into_owned());
+    let mut lines = read_card(names.clone()).await?;
+    if lines.items.is_empty() && clean_names != names {
+        lines = read_card(clean_names).await?;
+    }
+    Lengths::from(&reader).respond(lines)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// The first position, from 0. `after` takes precedence.
+    from: Option<u64>,
+    /// Only the entries of the present or removed member with this name or public key.
+    writer: Option<String>,
+}
+
+/// Lists the entries of the order. It is a 410 `pruned` where the node no longer has them.
+///
+/// With `writer`, a device that has pruned its history asks a hub.
+#[utoipa::path(get, path = "/v1/history", params(HistoryQuery, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<HistoryItem>))))]
+pub async fn list_history(
+    State(state): State<ApiState>,
+    Parameters { read, page, route }: Parameters<HistoryQuery>,
+) -> ApiResult {
+    let (start, limit) = (page.get_start(route.from)?, page.limit());
+    let reader = read.open_view(&state.node).await?;
+    let Some(writer) = route.writer.filter(|writer| !writer.is_empty()) else {
+        return respond_with_history(state, reader, start, limit).await;
+    };
+    let (lengths, name) = (
+        Lengths::from(&reader),
+        resolve_member_name(&state.node, &writer),
+    );
+    let keys: Vec<_> = (reader.chain().membership().all_members())
+        .filter(|member| {
+            [&name, &writer].contains(&&member.name) || writer.parse().ok() == Some(member.key)
+        })
+        .map(|member| member.key)
+        .collect();
+    if keys.is_empty() {
+        let message =
+            format!("parameter `writer` is {writer:?}, which is no present or removed member");
+        return Err(ApiError::not_found(message).with_lengths(lengths));
+    }
+    let search = Search::Writer(WriterSearch { keys, start, limit });
+    lengths.respond(read_page(&state.node, &reader, search).await?)
+}
+
+async fn read_page(
+    node: &Node,
+    reader: &ViewReader,
+    search: Search,
+) -> ApiResult<Page<Box<RawValue>>> {
+    let page = search.read_page(node, reader).await;
+    page.map(Page::from)
+        .map_err(|error| error.with_lengths(reader.into()))
+}

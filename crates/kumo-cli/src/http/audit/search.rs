@@ -1,0 +1,180 @@
+//! Runs a search on this node, with a hub's help for confirmed history that this node has pruned.
+//!
+//! The hub searches only the prefix that is confirmed in the device's view. The device adds its own
+//! unconfirmed entries, so the result is of one view, and has nothing that is not durable on the device.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_node::{MAX_ANSWER_BYTES, Node};
+use kumo_view::{ViewError, ViewKind, ViewReader};
+use serde::{Deserialize, Serialize};
+use tokio_util::sync::CancellationToken;
+
+use super::card::CardSearch;
+use super::card_index::{CardIndex, SEGMENT_LENGTH};
+use super::page::PartialPage;
+use super::writer::WriterSearch;
+use crate::http::error::{ApiError, ApiResult};
+use crate::http::history::explain_history_error;
+use crate::http::read::run_scan;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a hub waits until its view has a device's confirmed prefix.
+const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
+const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Search {
+    Card(CardSearch),
+    Writer(WriterSearch),
+}
+
+/// What a device sends to a hub, as JSON. A hub answers no version that it does not know.
+#[derive(Serialize, Deserialize)]
+enum HubQuery {
+    Version1 {
+        search: Search,
+        confirmed_length: u64,
+    },
+}
+
+impl Search {
+    /// Returns one page of the matches in the view of `reader`.
+    pub async fn read_page(self, node: &Node, reader: &ViewReader) -> ApiResult<PartialPage> {
+        let end = reader.confirmed_length();
+        let mut page = match self.search_confirmed(node, reader, end).await? {
+            Err(error @ ViewError::Pruned(_)) => self.query_hub(node, end).await?.ok_or_else(|| {
+                let cause = "no hub answered: this needs a link to one, and neither it nor the site's relay may run release 0.1.0";
+                explain_history_error(node, error).with_detail(Some(cause.to_owned()))
+            })?,
+            result => result?,
+        };
+        let reader = reader.clone();
+        run_scan(move |cancellation| {
+            match self {
+                _ if page.is_full => {}
+                Self::Card(search) => search.search_tail(&reader, &mut page, cancellation)?,
+                Self::Writer(search) => search.search_tail(&reader, &mut page, cancellation)?,
+            }
+            Ok(page)
+        })
+        .await
+    }
+
+    async fn search_confirmed(
+        &self,
+        node: &Node,
+        reader: &ViewReader,
+        end: u64,
+    ) -> ApiResult<Result<PartialPage, ViewError>> {
+        let (search, node, reader) = (self.clone(), node.clone(), reader.clone());
+        run_scan(move |cancellation| {
+            Ok(match search {
+                Self::Card(search) => {
+                    search.search_confirmed(&node, &open_index(&node), &reader, end, cancellation)
+                }
+                Self::Writer(search) => search.search_confirmed(&reader, end),
+            })
+        })
+        .await
+    }
+
+    async fn query_hub(
+        &self,
+        node: &Node,
+        confirmed_length: u64,
+    ) -> ApiResult<Option<PartialPage>> {
+        let query = HubQuery::Version1 {
+            search: self.clone(),
+            confirmed_length,
+        };
+        let query = serde_json::to_vec(&query).map_err(ApiError::internal)?;
+        let Some(answer) = node.query_hub(query.into(), ANSWER_TIMEOUT).await? else {
+            return Ok(None);
+        };
+        run_scan(move |_| {
+            let json =
+                zstd::bulk::decompress(&answer, MAX_ANSWER_BYTES).map_err(ApiError::internal)?;
+            serde_json::from_slice(&json).map_err(ApiError::internal)
+        })
+        .await
+    }
+}
+
+/// While `node` is a hub, indexes its history and answers the searches of devices. Returns when it stops.
+pub async fn serve_searches(node: Node) {
+    tokio::select! {
+        () = node.serve_hub_queries(|query| answer_query(&node, query)) => {}
+        () = maintain_index(&node) => {}
+    }
+}
+
+async fn answer_query(node: &Node, query: Bytes) -> Option<Bytes> {
+    let HubQuery::Version1 {
+        search,
+        confirmed_length,
+    } = serde_json::from_slice(&query).ok()?;
+    let has_prefix = |reader: &ViewReader| reader.confirmed_length() >= confirmed_length;
+    let reader = node
+        .wait_for_view(ViewKind::Confirmed, VIEW_TIMEOUT, has_prefix)
+        .await
+        .ok()
+        .filter(has_prefix)?;
+    let page = search
+        .search_confirmed(node, &reader, confirmed_length)
+        .await
+        .ok()?
+        .ok()?;
+    let compress_page = move |_: &CancellationToken| {
+        let json = serde_json::to_vec(&page).map_err(ApiError::internal)?;
+        zstd::bulk::compress(&json, zstd::DEFAULT_COMPRESSION_LEVEL).map_err(ApiError::internal)
+    };
+    run_scan(compress_page).await.ok().map(Bytes::from)
+}
+
+/// Builds each missing segment. A search reads history in place of one that fails.
+async fn maintain_index(node: &Node) {
+    let mut indexed_count = 0;
+    loop {
+        tokio::time::sleep(INDEXING_INTERVAL).await;
+        let Ok(reader) = node.read_view(ViewKind::Confirmed) else {
+            continue;
+        };
+        let segment_count = reader.confirmed_length() / SEGMENT_LENGTH;
+        if segment_count == indexed_count
+            || reader
+                .chain()
+                .confirmers()
+                .find_index(&node.public_key())
+                .is_none()
+        {
+            continue;
+        }
+        let index = open_index(node);
+        indexed_count = segment_count;
+        for segment in (0..segment_count).filter(|&segment| !index.has_segment(segment)) {
+            let (index, reader) = (open_index(node), reader.clone());
+            let build = run_scan(move |_| {
+                index
+                    .build_segment(&reader, segment)
+                    .map_err(ApiError::internal)
+            });
+            if let Err(error) = build.await {
+                tracing::debug!(
+                    segment,
+                    ?error,
+                    "a segment of the card index is not built yet"
+                );
+                indexed_count = segment;
+                break;
+            }
+        }
+    }
+}
+
+fn open_index(node: &Node) -> CardIndex {
+    CardIndex {
+        directory: node.data_path().join("card-index"),
+    }
+}

@@ -1,0 +1,217 @@
+//! Carries a member's query to the nearest confirmer, and the signed answer back. Both are opaque bytes.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use kumo_chain::ChainState;
+use kumo_sync::{
+    replication::{Access, Message, Peers, Query, QueryAnswer},
+    topology::LinkId,
+};
+use rand::RngExt;
+
+use crate::{Reply, RequestId, environment::Environment};
+
+/// One more query makes the oldest one fail.
+const MAX_OPEN_QUERIES: usize = 32;
+const MAX_QUERY_BYTES: usize = 16 << 10;
+const MAX_PATH_LENGTH: usize = 4;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Requester {
+    Client(RequestId),
+    Peer(LinkId),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Forwarded(LinkId),
+    Queued,
+    Running,
+}
+
+struct OpenQuery {
+    query: Query,
+    requester: Requester,
+    stage: Stage,
+}
+
+/// The queries that this node has sent, forwarded or has to answer.
+#[derive(Default)]
+pub(crate) struct HubQueries {
+    open: VecDeque<OpenQuery>,
+    /// Whether the driver answers queries.
+    has_server: bool,
+    /// The driver's request for the next query.
+    idle_server: Option<RequestId>,
+}
+
+impl HubQueries {
+    pub fn start_query(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        id: RequestId,
+        body: Bytes,
+    ) {
+        let query = Query {
+            nonce: env.random().random(),
+            path: Vec::new(),
+            body,
+        };
+        let stage = forward_query(peers, &query);
+        self.open_query(peers, env, query, Requester::Client(id), stage);
+    }
+
+    /// A relay may not know of a removal yet, so the confirmer checks every node that will see the answer.
+    pub fn handle_query(
+        &mut self,
+        chain: &ChainState,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        mut query: Query,
+    ) {
+        query.path.extend(peers.get(link).map(|peer| peer.key));
+        let stage = if query.body.len() > MAX_QUERY_BYTES || query.path.len() > MAX_PATH_LENGTH {
+            None
+        } else if chain.confirmers().find_index(&env.key()).is_some() {
+            let is_member = |key| Access::of(Some(chain.membership()), key) == Access::Member;
+            (self.has_server && query.path.iter().all(is_member)).then_some(Stage::Queued)
+        } else {
+            forward_query(peers, &query)
+        };
+        self.open_query(peers, env, query, Requester::Peer(link), stage);
+    }
+
+    pub fn handle_answer(
+        &mut self,
+        chain: &ChainState,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        nonce: [u8; 16],
+        answer: Option<QueryAnswer>,
+    ) {
+        let is_answered =
+            |open: &OpenQuery| open.stage == Stage::Forwarded(link) && open.query.nonce == nonce;
+        if let Some(open) = self.remove_query(is_answered) {
+            let answer = answer.filter(|answer| {
+                chain.confirmers().find_index(&answer.signer).is_some()
+                    && answer.verify(&env.database(), &open.query)
+            });
+            send_answer(peers, env, &open.query, open.requester, answer);
+        }
+    }
+
+    /// Sends `answer` for the running query, and replies to `id` with the next one.
+    pub fn serve_query(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        id: RequestId,
+        answer: Option<Bytes>,
+    ) {
+        if let Some(open) = self.remove_query(|open| open.stage == Stage::Running) {
+            let answer = answer
+                .map(|body| QueryAnswer::sign(env.keypair(), &env.database(), &open.query, body));
+            send_answer(peers, env, &open.query, open.requester, answer);
+        }
+        self.has_server = true;
+        self.idle_server = Some(id);
+        self.run_next_query(env);
+    }
+
+    pub fn remove_link(&mut self, peers: &mut Peers, env: &mut Environment, link: LinkId) {
+        self.open
+            .retain(|open| open.requester != Requester::Peer(link));
+        while let Some(open) = self.remove_query(|open| open.stage == Stage::Forwarded(link)) {
+            send_answer(peers, env, &open.query, open.requester, None);
+        }
+    }
+
+    /// Fails the query if it has no `stage`.
+    fn open_query(
+        &mut self,
+        peers: &mut Peers,
+        env: &mut Environment,
+        query: Query,
+        requester: Requester,
+        stage: Option<Stage>,
+    ) {
+        let Some(stage) = stage else {
+            return send_answer(peers, env, &query, requester, None);
+        };
+        if self.open.len() == MAX_OPEN_QUERIES
+            && let Some(oldest) = self.open.pop_front()
+        {
+            send_answer(peers, env, &oldest.query, oldest.requester, None);
+        }
+        self.open.push_back(OpenQuery {
+            query,
+            requester,
+            stage,
+        });
+        self.run_next_query(env);
+    }
+
+    fn run_next_query(&mut self, env: &mut Environment) {
+        if let Some(open) = self
+            .open
+            .iter_mut()
+            .find(|open| open.stage == Stage::Queued)
+            && let Some(id) = self.idle_server.take()
+        {
+            open.stage = Stage::Running;
+            env.send_reply(id, Ok(Reply::Query(open.query.body.clone())));
+        }
+    }
+
+    fn remove_query(&mut self, predicate: impl Fn(&OpenQuery) -> bool) -> Option<OpenQuery> {
+        self.open.remove(self.open.iter().position(predicate)?)
+    }
+}
+
+fn forward_query(peers: &mut Peers, query: &Query) -> Option<Stage> {
+    let uplinks = peers.iter().filter(|&(link, peer)| {
+        peers.is_upward(link)
+            && peer.access == Access::Member
+            && peer.protocol_version >= 2
+            && !peer.is_silent
+            && !peer.is_diverged()
+    });
+    let link = uplinks
+        .map(|(link, _)| link)
+        .max_by_key(|&link| peers.route() == Some(link))?;
+    peers.send(link, &Message::Query(query.clone()));
+    Some(Stage::Forwarded(link))
+}
+
+fn send_answer(
+    peers: &mut Peers,
+    env: &mut Environment,
+    query: &Query,
+    requester: Requester,
+    answer: Option<QueryAnswer>,
+) {
+    match requester {
+        Requester::Client(id) => {
+            env.send_reply(id, Ok(Reply::Answer(answer.map(|answer| answer.body))))
+        }
+        Requester::Peer(link) => {
+            if let Some(peer) = peers.get(link).filter(|peer| peer.access == Access::Member) {
+                let answer = answer.filter(|_| peer.has_reply_capacity());
+                peers.send(
+                    link,
+                    &Message::Answer {
+                        nonce: query.nonce,
+                        answer,
+                    },
+                );
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
