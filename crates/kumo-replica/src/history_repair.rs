@@ -41,6 +41,8 @@ pub(crate) struct HistoryRepair {
     /// Since when a majority has lacked a checkpoint that is damaged here.
     blocking_since: Option<Duration>,
     request: RequestTracker,
+    /// The requests since the last useful reply, apart from the next one to its source.
+    attempt_count: usize,
     /// When the history is checked next, unless a request is outstanding.
     check_at: Duration,
     /// Whether a job is storing a reply. At most one does.
@@ -56,7 +58,7 @@ impl HistoryRepair {
         indexes: &Range<u64>,
     ) -> bool {
         rank_sources(storage, peers, indexes).is_empty()
-            || self.request.failure_count() as usize >= 2 * peers.iter().count()
+            || self.attempt_count > 2 * peers.iter().count()
     }
 
     /// Whether this node has all history that its peers can supply. A new confirmer must have it, or the loss of
@@ -85,10 +87,18 @@ impl HistoryRepair {
             && !peers.is_download_paused()
             && let Some(link) = rank_sources(storage, peers, &indexes).select_next(&self.request)
         {
+            let follows_success =
+                self.request.last_source().is_some() && self.request.failure_count() == 0;
+            self.attempt_count = if follows_success {
+                0
+            } else {
+                self.attempt_count + 1
+            };
             self.request.start_request(env.now(), link);
             peers.send(link, &Message::HistoryRequest(indexes));
         } else {
-            (self.request, self.check_at) = (RequestTracker::default(), env.now() + CHECK_INTERVAL);
+            (self.request, self.attempt_count) = (RequestTracker::default(), 0);
+            self.check_at = env.now() + CHECK_INTERVAL;
         }
         self.blocking_since =
             self.abandon_blocking_checkpoint(role, storage, peers, view, catalog, env);
