@@ -86,6 +86,11 @@ impl GroupCommit {
         result
             .inspect_err(|error| tracing::error!("{error}"))
             .ok()?;
+        assert!(
+            storage.durable_sequence() >= self.covered_sequence,
+            "sync {} would reveal changes that it does not cover",
+            self.sync_number
+        );
         Some(self.sync_number)
     }
 

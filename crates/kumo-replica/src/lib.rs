@@ -45,6 +45,8 @@ mod step;
 mod storage;
 #[cfg(test)]
 mod test_support;
+#[cfg(test)]
+mod tests;
 
 pub use change_guards::ChangeOptions;
 pub use confirmation::operator_requests::OperatorRequest;

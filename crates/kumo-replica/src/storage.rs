@@ -143,6 +143,12 @@ impl ChainStorage {
                 record.audit_signatures = self.collect_audit_signatures(&record.checkpoint);
             }
         }
+        assert!(
+            records
+                .last()
+                .is_some_and(|last| last.certificate.is_some()),
+            "checkpoints are committed without a certificate"
+        );
         let result = self.storage.commit_checkpoints(&records);
         self.download_backoff.record_download(env.now(), &result);
         report_chain_change(env, result?);

@@ -535,6 +535,10 @@ impl ConfirmationDriver {
         peers: &mut Peers,
         env: &mut Environment,
     ) {
+        assert!(
+            self.unsaved_vote.is_none(),
+            "an unsaved vote would count as durable"
+        );
         self.with_confirmer(storage, peers, env, Confirmer::on_persisted);
     }
 

@@ -98,6 +98,10 @@ impl Pruning {
             .find_checkpoint_index(position)?
             .unwrap_or(history.get_first_index());
         let first_index = index.min(flushed_count).min(get_count(snapshot));
+        assert!(
+            !storage.is_confirmer(&env.key()),
+            "a confirmer prunes its history"
+        );
         let files = storage.prune_history(first_index)?;
         env.close_removed_files(files);
         self.pruned_flushed_count = flushed_count;

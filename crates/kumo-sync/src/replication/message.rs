@@ -110,6 +110,16 @@ pub enum Message {
 }
 
 impl Message {
+    /// Whether it answers a request that is served to members only.
+    pub(super) fn has_member_data(&self) -> bool {
+        matches!(
+            self,
+            Self::Pack(_)
+                | Self::History(_)
+                | Self::Snapshot(SnapshotMessage::Rows(_) | SnapshotMessage::OutcomeReply { .. })
+        )
+    }
+
     /// The lane that the message travels on. Order holds within a lane only.
     pub fn lane(&self) -> Lane {
         match self {

@@ -387,6 +387,13 @@ impl Peers {
 
     /// Queues `message` for `link`.
     pub fn send(&mut self, link: LinkId, message: &Message) {
+        assert!(
+            !message.has_member_data()
+                || self
+                    .get(link)
+                    .is_none_or(|peer| peer.access == Access::Member),
+            "data for members was sent to a non-member on {link:?}"
+        );
         self.send_encoded(link, message.lane(), message.encode());
     }
 

@@ -149,6 +149,10 @@ impl Subscriptions {
         if let (Some(subscriber), Some(peer)) =
             (self.subscribers.get_mut(&link), peers.get_mut(link))
         {
+            assert!(
+                peer.access == Access::Member,
+                "checkpoints were sent to a non-member on {link:?}"
+            );
             *subscriber = sent;
             peer.reported_count = peer.reported_count.max(sent.next_index);
         }

@@ -1,0 +1,56 @@
+use kumo_log::Payload;
+use kumo_store::{BootMarker, MemoryBootMarker};
+
+use super::*;
+use crate::{
+    confirmation::ConfirmationDriver, group_commit::Waiter, local_writer::LocalWriter,
+    marker::MarkerState,
+};
+
+/// Runs the only confirmer, which holds one entry, for ten seconds. Returns its confirmed length.
+fn run_confirmer(node: &mut Fixture, are_votes_synced: bool) -> u64 {
+    let mut marker = MemoryBootMarker::default();
+    marker.write_marker(&[]).unwrap();
+    let mut driver = ConfirmationDriver::new(MarkerState::read(Box::new(marker)), false, None);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    writer
+        .write_control_entry(
+            get_running(&mut node.storage),
+            &mut node.env,
+            &[],
+            Payload::Empty,
+        )
+        .unwrap();
+    for _ in 0..200 {
+        node.advance_clock(Duration::from_millis(50));
+        let (storage, peers, env) = (
+            get_running(&mut node.storage),
+            &mut node.peers,
+            &mut node.env,
+        );
+        driver.advance(storage, peers, &writer, &node.readiness, env);
+        driver.save_state(storage, peers, &mut writer, env);
+        while let Some(event) = env.poll_event() {
+            let Event::SyncRequired { waiter, .. } = event else {
+                continue;
+            };
+            match waiter {
+                Waiter::OwnEntries(head) => writer.record_durable(head),
+                Waiter::Vote if are_votes_synced => driver.handle_durable_vote(storage, peers, env),
+                _ => {}
+            }
+        }
+    }
+    get_running(&mut node.storage).chain().confirmed_length()
+}
+
+/// Confirms one entry on the hub.
+pub(super) fn confirm_entry(node: &mut Fixture) {
+    assert_eq!(run_confirmer(node, true), 1);
+}
+
+#[test]
+fn only_durable_votes_confirm_an_entry() {
+    assert_eq!(run_confirmer(&mut Fixture::new(HUB), false), 0);
+    assert_eq!(run_confirmer(&mut Fixture::new(HUB), true), 1);
+}

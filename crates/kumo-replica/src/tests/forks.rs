@@ -1,0 +1,28 @@
+use super::*;
+use crate::{
+    confirmation::ConfirmerRole, forks::Forks, local_writer::LocalWriter,
+    test_support::write_first_run,
+};
+
+#[test]
+fn evidence_survives_a_restart_and_a_confirmer_appends_one_proof() {
+    let mut node = Fixture::new(HUB);
+    let storage = get_running(&mut node.storage);
+    let run = write_first_run(storage.graph(), DEVICE, 0, &[], b"");
+    Forks::default().record_fork(storage, &mut node.env, vec![run.clone()]);
+    let mut forks = Forks::read(storage);
+    assert!(forks.is_forked(&run.slice.log));
+    assert!(matches!(node.take_events()[..], [Event::ForkRecorded(log)] if log == run.slice.log));
+
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    for (is_confirmer, expected_count) in [(false, 0), (true, 1), (true, 1)] {
+        node.advance_clock(Duration::from_secs(60));
+        let role = ConfirmerRole {
+            is_confirmer,
+            ..ConfirmerRole::default()
+        };
+        let storage = get_running(&mut node.storage);
+        forks.advance(role, storage, &mut node.peers, &mut writer, &mut node.env);
+        assert_eq!(storage.graph().counts().held, expected_count);
+    }
+}

@@ -1,0 +1,87 @@
+use kumo_log::{Hash, Head};
+
+use super::*;
+use crate::{
+    Idempotency, Reply, RequestError,
+    group_commit::GroupCommit,
+    local_writer::{LocalWriter, Write},
+};
+
+fn open_writer(seed: u8) -> (Fixture, LocalWriter) {
+    let mut node = Fixture::new(seed);
+    node.publish_view();
+    let writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    (node, writer)
+}
+
+/// Returns the end of the write.
+fn write_operation(
+    node: &mut Fixture,
+    writer: &mut LocalWriter,
+    idempotency: Option<Idempotency>,
+) -> Result<Head, RequestError> {
+    let write = Write {
+        operations: &[vec![1]],
+        precheck: false,
+        idempotency,
+    };
+    let (storage, commit) = (get_running(&mut node.storage), GroupCommit::default());
+    match writer.write_operations(storage, &node.readiness, &commit, &mut node.env, write)? {
+        Reply::Written {
+            first, entry_count, ..
+        } => Ok(Head {
+            log: first.log,
+            length: first.index + entry_count,
+        }),
+        reply => panic!("{reply:?} does not answer a write"),
+    }
+}
+
+#[test]
+fn each_write_may_be_sent_only_after_its_own_sync() {
+    let (mut node, mut writer) = open_writer(DEVICE);
+    // The second round follows a moment at which the whole log was durable.
+    for _ in 0..2 {
+        let ends = [(); 2].map(|()| write_operation(&mut node, &mut writer, None).unwrap());
+        assert_eq!(ends.map(|end| writer.is_durable(end)), [false, false]);
+        writer.record_durable(ends[0]);
+        assert_eq!(ends.map(|end| writer.is_durable(end)), [true, false]);
+        writer.record_durable(ends[1]);
+        assert_eq!(ends.map(|end| writer.is_durable(end)), [true, true]);
+    }
+}
+
+#[test]
+fn a_retry_saves_nothing_and_must_repeat_the_body() {
+    let (mut node, mut writer) = open_writer(DEVICE);
+    let mut write_body = |byte| {
+        let (key, body) = (Hash([0; 32]), Hash([byte; 32]));
+        write_operation(&mut node, &mut writer, Some(Idempotency { key, body }))
+    };
+    let end = write_body(1).unwrap();
+    assert_eq!(write_body(1), Ok(end));
+    assert_eq!(write_body(2), Err(RequestError::IdempotencyMismatch));
+    assert_eq!(get_running(&mut node.storage).graph().counts().held, 1);
+}
+
+#[test]
+fn a_forked_log_is_not_continued() {
+    let (mut node, mut writer) = open_writer(DEVICE);
+    let log = write_operation(&mut node, &mut writer, None).unwrap().log;
+    writer.handle_fork(log);
+    assert_ne!(
+        write_operation(&mut node, &mut writer, None).unwrap().log,
+        log
+    );
+}
+
+#[test]
+fn a_non_member_saves_nothing() {
+    let (mut node, mut writer) = open_writer(9);
+    let sequence = node.storage.sequence();
+    assert_eq!(
+        write_operation(&mut node, &mut writer, None),
+        Err(RequestError::NotWriter)
+    );
+    assert_eq!(node.storage.sequence(), sequence);
+}

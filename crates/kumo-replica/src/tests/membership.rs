@@ -1,0 +1,98 @@
+use kumo_chain::Change;
+use kumo_sync::replication::{Probe, ProbeReply};
+
+use super::*;
+use crate::{
+    ChangeOptions, RequestError, RequestId,
+    local_writer::LocalWriter,
+    membership::{ChangeRequest, MembershipChanges},
+};
+
+struct Admin {
+    node: Fixture,
+    membership: MembershipChanges,
+    writer: LocalWriter,
+}
+
+impl Admin {
+    /// Requests the removal of the device, and returns the probe for a majority.
+    fn request_removal() -> (Self, Probe) {
+        let (mut node, mut membership) = (Fixture::new(HUB), MembershipChanges::default());
+        let request = ChangeRequest {
+            id: RequestId(1),
+            changes: vec![Change::Remove(DEVICE.to_string())],
+            options: ChangeOptions::default(),
+        };
+        membership
+            .start_request(
+                get_running(&mut node.storage),
+                &node.readiness,
+                &node.env,
+                request,
+            )
+            .unwrap();
+        let writer = LocalWriter::new(node.view.clone(), &mut node.env);
+        let mut admin = Self {
+            node,
+            membership,
+            writer,
+        };
+        assert_eq!(admin.advance_request(), 0);
+        let [Event::ProbeArrived(probe)] = admin.node.take_events()[..] else {
+            panic!("the request started no probe");
+        };
+        (admin, probe)
+    }
+
+    /// Returns the number of appended entries.
+    fn advance_request(&mut self) -> u64 {
+        let Fixture {
+            storage,
+            peers,
+            view,
+            env,
+            ..
+        } = &mut self.node;
+        let storage = get_running(storage);
+        self.membership
+            .advance(storage, peers, view, &mut self.writer, env);
+        storage.graph().counts().held
+    }
+
+    fn answer_probe(&mut self, signer: u8, probe: Probe) {
+        let Fixture {
+            storage,
+            peers,
+            env,
+            ..
+        } = &mut self.node;
+        let reply = ProbeReply::sign(&get_keypair(signer), &env.database(), probe);
+        self.membership
+            .handle_probe_reply(get_running(storage), peers, env, reply);
+    }
+}
+
+#[test]
+fn a_change_is_appended_only_after_a_confirmer_answers_its_probe() {
+    let (mut admin, probe) = Admin::request_removal();
+    for (signer, expected_count) in [(DEVICE, 0), (HUB, 1), (HUB, 1)] {
+        admin.answer_probe(signer, probe);
+        assert_eq!(admin.advance_request(), expected_count);
+    }
+}
+
+#[test]
+fn a_refused_change_is_not_appended_after_a_late_answer() {
+    let (mut admin, probe) = Admin::request_removal();
+    admin.node.advance_clock(Duration::from_secs(60));
+    admin.advance_request();
+    assert!(matches!(
+        admin.node.take_outputs()[..],
+        [Output::Reply {
+            reply: Err(RequestError::NoQuorum),
+            ..
+        }]
+    ));
+    admin.answer_probe(HUB, probe);
+    assert_eq!(admin.advance_request(), 0);
+}

@@ -1,0 +1,104 @@
+use kumo_log::batch::Batch;
+use kumo_sync::replication::{CheckpointItem, LogRange};
+
+use super::*;
+use crate::{
+    confirmation::ConfirmerRole, local_writer::LocalWriter, replication::Replicator,
+    test_support::write_first_run,
+};
+
+fn create_batch(node: &mut Fixture) -> Batch {
+    Batch::encode(vec![write_first_run(
+        get_running(&mut node.storage).graph(),
+        DEVICE,
+        0,
+        &[],
+        b"",
+    )])
+}
+
+/// Handles `messages` from `link`, and returns the answers.
+fn exchange_messages(
+    node: &mut Fixture,
+    replicator: &mut Replicator,
+    link: LinkId,
+    messages: Vec<Message>,
+) -> Vec<Message> {
+    let (storage, peers, env) = (
+        get_running(&mut node.storage),
+        &mut node.peers,
+        &mut node.env,
+    );
+    let writer = LocalWriter::new(node.view.clone(), env);
+    for message in messages {
+        replicator.handle_message(
+            ConfirmerRole::default(),
+            storage,
+            peers,
+            &writer,
+            env,
+            (link, message),
+        );
+    }
+    replicator.exchange_entries(storage, peers, &writer, env);
+    node.take_messages()
+}
+
+#[test]
+fn entries_are_served_to_members_only() {
+    for access in [Access::Member, Access::Removed, Access::Unknown] {
+        let (mut node, mut replicator) = (Fixture::new(HUB), Replicator::default());
+        let (link, batch) = (node.add_peer(DEVICE, access), create_batch(&mut node));
+        let ranges = vec![LogRange {
+            log: batch.runs()[0].slice.log,
+            indexes: 0..1,
+        }];
+        node.storage.append_batch(batch, Vec::new()).unwrap();
+        let request = Message::Want {
+            sequence: 1,
+            ranges,
+        };
+        let answers = exchange_messages(&mut node, &mut replicator, link, vec![request]);
+        let has_batch = answers
+            .iter()
+            .any(|answer| matches!(answer, Message::Batch(_)));
+        assert_eq!(has_batch, access == Access::Member, "{access:?}");
+    }
+}
+
+#[test]
+fn a_batch_that_precedes_the_genesis_record_is_requested_again() {
+    let (mut node, mut replicator) = (Fixture::new(HUB), Replicator::default());
+    let link = node.add_peer(DEVICE, Access::Member);
+    let message = Message::Batch(create_batch(&mut node).bytes().clone());
+    replicator.handle_without_chain(&mut node.peers, &mut node.env, link, message);
+    let answers = exchange_messages(&mut node, &mut replicator, link, Vec::new());
+    assert!(matches!(answers[..], [Message::Want { .. }]), "{answers:?}");
+}
+
+#[test]
+fn a_checkpoint_is_committed_only_with_a_valid_certificate() {
+    let mut hub = Fixture::new(HUB);
+    confirmation::confirm_entry(&mut hub);
+    let record = hub.storage.history().read_record(0).unwrap();
+    let mut unsigned = record.certificate.clone().unwrap();
+    unsigned.signatures.clear();
+
+    let (mut node, mut replicator) = (Fixture::new(DEVICE), Replicator::default());
+    for (certificate, expected) in [
+        (None, (true, 0)),
+        (Some(unsigned), (false, 0)),
+        (record.certificate, (true, 1)),
+    ] {
+        let item = CheckpointItem {
+            checkpoint: record.checkpoint.clone(),
+            pack: record.pack.clone(),
+            is_partial: false,
+            certificate,
+        };
+        let storage = get_running(&mut node.storage);
+        let result = replicator.import_checkpoints(storage, &node.peers, &mut node.env, vec![item]);
+        assert_eq!((result.is_ok(), storage.checkpoint_count()), expected);
+    }
+    assert!(matches!(node.take_events()[..], [Event::ChainChanged]));
+}

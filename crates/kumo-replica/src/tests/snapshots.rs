@@ -1,0 +1,109 @@
+use kumo_sync::{
+    replication::{Status, Subscriptions},
+    snapshot::SnapshotMessage,
+};
+
+use super::*;
+use crate::{
+    SnapshotConfig, group_commit::Waiter, history_repair::HistoryRepair, jobs::JobOutput,
+    member_updates::MemberUpdates, snapshots::SnapshotManager,
+};
+
+/// A hub whose view has reached a candidate.
+fn open_hub() -> (Fixture, SnapshotManager) {
+    let mut node = Fixture::new(HUB);
+    let mut snapshots = SnapshotManager::open(&node.storage, &node.view);
+    snapshots.set_config(SnapshotConfig {
+        interval: 1,
+        debounce_delay: Duration::ZERO,
+        ..SnapshotConfig::default()
+    });
+    confirmation::confirm_entry(&mut node);
+    node.storage.sync_now().unwrap();
+    node.publish_view();
+    (node, snapshots)
+}
+
+/// Runs one round and its jobs. Returns what waits for a sync.
+fn run_round(node: &mut Fixture, snapshots: &mut SnapshotManager) -> Option<Waiter> {
+    let (storage, peers, env) = (
+        get_running(&mut node.storage),
+        &mut node.peers,
+        &mut node.env,
+    );
+    snapshots.install_snapshot(storage, peers, &MemberUpdates::default(), env);
+    snapshots.store_snapshots(storage, peers, &HistoryRepair::default(), env);
+    loop {
+        if let Some(Event::SyncRequired { waiter, .. }) = env.poll_event() {
+            return Some(waiter);
+        }
+        if let Output::Job(job) | Output::Compute(job) = env.poll_output()?
+            && let JobOutput::Snapshot(output) = *job.run().0
+        {
+            snapshots.finish_job(storage, peers, env, output);
+        }
+    }
+}
+
+fn commit_snapshot(node: &mut Fixture, snapshots: &mut SnapshotManager) {
+    let Some(Waiter::ManifestSignature(hash)) = run_round(node, snapshots) else {
+        panic!("no manifest waits for its signature");
+    };
+    assert!(run_round(node, snapshots).is_none());
+    assert_eq!(snapshots.catalog().get_newest_count(), 0);
+
+    snapshots.sign_manifest(&node.env, hash);
+    assert!(matches!(run_round(node, snapshots), Some(Waiter::Snapshot)));
+    assert_eq!(snapshots.catalog().get_newest_count(), 1);
+    assert_eq!(snapshots.catalog().get_intact_count(), 0);
+
+    snapshots.commit_pending_snapshot(
+        get_running(&mut node.storage),
+        &node.peers,
+        &MemberUpdates::default(),
+        &mut node.env,
+    );
+    run_round(node, snapshots);
+}
+
+#[test]
+fn a_snapshot_is_signed_and_then_committed_after_a_sync_each() {
+    let (mut node, mut snapshots) = open_hub();
+    commit_snapshot(&mut node, &mut snapshots);
+    assert_eq!(snapshots.catalog().get_intact_count(), 1);
+}
+
+#[test]
+fn snapshots_are_offered_and_served_to_members_only() {
+    for access in [Access::Member, Access::Removed, Access::Unknown] {
+        let (mut node, mut snapshots) = open_hub();
+        commit_snapshot(&mut node, &mut snapshots);
+        let (link, updates) = (node.add_peer(DEVICE, access), MemberUpdates::default());
+        let (storage, peers, env) = (
+            get_running(&mut node.storage),
+            &mut node.peers,
+            &mut node.env,
+        );
+        peers.handle_status(link, Status::default());
+        let request = SnapshotMessage::ChunkRequest(
+            snapshots
+                .catalog()
+                .stored_chunks()
+                .iter()
+                .copied()
+                .collect(),
+        );
+        snapshots.handle_message(storage, peers, &updates, env, link, request);
+        snapshots.supply_snapshots(storage, peers, &Subscriptions::default(), &updates, env);
+        let messages = node.take_messages();
+        let has_chunk = messages
+            .iter()
+            .any(|message| matches!(message, Message::Snapshot(SnapshotMessage::Chunk { .. })));
+        let is_member = access == Access::Member;
+        assert_eq!(
+            (has_chunk, !messages.is_empty()),
+            (is_member, is_member),
+            "{access:?}"
+        );
+    }
+}
