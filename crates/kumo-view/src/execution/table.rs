@@ -267,12 +267,12 @@ impl SlotTable {
                 self.prefetch_key(slot);
                 self.slots[slot as usize]
             }));
-            let keys = states
+            let keys: Vec<_> = states
                 .iter()
                 .map(|state| read_key(&self.keys, state))
                 .collect();
             let (slots, values) = (&mut self.slots, &mut self.values);
-            base.get_sorted(keys, |index, bytes| {
+            base.get_sorted(&keys, |index, bytes| {
                 slots[chunk[index] as usize].value = Value::new(bytes, values);
             })?;
         }

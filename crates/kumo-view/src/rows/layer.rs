@@ -1,8 +1,13 @@
 //! Sorted, immutable lists of changed rows.
 
-use std::{cmp::Ordering, sync::Arc};
+use std::{
+    cmp::Ordering,
+    sync::{Arc, OnceLock},
+};
 
 use kumo_store::view_store::compare_keys;
+
+use super::filter::KeyFilter;
 
 /// Two adjacent layers are merged once the older has at most this many times the rows of the newer.
 const MERGE_RATIO: usize = 2;
@@ -10,12 +15,14 @@ const MERGE_RATIO: usize = 2;
 /// comes first, and then nothing is copied.
 const LARGE_LAYER_ROWS: usize = 12_000;
 const MAX_LAYER_COUNT: usize = 16;
+const MIN_FILTERED_KEYS: usize = 64;
 
 /// Changed rows by ascending key. A value of `None` deletes the row.
 #[derive(Debug, Default)]
 pub(crate) struct Layer {
     bytes: Vec<u8>,
     rows: Vec<RowLocation>,
+    filter: OnceLock<KeyFilter>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -30,6 +37,7 @@ impl Layer {
         Self {
             bytes: Vec::with_capacity(byte_count),
             rows: Vec::with_capacity(row_count),
+            filter: OnceLock::new(),
         }
     }
 
@@ -74,6 +82,18 @@ impl Layer {
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         let rows = self.rows.iter().enumerate();
         rows.map(|(index, &row)| (self.read_key(row), self.get_value(index)))
+    }
+
+    /// Returns the filter for a lookup of `key_count` keys. Only a large lookup builds it.
+    #[inline]
+    pub(super) fn get_filter(&self, key_count: usize) -> Option<&KeyFilter> {
+        if key_count >= MIN_FILTERED_KEYS && self.filter.get().is_none() {
+            // With `get_or_init`, a local write could wait for the low-priority view thread.
+            let _ = self.filter.set(KeyFilter::new(
+                self.rows.iter().map(|&row| self.read_key(row)),
+            ));
+        }
+        self.filter.get()
     }
 
     /// The index of the row with `key`, or of the first row after it.

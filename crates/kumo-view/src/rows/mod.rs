@@ -3,6 +3,7 @@
 //! Each batch of entries yields one [`Layer`]. Publishing a view clones a short list of shared layers,
 //! so readers never wait for the worker and a small checkpoint needs no store commit.
 
+mod filter;
 mod layer;
 mod stack;
 

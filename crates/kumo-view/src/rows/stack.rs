@@ -4,7 +4,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use kumo_store::view_store::{MAX_KEY_BYTES, RowCursor, StoreSnapshot, decode_change};
 
-use super::{Layer, LayerList, VIEW_KEY_END};
+use super::{Layer, LayerList, VIEW_KEY_END, filter::KeyBits};
 use crate::{RowVisitor, Rows, ViewError};
 
 /// Row sets from oldest to newest. The newest one that has a key decides its value.
@@ -84,59 +84,66 @@ impl RowStack {
     /// Calls `visit(index, value)` once for each `keys[index]` that has a row. `keys` must ascend.
     pub fn get_sorted(
         &self,
-        mut keys: Vec<&[u8]>,
+        keys: &[&[u8]],
         mut visit: impl FnMut(usize, &[u8]),
     ) -> Result<(), ViewError> {
-        let mut indexes: Vec<u32> = (0..keys.len() as u32).collect();
-        let mut is_found = Vec::new();
-        for (depth, level) in self.levels.iter().enumerate().rev() {
-            if keys.is_empty() {
-                break;
-            }
-            is_found.clear();
-            is_found.resize(keys.len(), false);
-            level.get_sorted(&keys, |offset, value| {
-                is_found[offset] = true;
+        let mut missing: Vec<_> = keys
+            .iter()
+            .map(|key| KeyBits::new(key))
+            .enumerate()
+            .collect();
+        for level in self.levels.iter().rev() {
+            level.take_found_keys(keys, &mut missing, |index, value| {
                 if let Some(value) = value {
-                    visit(indexes[offset] as usize, value);
+                    visit(index, value);
                 }
             })?;
-            if depth > 0 && is_found.contains(&true) {
-                let mut flags = is_found.iter().chain(&is_found);
-                keys.retain(|_| flags.next() == Some(&false));
-                indexes.retain(|_| flags.next() == Some(&false));
-            }
         }
         Ok(())
     }
 }
 
 impl Level {
-    fn get_sorted(
+    /// Removes the items of `missing`, which are ascending indexes in `keys`, that have a row or a deletion, and
+    /// passes them to `visit`.
+    fn take_found_keys(
         &self,
         keys: &[&[u8]],
+        missing: &mut Vec<(usize, KeyBits)>,
         mut visit: impl FnMut(usize, Option<&[u8]>),
     ) -> Result<(), ViewError> {
+        let mut found = Vec::new();
         match self {
             Self::Memory(layer) => {
-                let mut next = 0;
-                for (offset, key) in keys.iter().enumerate() {
-                    next = match layer.search_from(next, key) {
-                        Ok(index) => {
-                            visit(offset, layer.get_value(index));
-                            index + 1
+                let (filter, mut next) = (layer.get_filter(missing.len()), 0);
+                for (offset, &(index, bits)) in missing.iter().enumerate() {
+                    if filter.is_none_or(|filter| filter.may_contain(bits)) {
+                        let result = layer.search_from(next, keys[index]);
+                        let (Ok(row_index) | Err(row_index)) = result;
+                        next = row_index + usize::from(result.is_ok());
+                        if result.is_ok() {
+                            found.push(offset);
+                            visit(index, layer.get_value(row_index));
                         }
-                        Err(index) if index == layer.row_count() => break,
-                        Err(index) => index,
-                    };
+                    }
                 }
             }
             Self::Store {
                 snapshot,
                 is_overlay,
-            } => snapshot.get_sorted(keys, &mut |offset, stored| {
-                visit(offset, decode_stored_value(stored, *is_overlay));
-            })?,
+            } => {
+                let keys: Vec<_> = missing.iter().map(|&(index, _)| keys[index]).collect();
+                snapshot.get_sorted(&keys, &mut |offset, stored| {
+                    found.push(offset);
+                    visit(missing[offset].0, decode_stored_value(stored, *is_overlay));
+                })?;
+            }
+        }
+        if !found.is_empty() {
+            found
+                .into_iter()
+                .for_each(|offset| missing[offset].0 = usize::MAX);
+            missing.retain(|&(index, _)| index != usize::MAX);
         }
         Ok(())
     }
@@ -147,10 +154,15 @@ impl Rows for RowStack {
         if !(1..=MAX_KEY_BYTES).contains(&key.len()) {
             return Ok(None);
         }
+        let bits = KeyBits::new(key);
         for level in self.levels.iter().rev() {
             match level {
                 Level::Memory(layer) => {
-                    if let Ok(index) = layer.search(key) {
+                    if layer
+                        .get_filter(1)
+                        .is_none_or(|filter| filter.may_contain(bits))
+                        && let Ok(index) = layer.search(key)
+                    {
                         return Ok(layer.get_value(index).map(<[u8]>::to_vec));
                     }
                 }
