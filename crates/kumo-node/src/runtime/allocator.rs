@@ -6,6 +6,8 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+
 /// A step of the view that takes this long is likely to have used large buffers.
 const LARGE_STEP: Duration = Duration::from_millis(5);
 /// The wait after such a step, in which the next one can reuse the memory.
@@ -45,6 +47,21 @@ pub fn release_thread_memory() {
         RELEASED_AT.set(Some(now));
         collect_pages(false);
     }
+}
+
+/// Yields the jobs of `receiver` until it is closed, and gives up the thread's empty pages while it waits.
+/// Other threads free the results of jobs at any later time, so that is repeated at doubling intervals.
+pub(super) fn iter_jobs<J>(receiver: Receiver<J>) -> impl Iterator<Item = J> {
+    std::iter::from_fn(move || {
+        let mut timeout = THREAD_RELEASE_INTERVAL;
+        loop {
+            match receiver.recv_timeout(timeout) {
+                Err(RecvTimeoutError::Timeout) => collect_pages(false),
+                result => return result.ok(),
+            }
+            timeout *= 2;
+        }
+    })
 }
 
 /// Frees the calling thread's empty pages. With `is_forced`, free pages also return to the operating system.

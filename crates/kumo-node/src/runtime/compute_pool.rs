@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 
 use crossbeam_channel::{Receiver, Sender};
 
+use super::allocator::iter_jobs;
 use super::inbox::LocalWork;
 use super::{Priority, Shared, spawn_thread};
 
@@ -89,7 +90,7 @@ impl ComputePool {
         let (shared, receiver) = (Arc::clone(&self.shared), self.receiver.clone());
         let unfinished_count = Arc::clone(&self.unfinished_count);
         let run_work = move || {
-            for work in receiver.iter().take_while(|_| !shared.is_stopped()) {
+            for work in iter_jobs(receiver).take_while(|_| !shared.is_stopped()) {
                 let result = work();
                 unfinished_count.fetch_sub(1, Ordering::Relaxed);
                 shared.inbox.push_local(result);

@@ -13,7 +13,7 @@ use kumo_view::{Application, Step, StoreJob, ViewConfig, ViewStores, ViewWorker,
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::allocator::{TrimSchedule, collect_pages};
+use super::allocator::{TrimSchedule, collect_pages, iter_jobs};
 use super::compute_pool::ComputePools;
 use super::core_thread::Core;
 use super::{
@@ -222,7 +222,7 @@ fn start_threads(
     view_worker.set_job_runner(move |job| drop(flush_sender.send(job)));
     let view = shared.view.clone();
     let run_flushes = move || {
-        for job in flush_jobs {
+        for job in iter_jobs(flush_jobs) {
             job.run();
             collect_pages(false);
             view.wake_worker();
@@ -255,7 +255,7 @@ fn serve_jobs<J: Send>(
 ) -> impl FnOnce() + Send + use<J> {
     let shared = Arc::clone(shared);
     move || {
-        for job in jobs.iter().take_while(|_| !shared.is_stopped()) {
+        for job in iter_jobs(jobs).take_while(|_| !shared.is_stopped()) {
             shared.inbox.push_local(LocalWork::Input(run_job(job)));
         }
     }
