@@ -245,15 +245,18 @@ impl Overlay {
 
     /// Undoes the entries from `position` on, and any earlier ones in the same spilled segment or unrecorded prefix.
     pub fn undo_to(&mut self, position: u64, confirmed_length: u64) -> Result<(), ViewError> {
+        if position < self.end().max(self.changes.discarded_end) {
+            self.changes.record_undo(position);
+        }
         if position >= self.end() {
             return Ok(());
         }
-        self.changes.record_undo(position);
         self.discard_from(position, confirmed_length)
     }
 
     /// Like [`undo_to`](Self::undo_to), without reporting a reorder.
     fn discard_from(&mut self, position: u64, confirmed_length: u64) -> Result<(), ViewError> {
+        self.changes.discarded_end = self.changes.discarded_end.max(self.end());
         let is_reached = |prefix: &mut UnrecordedPrefix| {
             position < prefix.end.length || position == confirmed_length
         };

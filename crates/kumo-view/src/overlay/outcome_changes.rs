@@ -15,6 +15,8 @@ const MAX_LISTED_CHANGES: usize = 4096;
 pub(crate) struct OutcomeChanges {
     /// The first position that was undone.
     pub first_undone: Option<u64>,
+    /// The end of the entries that were discarded. Readers may have seen them, although the overlay lacks them.
+    pub discarded_end: u64,
     pub outcomes: BTreeMap<EntryId, OutcomeCode>,
     /// Whether `outcomes` may lack a change.
     pub is_incomplete: bool,

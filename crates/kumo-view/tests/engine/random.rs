@@ -286,7 +286,8 @@ fn list_seeds(default_end: u64) -> std::ops::Range<u64> {
 
 #[test]
 fn tails_without_undo_records_equal_a_plain_replay() {
-    for seed in list_seeds(24) {
+    // Seed 56 reorders entries that an unfinished round has discarded.
+    for seed in list_seeds(24).chain([56]) {
         println!("seed {seed}");
         let mut run = Run::new(seed, |config| {
             config.overlay_bytes = [6000, 1 << 24][seed as usize % 2];
