@@ -92,7 +92,7 @@ fn fixed_seeds_with_damaged_writers_keep_every_promise() {
 
 #[test]
 fn fixed_seeds_with_the_production_topology_keep_every_promise() {
-    for seed in 0..SEEDS_PER_TEST / 4 {
+    for seed in (0..SEEDS_PER_TEST / 4).chain([1_000_050_306]) {
         assert_eq!(
             run_seed_with_camps(seed).err(),
             None,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use kumo_log::PublicKey;
 use kumo_replica::Input;
 use kumo_sync::topology::{
-    Action, Address, AddressSource, Lane, LinkId, LinkKind, MemberSet, ObservedKeys,
+    Action, Address, AddressSource, CloneDetector, Lane, LinkId, LinkKind, MemberSet, ObservedKeys,
     Responsiveness, SiteId, Status, Topology,
 };
 use rand::RngExt;
@@ -36,8 +36,21 @@ pub(crate) struct Router {
     /// The peer of each link that is up.
     peers: BTreeMap<LinkId, PublicKey>,
     silent_links: BTreeSet<LinkId>,
+    clones: CloneDetector,
     reported_keys: ObservedKeys,
     poll_at: Option<Duration>,
+}
+
+impl Router {
+    /// Returns the observed keys if they have changed.
+    fn poll_keys(&mut self, now: Duration, own_key: PublicKey) -> Option<ObservedKeys> {
+        let keys = ObservedKeys {
+            non_members: self.topology.non_members().clone(),
+            cloned: self.clones.poll_cloned_keys(now).copied().collect(),
+        };
+        self.topology.set_cloned(keys.cloned.contains(&own_key));
+        (std::mem::replace(&mut self.reported_keys, keys.clone()) != keys).then_some(keys)
+    }
 }
 
 /// An input of a [`Router`].
@@ -105,6 +118,7 @@ impl Cluster {
             peers: BTreeMap::new(),
             silent_links: BTreeSet::new(),
             reported_keys: ObservedKeys::default(),
+            clones: CloneDetector::default(),
             poll_at: None,
         });
         self.schedule_for(
@@ -152,6 +166,9 @@ impl Cluster {
                 self.nodes[own].get_time(self.now).monotonic,
                 self.nodes[peer].key,
             );
+            if link.is_some() {
+                self.send_process_report(peer, own);
+            }
             let Some(Router {
                 topology, dials, ..
             }) = self.get_router(own)
@@ -169,6 +186,22 @@ impl Cluster {
         [node, target]
             .into_iter()
             .try_for_each(|node| self.handle_event(node, ProcessEvent::Router(RouterEvent::Poll)))
+    }
+
+    /// Tells `receiver` which process `sender` runs, and whether that has seen a clone of `receiver`.
+    fn send_process_report(&mut self, sender: NodeId, receiver: NodeId) -> Option<()> {
+        let [sender_key, receiver_key] = [sender, receiver].map(|node| self.nodes[node].key);
+        let nonce = self.get_process(sender).id.to_le_bytes();
+        let is_cloned = self
+            .get_router(sender)?
+            .reported_keys
+            .cloned
+            .contains(&receiver_key);
+        let now = self.nodes[receiver].get_time(self.now).monotonic;
+        let router = self.get_router(receiver)?;
+        router.topology.members().members.get(&sender_key)?;
+        router.clones.record_process(now, sender_key, nonce);
+        is_cloned.then(|| router.clones.record_clone(now, receiver_key))
     }
 
     fn detect_silence(&mut self, link: LinkId) {
@@ -255,19 +288,23 @@ impl Cluster {
                 self.handle_event(node, event)?;
             }
         }
-        if let Some(router) = self.get_router(node)
-            && router.reported_keys.non_members != *router.topology.non_members()
+        let key = self.nodes[node].key;
+        if let Some(keys) = self
+            .get_router(node)
+            .and_then(|router| router.poll_keys(now, key))
         {
-            router.reported_keys.non_members = router.topology.non_members().clone();
-            let input = Input::KeysObserved(router.reported_keys.clone());
-            self.handle_event(node, ProcessEvent::Input(input))?;
+            self.handle_event(node, ProcessEvent::Input(Input::KeysObserved(keys)))?;
         }
         if let Some(router) = self.get_router(node)
             && let Some(time) = router.topology.next_deadline()
             && router.poll_at.is_none_or(|scheduled| time < scheduled)
         {
             router.poll_at = Some(time);
-            self.schedule_for(node, time - now, ProcessEvent::Router(RouterEvent::Poll));
+            self.schedule_for(
+                node,
+                time.saturating_sub(now),
+                ProcessEvent::Router(RouterEvent::Poll),
+            );
         }
         Ok(())
     }

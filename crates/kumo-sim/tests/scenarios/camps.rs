@@ -76,3 +76,18 @@ fn no_device_claims_a_quorum_three_seconds_after_its_uplink_is_cut() -> TestResu
     }
     Ok(())
 }
+
+#[test]
+fn a_camp_replaces_its_cloned_relay() -> TestResult {
+    let mut cluster = start_camp(0)?;
+    let [relay, _] = find_uplink(&cluster);
+    let clone = cluster.clone_node(relay);
+    cluster.start_node(clone)?;
+    run_seconds(&mut cluster, 20)?;
+    for _ in 0..100 {
+        cluster.run_for(Duration::from_millis(100))?;
+        let mut others = DEVICES.into_iter().filter(|device| *device != relay);
+        assert!(others.all(|device| get_status(&cluster, device).has_quorum));
+    }
+    Ok(())
+}

@@ -77,6 +77,7 @@ pub enum Action {
 pub struct Topology {
     node: Hop,
     configured_site: SiteId,
+    is_cloned: bool,
     members: MemberSet,
     route: Route,
     upstream: Option<LinkId>,
@@ -107,6 +108,7 @@ impl Topology {
             route: Route::start_group(node.clone()),
             node,
             configured_site: site,
+            is_cloned: false,
             members,
             upstream: None,
             last_uplink: None,
@@ -145,12 +147,8 @@ impl Topology {
     pub fn set_members(&mut self, members: MemberSet) {
         if members != self.members {
             self.node.is_bootstrapping = members.is_bootstrapping;
-            // A site whose relay leaves it chooses another one, and needs no newer protocol for that.
-            self.node.site = match members.is_disk_full {
-                true => SiteId::from_full_disk(&self.node.key),
-                false => self.configured_site,
-            };
             self.members = members;
+            self.update_site();
             self.targets.reclassify(&self.members);
             self.targets.forget_results(DialResult::Unrecognized);
             if self.members.is_bootstrapping {
@@ -164,6 +162,24 @@ impl Topology {
             }
             self.schedule_update();
         }
+    }
+
+    /// Reports whether another process uses this node's key. The two displace each other's links, so a device then
+    /// relays for nobody.
+    pub fn set_cloned(&mut self, is_cloned: bool) {
+        if std::mem::replace(&mut self.is_cloned, is_cloned) != is_cloned {
+            self.update_site();
+            self.schedule_update();
+        }
+    }
+
+    /// A site whose relay leaves it chooses another one, and needs no newer protocol for that.
+    fn update_site(&mut self) {
+        self.node.site = match self.members.is_disk_full || (self.is_cloned && !self.is_confirmer())
+        {
+            true => SiteId::from_key(&self.node.key),
+            false => self.configured_site,
+        };
     }
 
     /// The current members and confirmers.

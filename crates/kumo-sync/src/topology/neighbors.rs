@@ -57,7 +57,7 @@ impl Topology {
             && route.group == Group::Majority
             && !route.contains(&self.node.key)
             && route.find_relay(site).is_some_and(|index| index <= 1)
-            && site != SiteId::from_full_disk(&link.peer);
+            && site != SiteId::from_key(&link.peer);
         link.min_round_trip.filter(|_| is_usable)
     }
 

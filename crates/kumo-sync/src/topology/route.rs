@@ -21,8 +21,8 @@ impl SiteId {
         })))
     }
 
-    /// The site that the node with `key` announces while its disk is full. No other node is in it.
-    pub(super) fn from_full_disk(key: &PublicKey) -> Self {
+    /// The site that the node with `key` announces while it cannot relay. No other node is in it.
+    pub(super) fn from_key(key: &PublicKey) -> Self {
         Self::from_name(&key.to_string())
     }
 }

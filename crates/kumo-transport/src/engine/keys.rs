@@ -50,6 +50,11 @@ impl Engine {
         {
             self.reported_keys.cloned = cloned_keys.clone().copied().collect();
             self.reported_keys.non_members = self.topology.non_members().clone();
+            self.topology.set_cloned(
+                self.reported_keys
+                    .cloned
+                    .contains(&self.config.keypair.public_key()),
+            );
             (self.on_event)(Event::KeysObserved(self.reported_keys.clone()));
         }
     }
