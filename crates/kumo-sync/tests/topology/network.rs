@@ -227,17 +227,19 @@ impl Network {
 
     /// Tells the running node `index` whether the peer of its upstream link answers.
     pub fn set_upstream_responsiveness(&mut self, index: usize, responsiveness: Responsiveness) {
-        let Node {
-            links, topology, ..
-        } = &mut self.nodes[index];
-        let mut links = links.iter();
+        let mut links = self.nodes[index].links.iter();
         let (link, _) = links
             .find(|(_, (_, kind))| *kind == LinkKind::Upstream)
             .unwrap();
-        topology
+        self.set_responsiveness(index, *link, responsiveness);
+    }
+
+    pub fn set_responsiveness(&mut self, index: usize, link: LinkId, value: Responsiveness) {
+        self.nodes[index]
+            .topology
             .as_mut()
             .unwrap()
-            .set_responsiveness(*link, responsiveness);
+            .set_responsiveness(link, value);
         self.poll(index);
     }
 
