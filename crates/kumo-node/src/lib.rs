@@ -66,8 +66,9 @@ pub use identity::{Identity, create_genesis, generate_keypair, generate_random_b
 pub use inspection::LinkCounters;
 pub use invitation::{Invitation, InvitationError, MAX_INVITATION_LIFETIME};
 pub use kumo_replica::{
-    BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, Idempotency, PeerStatus,
-    RequestError, SnapshotProgress, Status,
+    BlockedWriter, ChainFault, ChangeOptions, ConfirmerState, FleetMember, Idempotency,
+    MemberProfile, MergeProgress, PeerStatus, RequestError, SiteMerge, SnapshotProgress, Status,
+    Transfer, TransferUnit,
 };
 pub use kumo_transport::is_hub_site;
 pub use node::{Node, NodeOptions, SavedEntries, WriteOptions, is_confirmed};

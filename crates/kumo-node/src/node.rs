@@ -237,6 +237,14 @@ impl Node {
         }
     }
 
+    /// Lists every member by name. A hub knows of the whole fleet, and a device of its peers and the nodes behind it.
+    pub async fn list_fleet(&self) -> Result<Vec<crate::FleetMember>, NodeError> {
+        match self.send_request(Request::ListFleet).await? {
+            Reply::Fleet(members) => Ok(members),
+            _ => unreachable!("the reply to ListFleet is a list of members"),
+        }
+    }
+
     /// Declares that this confirmer's disk is not an old copy, so that it votes again after a reboot
     /// without waiting for other confirmers. If that is wrong, confirmed entries can be lost.
     pub async fn trust_disk(&self) -> Result<(), NodeError> {
@@ -354,7 +362,10 @@ impl Node {
         if self.shared().is_stopped() {
             return Err(NodeError::Stopped);
         }
-        let is_read = matches!(request, Request::GetStatus | Request::ExportRecords { .. });
+        let is_read = matches!(
+            request,
+            Request::GetStatus | Request::ListFleet | Request::ExportRecords { .. }
+        );
         let (sender, receiver) = oneshot::channel();
         self.shared()
             .inbox

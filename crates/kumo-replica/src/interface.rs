@@ -179,6 +179,8 @@ pub enum Request {
     WaiveLogs(BTreeSet<LogId>),
     /// Answered with [`Reply::Status`].
     GetStatus,
+    /// Answered with [`Reply::Fleet`].
+    ListFleet,
     /// Makes a `recovering` confirmer `current` on the operator's word.
     TrustDisk,
     /// Sends an admin's word to the rebooted confirmers with these names. Repeat it while it is
@@ -228,6 +230,8 @@ pub enum Reply {
     },
     /// The node's status.
     Status(Box<Status>),
+    /// Every current member, by name.
+    Fleet(Vec<crate::FleetMember>),
     /// Part of a bundle.
     Records {
         /// The records, in the order in which to import them.

@@ -16,6 +16,7 @@ mod divergence;
 mod download_backoff;
 mod environment;
 mod event;
+mod fleet;
 mod forks;
 mod group_commit;
 mod history_repair;
@@ -51,6 +52,7 @@ mod tests;
 pub use change_guards::ChangeOptions;
 pub use confirmation::operator_requests::OperatorRequest;
 pub use divergence::ChainFault;
+pub use fleet::{FleetMember, MemberProfile, MergeProgress, SiteMerge, Transfer, TransferUnit};
 pub use interface::{
     Idempotency, Input, OpenError, Output, ReplicaConfig, Reply, Request, RequestError, RequestId,
     Time,

@@ -18,6 +18,10 @@ pub(crate) enum RecordKind {
     ForkEvidence = b'f',
     /// The wall-clock time at which the node last had a route to a confirmer.
     HubContact = b'h',
+    /// A confirmer's clock for last contacts, with its wall clock and the other confirmers' clocks.
+    FleetClock = b't',
+    /// A member's site, version, last contact and reported logs, by its key.
+    FleetMember = b'u',
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',
     /// The newest incarnation that has an operation of this node.

@@ -20,6 +20,7 @@ use crate::{
     divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     event::Event,
+    fleet::{FleetMonitor, MemberProfile},
     forks::Forks,
     group_commit::{GroupCommit, Waiter},
     history_repair::{HistoryRepair, handle_history_request},
@@ -58,6 +59,7 @@ pub struct Replica {
     anchoring: Anchoring,
     confirmation: ConfirmationDriver,
     divergence: DivergenceMonitor,
+    fleet: FleetMonitor,
     forks: Forks,
     group_commit: GroupCommit,
     history_repair: HistoryRepair,
@@ -114,6 +116,7 @@ impl Replica {
             replicator: Replicator::default(),
             snapshots: SnapshotManager::open(&storage, &view),
             writer: LocalWriter::new(view.clone(), &mut env),
+            fleet: FleetMonitor::open(&storage, &mut env),
             env,
             storage: ReplicaStorage::new(storage),
             peers: Peers::default(),
@@ -143,6 +146,11 @@ impl Replica {
     /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
     pub fn set_waiver_timeout(&mut self, timeout: Duration) {
         self.missing_logs.set_waiver_timeout(timeout);
+    }
+
+    /// Sets the site and version that this node reports to the hubs.
+    pub fn set_profile(&mut self, profile: MemberProfile) {
+        self.fleet.set_profile(profile);
     }
 
     /// Handles one input.
@@ -260,6 +268,7 @@ impl Replica {
             view: &self.view,
             confirmation: &self.confirmation,
             divergence: &self.divergence,
+            fleet: &self.fleet,
             forks: &self.forks,
             lag: &self.lag,
             links: &self.links,
@@ -439,6 +448,13 @@ impl Replica {
                 env,
             ),
             (Step::ReportLag, Running(storage)) => self.lag.advance(storage, peers, env),
+            (Step::ReportFleet, Running(storage)) => self.fleet.advance(
+                storage,
+                peers,
+                self.replicator.exchange(),
+                &self.snapshots,
+                env,
+            ),
             (Step::RepairHistory, Running(storage)) => self.history_repair.advance(
                 self.confirmation.get_role(env),
                 storage,
@@ -575,6 +591,10 @@ impl Replica {
         match (message, self.storage.phase_mut()) {
             (Message::Status(status), _) => peers.handle_status(link, status),
             (Message::Genesis(genesis), _) => handle_genesis(&mut self.storage, env, link, genesis),
+            (Message::Fleet(bytes), _) => {
+                self.fleet
+                    .handle_message(&self.storage, peers, env, link, &bytes)
+            }
             (Message::Recovery(bytes), AwaitingGenesis) => {
                 self.recovery.handle_before_genesis(link, bytes)
             }
@@ -776,6 +796,9 @@ impl Replica {
                     first_checkpoint,
                 )
                 .map(Some);
+            }
+            (Request::ListFleet, Running(storage)) => {
+                Reply::Fleet(self.fleet.list_members(storage, env))
             }
             (Request::TrustHubs(names), Running(storage)) => {
                 self.recovery

@@ -13,6 +13,7 @@ use crate::{
     confirmation::ConfirmationDriver,
     divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
+    fleet::FleetMonitor,
     forks::Forks,
     lag::{CheckpointLag, get_known_checkpoint_count},
     links::{LinkMonitor, has_confirmer_link, is_in_hub_contact},
@@ -54,6 +55,8 @@ pub struct Status {
     pub snapshot_length: u64,
     /// The snapshot that the node is downloading.
     pub snapshot_download: Option<crate::SnapshotProgress>,
+    /// This node's merge and, on a confirmer, the largest ones of other sites.
+    pub merges: Vec<crate::SiteMerge>,
     /// The entries that are held and not confirmed.
     pub unconfirmed_entry_count: u64,
     /// The entries of this node that are not confirmed.
@@ -113,6 +116,7 @@ pub(crate) struct StatusSources<'a> {
     pub view: &'a ViewHandle,
     pub confirmation: &'a ConfirmationDriver,
     pub divergence: &'a DivergenceMonitor,
+    pub fleet: &'a FleetMonitor,
     pub forks: &'a Forks,
     pub lag: &'a CheckpointLag,
     pub links: &'a LinkMonitor,
@@ -177,6 +181,7 @@ impl StatusSources<'_> {
         status.unconfirmed_entry_count = counts.held;
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
+        status.merges = self.fleet.list_merges(storage, self.env);
         if is_in_hub_contact(storage, self.peers) {
             status.last_hub_contact_ms = Some(self.env.time().wall_clock_ms);
         }

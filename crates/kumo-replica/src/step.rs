@@ -32,6 +32,7 @@ pub(crate) enum Step {
     SupplyCheckpoints,
     RepairHistory,
     ReportLag,
+    ReportFleet,
     ExpireIdempotencyRecords,
     ReleaseWaiters,
     StartSync,
@@ -77,6 +78,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::SupplyCheckpoints,
     Step::RepairHistory,
     Step::ReportLag,
+    Step::ReportFleet,
     // 6. Start one sync for the changes of all earlier steps.
     Step::ExpireIdempotencyRecords,
     Step::ReleaseWaiters,

@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
-use kumo_replica::{Input, Job, Replica, ReplicaConfig, collect_members};
+use kumo_replica::{Input, Job, MemberProfile, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
 use kumo_store::{DiskFileSystem, Storage, StorageConfig, SyncJob};
 use kumo_transport::{Transport, TransportConfig, parse_peers_file};
@@ -76,13 +76,17 @@ pub(crate) fn start_runtime(
         is_data_copied: is_data_copied(&data_path),
         seed: generate_random_bytes(),
     };
-    let replica = Replica::open(
+    let mut replica = Replica::open(
         config,
         storage,
         marker,
         runtime.shared.view.clone(),
         runtime.shared.clock.read_time(),
     )?;
+    replica.set_profile(MemberProfile {
+        site: settings.site.clone(),
+        version: Some(env!("CARGO_PKG_VERSION").to_owned()),
+    });
     record_key_use(&data_path)?;
     // A node starts even on a full disk.
     if let Err(error) = record_data_origin(&data_path) {

@@ -107,6 +107,8 @@ pub enum Message {
         /// `None` if no confirmer answered.
         answer: Option<QueryAnswer>,
     },
+    /// Members in contact and the progress of merges, for operators. Needs version 2.
+    Fleet(Bytes),
 }
 
 impl Message {

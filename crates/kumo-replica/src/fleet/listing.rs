@@ -1,0 +1,122 @@
+//! The fleet and its merges, as operators see them.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use kumo_chain::Member;
+use kumo_log::PublicKey;
+
+use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
+use crate::{environment::Environment, storage::ChainStorage};
+
+/// The most merges in a status.
+const MAX_LISTED_MERGES: usize = 8;
+
+/// What a node knows about one member.
+#[derive(Clone, Debug)]
+pub struct FleetMember {
+    /// Its name, key and roles.
+    pub member: Member,
+    /// Its site and version at the last contact.
+    pub profile: MemberProfile,
+    /// Whether it is in contact now.
+    pub is_connected: bool,
+    /// The time since the last contact, which is 0 while it lasts.
+    pub contact_age_ms: Option<u64>,
+    /// The time of that contact by this node's present wall clock.
+    pub last_contact_ms: Option<i64>,
+    /// Its unconfirmed entries that are stored here or were reported.
+    pub unconfirmed_count: Option<u64>,
+    /// The merge on its uplink.
+    pub merge: MergeProgress,
+}
+
+/// A merge in progress.
+#[derive(Clone, Debug)]
+pub struct SiteMerge {
+    /// The member name of this node, or of the relay of another site.
+    pub name: Option<String>,
+    /// That member's site.
+    pub site: Option<String>,
+    /// The transfers.
+    pub progress: MergeProgress,
+}
+
+impl FleetMonitor {
+    /// Every current member, by name.
+    pub fn list_members(&self, storage: &ChainStorage, env: &Environment) -> Vec<FleetMember> {
+        let mut stored_counts = BTreeMap::<PublicKey, u64>::new();
+        for (_, header, lengths) in storage.graph().iter_logs() {
+            *stored_counts.entry(header.writer).or_default() += lengths.stored - lengths.confirmed;
+        }
+        let now_ms = self.table.get_time_ms(env.time());
+        let describe_member = |member: &Member| {
+            let mut record = self
+                .table
+                .records()
+                .get(&member.key)
+                .cloned()
+                .unwrap_or_default();
+            let mut merge = self
+                .table
+                .merges()
+                .get(&member.key)
+                .copied()
+                .unwrap_or_default();
+            if member.key == env.key() {
+                (record.profile, record.is_connected, merge) =
+                    (self.profile.clone(), true, self.own_merge);
+            }
+            let heads = record
+                .backlog
+                .iter()
+                .filter(|head| !is_log_closed(storage, &head.log));
+            let count = heads
+                .map(|head| {
+                    head.length
+                        .saturating_sub(storage.graph().get_stored_length(&head.log))
+                })
+                .fold(
+                    stored_counts.get(&member.key).copied().unwrap_or(0),
+                    u64::saturating_add,
+                );
+            let contact_age_ms = record.get_age_ms(now_ms);
+            FleetMember {
+                member: member.clone(),
+                profile: record.profile,
+                is_connected: record.is_connected,
+                contact_age_ms,
+                last_contact_ms: contact_age_ms
+                    .map(|age_ms| env.time().wall_clock_ms.saturating_sub_unsigned(age_ms)),
+                unconfirmed_count: (count > 0 || contact_age_ms.is_some()).then_some(count),
+                merge,
+            }
+        };
+        storage
+            .chain()
+            .membership()
+            .members()
+            .map(describe_member)
+            .collect()
+    }
+
+    /// This node's merge, then those with the largest remaining uploads, then the slowest.
+    pub fn list_merges(&self, storage: &ChainStorage, env: &Environment) -> Vec<SiteMerge> {
+        let mut merges = Vec::from_iter(self.table.merges().iter().filter_map(|(key, merge)| {
+            Some((*key, &self.table.records().get(key)?.profile, merge))
+        }));
+        merges.sort_by_key(|(.., merge)| {
+            Reverse((
+                merge.upload.map(|upload| upload.remaining_count),
+                merge.get_seconds_left(),
+            ))
+        });
+        let own =
+            (self.own_merge.is_active()).then_some((env.key(), &self.profile, &self.own_merge));
+        let listed = own.into_iter().chain(merges).take(MAX_LISTED_MERGES);
+        Vec::from_iter(listed.map(|(key, profile, progress)| SiteMerge {
+            name: storage.find_name(&key),
+            site: profile.site.clone(),
+            progress: *progress,
+        }))
+    }
+}

@@ -1,0 +1,183 @@
+//! Measures merges, and tells the nodes of a merging site about theirs.
+//!
+//! Each direction is measured where it arrives: an upload on the hub, and a download on the site's relay.
+
+use kumo_log::{Head, LogId};
+use kumo_sync::{
+    replication::{EntryExchange, Peers},
+    topology::{LinkId, LinkKind},
+};
+
+use super::{
+    FleetMonitor, MergeProgress, Transfer, TransferUnit,
+    message::{FleetMessage, ProgressReport},
+};
+use crate::{SnapshotProgress, environment::Environment, storage::ChainStorage};
+
+impl FleetMonitor {
+    pub(super) fn update_merges(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        exchange: &EntryExchange,
+        snapshot: Option<SnapshotProgress>,
+        env: &Environment,
+    ) {
+        let sources = (self.links.values())
+            .filter(|state| matches!(state.live_kind, Some(LinkKind::Upstream | LinkKind::Mesh)));
+        let target_length = (sources.map(|state| state.received_progress.confirmed_length))
+            .fold(storage.chain().confirmed_length(), u64::max);
+        let download = self.measure_download(storage, peers, snapshot, target_length, env);
+        self.own_merge = self.measure_uplink(storage, peers, exchange, env);
+        self.own_merge.download = self.own_merge.download.or(download);
+
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            let merge = match self.links[&link].live_kind {
+                None => continue,
+                Some(LinkKind::Downstream) if storage.is_confirmer(&env.key()) => MergeProgress {
+                    upload: self.measure_incoming_upload(storage, peers, exchange, link, env),
+                    download: None,
+                },
+                Some(LinkKind::Downstream) => self.own_merge,
+                Some(_) => MergeProgress::default(),
+            };
+            self.send_progress(peers, link, target_length, merge);
+        }
+        self.previous_checkpoint_count = storage.checkpoint_count();
+    }
+
+    fn measure_download(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        snapshot: Option<SnapshotProgress>,
+        target_length: u64,
+        env: &Environment,
+    ) -> Option<Transfer> {
+        let old_source = (peers.iter())
+            .find(|(_, peer)| peer.kind == LinkKind::Upstream && peer.protocol_version == 1);
+        let (unit, position, end) = match (snapshot, old_source) {
+            (Some(snapshot), _) => (
+                TransferUnit::SnapshotChunks,
+                snapshot.stored_chunk_count,
+                snapshot.chunk_count,
+            ),
+            (None, Some((_, peer))) => (
+                TransferUnit::Checkpoints,
+                storage.checkpoint_count(),
+                peer.checkpoint_count(),
+            ),
+            (None, None) => (
+                TransferUnit::Entries,
+                storage.chain().confirmed_length(),
+                target_length,
+            ),
+        };
+        (self.download_meter).record_sample(env.now(), unit, position, end.saturating_sub(position))
+    }
+
+    /// The merge that the upstream peer reports. A hub of link protocol version 1 reports none, so its relay counts what it has sent.
+    fn measure_uplink(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        exchange: &EntryExchange,
+        env: &Environment,
+    ) -> MergeProgress {
+        let mut links = self.links.iter_mut();
+        let Some((&link, state)) =
+            links.find(|(_, state)| state.live_kind == Some(LinkKind::Upstream))
+        else {
+            return MergeProgress::default();
+        };
+        let mut merge = state.received_progress.merge;
+        if peers
+            .get(link)
+            .is_some_and(|peer| storage.is_confirmer(&peer.key) && peer.protocol_version == 1)
+        {
+            let get_sent_length = |log: &LogId| {
+                exchange
+                    .get_known_length(link, log)
+                    .max(storage.chain().get_log_length(log))
+            };
+            merge.upload = (state.upload_meter).record_sample(
+                env.now(),
+                exchange.iter_unsent(link),
+                get_sent_length,
+            );
+        }
+        merge
+    }
+
+    /// Compares what the site on `link` offers or reports with what this confirmer stores.
+    fn measure_incoming_upload(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        exchange: &EntryExchange,
+        link: LinkId,
+        env: &Environment,
+    ) -> Option<Transfer> {
+        let (key, state) = (peers.get(link)?.key, self.links.get_mut(&link)?);
+        let connected = state
+            .members
+            .iter()
+            .filter(|(_, is_connected)| **is_connected);
+        let reported = connected.flat_map(|(key, _)| self.table.get_backlog(key));
+        let is_open = |head: &Head| !is_log_closed(storage, &head.log);
+        let targets = reported
+            .copied()
+            .chain(exchange.iter_offers(link))
+            .filter(is_open);
+        let upload = (state.upload_meter).record_sample(env.now(), targets, |log| {
+            storage.graph().get_stored_length(log)
+        });
+        let download = self
+            .table
+            .merges()
+            .get(&key)
+            .and_then(|merge| merge.download);
+        self.table
+            .set_merge(key, MergeProgress { upload, download });
+        upload
+    }
+
+    /// Reports `merge` if it has changed, and `target_length` to a peer that lags.
+    fn send_progress(
+        &mut self,
+        peers: &mut Peers,
+        link: LinkId,
+        target_length: u64,
+        merge: MergeProgress,
+    ) {
+        let (Some(peer), Some(state)) = (peers.get(link), self.links.get_mut(&link)) else {
+            return;
+        };
+        let is_behind = (peer.status)
+            .is_some_and(|status| status.checkpoint_count < self.previous_checkpoint_count);
+        let is_lagging = match peer.kind {
+            LinkKind::Downstream => is_behind || !peer.is_drained(),
+            LinkKind::Mesh => is_behind,
+            LinkKind::Upstream | LinkKind::Lateral => false,
+        };
+        let confirmed_length = match is_lagging && !peer.is_diverged() {
+            true => target_length,
+            false => state.sent_progress.confirmed_length,
+        };
+        let report = ProgressReport {
+            confirmed_length,
+            merge,
+        };
+        if std::mem::replace(&mut state.sent_progress, report) != report {
+            FleetMessage::Progress(report).send_to(peers, link);
+        }
+    }
+}
+
+pub(super) fn is_log_closed(storage: &ChainStorage, log: &LogId) -> bool {
+    storage
+        .chain()
+        .logs()
+        .get(log)
+        .is_some_and(|state| state.is_closed)
+}

@@ -1,0 +1,93 @@
+//! The content of [`Message::Fleet`].
+
+use kumo_log::{Head, PublicKey, codec};
+use kumo_sync::{
+    replication::{Access, Message, Peers},
+    topology::LinkId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::progress::MergeProgress;
+
+/// The most logs that are reported or kept for one member.
+pub(super) const MAX_BACKLOG_LOGS: usize = 64;
+/// The longest site or version.
+const MAX_TEXT_BYTES: usize = 128;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum FleetMessage {
+    /// Changes since the previous reports on the link.
+    Members(Vec<MemberReport>),
+    /// The sender has discarded reports, because it did not know their members yet.
+    ResendRequest,
+    /// Precedes a confirmer's reports to another.
+    Clock(ClockReading),
+    Progress(ProgressReport),
+}
+
+impl FleetMessage {
+    /// Queues the message, unless the peer of `link` is no member or cannot decode it.
+    pub fn send_to(&self, peers: &mut Peers, link: LinkId) {
+        if (peers.get(link))
+            .is_some_and(|peer| peer.access == Access::Member && peer.protocol_version >= 2)
+        {
+            peers.send(link, &Message::Fleet(codec::encode(self).into()));
+        }
+    }
+}
+
+/// What a node says about itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberProfile {
+    /// Its site.
+    pub site: Option<String>,
+    /// The version of its program.
+    pub version: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Contact {
+    /// The sender only knows of the member's entries.
+    Unknown,
+    /// It lasts until another report, or until the link fails.
+    Connected,
+    /// With `is_estimate`, `age_ms` includes a downtime that only a wall clock has measured.
+    Lost { age_ms: u64, is_estimate: bool },
+}
+
+/// `None` leaves the receiver's value unchanged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct MemberReport {
+    pub key: PublicKey,
+    pub contact: Contact,
+    pub profile: Option<MemberProfile>,
+    /// The ends of the member's logs that the receiver may lack.
+    pub backlog: Option<Vec<Head>>,
+    pub merge: Option<MergeProgress>,
+}
+
+impl MemberReport {
+    pub fn is_within_limits(&self) -> bool {
+        let texts = self
+            .profile
+            .iter()
+            .flat_map(|profile| [&profile.site, &profile.version]);
+        texts.flatten().all(|text| text.len() <= MAX_TEXT_BYTES)
+            && self.backlog.as_ref().map_or(0, Vec::len) <= MAX_BACKLOG_LOGS
+    }
+}
+
+/// The monotonic clock of one process.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct ClockReading {
+    pub process_nonce: u64,
+    pub monotonic_ms: i64,
+}
+
+/// For a peer that lags, or whose site merges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct ProgressReport {
+    /// The confirmed length that the receiver is to reach.
+    pub confirmed_length: u64,
+    pub merge: MergeProgress,
+}

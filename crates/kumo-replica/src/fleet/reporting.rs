@@ -1,0 +1,191 @@
+//! Decides which members each peer is told about, and when.
+
+use std::{cell::OnceCell, time::Duration};
+
+use kumo_log::{Head, LogId};
+use kumo_sync::{
+    replication::{EntryExchange, Peers},
+    topology::{LinkId, LinkKind},
+};
+
+use super::{
+    FleetMonitor, MergeProgress,
+    message::{ClockReading, FleetMessage},
+    progress::MIN_MERGE_ENTRIES,
+    report_sender::{MemberState, MemberStates, list_lost_members},
+    table::merge_head,
+};
+use crate::{environment::Environment, storage::ChainStorage};
+
+/// During a merge, the time before the first report on an uplink and between two, so that entries go first.
+const MERGE_REPORT_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_REPORTS_PER_MESSAGE: usize = 256;
+
+impl FleetMonitor {
+    pub(super) fn send_reports(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        exchange: &EntryExchange,
+        env: &mut Environment,
+    ) {
+        let mesh_states = OnceCell::new();
+        for link in Vec::from_iter(self.links.keys().copied()) {
+            let Some(state) = self
+                .links
+                .get_mut(&link)
+                .filter(|state| state.live_kind.is_some())
+            else {
+                continue;
+            };
+            if (state
+                .resend_from_count
+                .take_if(|count| *count <= storage.checkpoint_count()))
+            .is_some()
+            {
+                FleetMessage::ResendRequest.send_to(peers, link);
+            }
+            let has_changed = state.sender.change_count != Some(self.table.change_count());
+            match state.live_kind {
+                Some(LinkKind::Upstream) => {
+                    self.report_upstream(storage, peers, exchange, env, link)
+                }
+                _ if !has_changed => {}
+                Some(LinkKind::Mesh) => {
+                    let states = mesh_states.get_or_init(|| {
+                        self.collect_states(env, |log| storage.graph().get_stored_length(log))
+                    });
+                    self.send_changes(peers, env, link, states);
+                }
+                Some(LinkKind::Lateral) => {
+                    self.send_changes(peers, env, link, &self.collect_own_state(env))
+                }
+                _ => self.send_changes(peers, env, link, &MemberStates::new()),
+            }
+        }
+    }
+
+    fn report_upstream(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        exchange: &EntryExchange,
+        env: &mut Environment,
+        link: LinkId,
+    ) {
+        let Some(peer) = peers.get(link) else { return };
+        let get_confirmed_length = |log: &LogId| storage.chain().get_log_length(log);
+        let mut states = self.collect_states(env, get_confirmed_length);
+        for (log, header, lengths) in storage.graph().iter_logs() {
+            let backlog = &mut states.entry(header.writer).or_default().backlog;
+            merge_head(
+                backlog,
+                Head {
+                    log,
+                    length: lengths.stored,
+                },
+            );
+        }
+        let count_unsent = |head: &Head| {
+            let known_length = exchange.get_known_length(link, &head.log);
+            head.length
+                .saturating_sub(known_length.max(get_confirmed_length(&head.log)))
+        };
+        let heads = states.values().flat_map(|state| &state.backlog);
+        let has_backlog = heads.map(count_unsent).fold(0, u64::saturating_add) >= MIN_MERGE_ENTRIES;
+        let is_uploading =
+            has_backlog || (self.own_merge.upload.is_some() && storage.is_confirmer(&peer.key));
+        states.retain(|_, state| {
+            // The entries of a connected member may still be in the link's queue.
+            let is_connected = state.is_connected;
+            state
+                .backlog
+                .retain(|head| is_uploading && (is_connected || count_unsent(head) > 0));
+            is_connected || !state.backlog.is_empty()
+        });
+        if storage.is_confirmer(&peer.key) {
+            states.entry(env.key()).or_default().merge.download = self.own_merge.download;
+            if is_uploading || self.own_merge.is_active() || !peer.is_drained() {
+                let report_at = &mut self.links.entry(link).or_default().sender.next_report_at;
+                if !env.is_due((peer.opened_at + MERGE_REPORT_INTERVAL).max(*report_at)) {
+                    return;
+                }
+                *report_at = env.now() + MERGE_REPORT_INTERVAL;
+            }
+        }
+        self.send_changes(peers, env, link, &states);
+    }
+
+    fn collect_own_state(&self, env: &Environment) -> MemberStates {
+        let state = MemberState {
+            is_connected: true,
+            profile: self.profile.clone(),
+            backlog: Vec::new(),
+            merge: MergeProgress::default(),
+        };
+        MemberStates::from([(env.key(), state)])
+    }
+
+    /// This node and the members behind it, with their reported logs that are longer than `get_min_length`.
+    fn collect_states(
+        &self,
+        env: &Environment,
+        get_min_length: impl Fn(&LogId) -> u64,
+    ) -> MemberStates {
+        let mut states = self.collect_own_state(env);
+        let links =
+            (self.links.values()).filter(|state| state.live_kind == Some(LinkKind::Downstream));
+        for (key, &is_connected) in links.flat_map(|state| &state.members) {
+            let Some(record) = self.table.records().get(key) else {
+                continue;
+            };
+            let heads = record.backlog.iter().copied();
+            let backlog =
+                Vec::from_iter(heads.filter(|head| head.length > get_min_length(&head.log)));
+            if is_connected {
+                let (profile, merge) = (
+                    record.profile.clone(),
+                    self.table.merges().get(key).copied().unwrap_or_default(),
+                );
+                states.insert(
+                    *key,
+                    MemberState {
+                        is_connected,
+                        profile,
+                        backlog,
+                        merge,
+                    },
+                );
+            } else if !backlog.is_empty() {
+                states.entry(*key).or_default().backlog = backlog;
+            }
+        }
+        states
+    }
+
+    fn send_changes(
+        &mut self,
+        peers: &mut Peers,
+        env: &Environment,
+        link: LinkId,
+        states: &MemberStates,
+    ) {
+        let (state, now_ms) = (
+            self.links.entry(link).or_default(),
+            self.table.get_time_ms(env.time()),
+        );
+        let is_first = (state.sender.change_count.replace(self.table.change_count())).is_none();
+        let mut reports = state.sender.take_changes(states, &self.table, now_ms);
+        if is_first && state.live_kind == Some(LinkKind::Mesh) {
+            let reading = ClockReading {
+                process_nonce: self.process_nonce,
+                monotonic_ms: env.now().as_millis() as i64,
+            };
+            FleetMessage::Clock(reading).send_to(peers, link);
+            reports.extend(list_lost_members(&self.table, now_ms));
+        }
+        for chunk in reports.chunks(MAX_REPORTS_PER_MESSAGE) {
+            FleetMessage::Members(chunk.to_vec()).send_to(peers, link);
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! What a node knows about each member, and its stored form.
+//!
+//! Times are on the table's own clock: the monotonic clock, continued across restarts. The downtime of a
+//! restart is estimated from the wall clock, until a confirmer that kept running has measured it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_log::{Head, PublicKey, codec};
+use kumo_store::{RecordChange, Storage};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    message::{ClockReading, Contact, MAX_BACKLOG_LOGS, MemberProfile, MemberReport},
+    progress::MergeProgress,
+};
+use crate::{Time, records::RecordKind};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct MemberRecord {
+    pub profile: MemberProfile,
+    pub is_connected: bool,
+    contact_ms: Option<i64>,
+    /// Whether an estimated downtime lies between `contact_ms` and the present.
+    is_estimate: bool,
+    pub backlog: Vec<Head>,
+    /// Whether `contact_ms` precedes this process, whose downtime is not measured yet.
+    #[serde(skip)]
+    is_restored: bool,
+}
+
+impl MemberRecord {
+    /// Returns whether `time_ms` is now the last contact. An estimate replaces no other time.
+    pub fn record_contact(&mut self, time_ms: i64, is_estimate: bool) -> bool {
+        let is_newer = (self.contact_ms).is_none_or(|known_ms| !is_estimate && time_ms >= known_ms);
+        if is_newer {
+            (self.contact_ms, self.is_estimate, self.is_restored) =
+                (Some(time_ms), is_estimate, false);
+        }
+        is_newer
+    }
+
+    /// The time since the last contact, which is 0 while it lasts.
+    pub fn get_age_ms(&self, now_ms: i64) -> Option<u64> {
+        let contact_ms = if self.is_connected {
+            now_ms
+        } else {
+            self.contact_ms?
+        };
+        Some(now_ms.saturating_sub(contact_ms).max(0) as u64)
+    }
+
+    /// The last contact, for a peer that does not reach the member through this node.
+    pub fn describe_lost_contact(&self, now_ms: i64) -> Contact {
+        let is_estimate = self.is_estimate || self.is_restored;
+        (self.get_age_ms(now_ms)).map_or(Contact::Unknown, |age_ms| Contact::Lost {
+            age_ms,
+            is_estimate,
+        })
+    }
+}
+
+/// Adds `head` to `backlog`, or raises the length of its log there.
+pub(super) fn merge_head(backlog: &mut Vec<Head>, head: Head) {
+    match backlog.iter().position(|known| known.log == head.log) {
+        Some(index) => backlog[index].length = head.length.max(backlog[index].length),
+        None if backlog.len() < MAX_BACKLOG_LOGS => backlog.push(head),
+        None => {}
+    }
+}
+
+/// Each confirmer's process nonce, and the table's time at the origin of that process's monotonic clock.
+type ClockOrigins = BTreeMap<PublicKey, (u64, i64)>;
+
+#[derive(Serialize, Deserialize)]
+struct ClockRecord {
+    time_ms: i64,
+    wall_clock_ms: i64,
+    peer_origins: ClockOrigins,
+}
+
+#[derive(Default)]
+pub(super) struct MemberTable {
+    records: BTreeMap<PublicKey, MemberRecord>,
+    /// The merges of connected members.
+    merges: BTreeMap<PublicKey, MergeProgress>,
+    /// The table's time at the origin of the monotonic clock.
+    origin_ms: i64,
+    peer_origins: ClockOrigins,
+    /// Those of the previous process, until one of them has measured the downtime.
+    restored_origins: ClockOrigins,
+    unsaved_keys: BTreeSet<PublicKey>,
+    change_count: u64,
+}
+
+impl MemberTable {
+    pub fn read(storage: &Storage, time: Time) -> Self {
+        let mut table = Self::default();
+        let Some(clock) = RecordKind::FleetClock.read::<ClockRecord>(storage, &[]) else {
+            return table;
+        };
+        let downtime_ms = time
+            .wall_clock_ms
+            .saturating_sub(clock.wall_clock_ms)
+            .max(0);
+        table.origin_ms = clock.time_ms.saturating_add(downtime_ms) - table.get_time_ms(time);
+        table.restored_origins = clock.peer_origins;
+        for (key, mut record) in RecordKind::FleetMember.read_all::<MemberRecord>(storage) {
+            if std::mem::take(&mut record.is_connected) {
+                record.record_contact(clock.time_ms, false);
+            }
+            record.is_restored = true;
+            if let Ok(key) = key[1..].try_into() {
+                table.records.insert(PublicKey(key), record);
+            }
+        }
+        table
+    }
+
+    pub fn has_unsaved_changes(&self) -> bool {
+        !self.unsaved_keys.is_empty()
+    }
+
+    /// Stores the clock and the changed records. After a failure, the next call repeats them.
+    pub fn save_changes(
+        &mut self,
+        storage: &mut Storage,
+        time: Time,
+    ) -> Result<(), kumo_store::StoreError> {
+        let clock = ClockRecord {
+            time_ms: self.get_time_ms(time),
+            wall_clock_ms: time.wall_clock_ms,
+            peer_origins: self.peer_origins.clone(),
+        };
+        let clock_key = RecordKind::FleetClock.build_key(&[]);
+        let mut changes = vec![RecordChange::put(&clock_key, codec::encode(&clock))];
+        changes.extend(self.unsaved_keys.iter().map(|key| {
+            let record_key = RecordKind::FleetMember.build_key(&key.0);
+            match self.records.get(key) {
+                Some(record) => RecordChange::put(&record_key, codec::encode(record)),
+                None => RecordChange::delete(&record_key),
+            }
+        }));
+        storage.change_records(changes)?;
+        self.unsaved_keys.clear();
+        Ok(())
+    }
+
+    pub fn get_time_ms(&self, time: Time) -> i64 {
+        self.origin_ms
+            .saturating_add(time.monotonic.as_millis() as i64)
+    }
+
+    /// Grows with every change of a record or a merge.
+    pub fn change_count(&self) -> u64 {
+        self.change_count
+    }
+
+    pub fn records(&self) -> &BTreeMap<PublicKey, MemberRecord> {
+        &self.records
+    }
+
+    pub fn merges(&self) -> &BTreeMap<PublicKey, MergeProgress> {
+        &self.merges
+    }
+
+    pub fn get_backlog(&self, key: &PublicKey) -> &[Head] {
+        self.records.get(key).map_or(&[], |record| &record.backlog)
+    }
+
+    pub fn update_record(&mut self, key: PublicKey, update: impl FnOnce(&mut MemberRecord)) {
+        let record = self.records.entry(key).or_default();
+        let previous = record.clone();
+        update(record);
+        if *record != previous {
+            self.unsaved_keys.insert(key);
+            self.change_count += 1;
+        }
+    }
+
+    pub fn set_merge(&mut self, key: PublicKey, merge: MergeProgress) {
+        let previous = match merge.is_active() {
+            true => self.merges.insert(key, merge),
+            false => self.merges.remove(&key),
+        };
+        self.change_count += u64::from(previous.unwrap_or_default() != merge);
+    }
+
+    /// Marks exactly `connected_keys` as connected, and deletes the records of removed members.
+    pub fn set_connected(
+        &mut self,
+        connected_keys: &BTreeSet<PublicKey>,
+        is_removed: impl Fn(&PublicKey) -> bool,
+    ) {
+        self.merges.retain(|key, _| connected_keys.contains(key));
+        self.records.retain(|key, record| {
+            let (is_connected, is_removed) = (connected_keys.contains(key), is_removed(key));
+            if std::mem::replace(&mut record.is_connected, is_connected) != is_connected
+                || is_removed
+            {
+                self.unsaved_keys.insert(*key);
+            }
+            !is_removed
+        });
+        self.change_count += 1;
+    }
+
+    pub fn apply_report(&mut self, time: Time, report: MemberReport) {
+        let now_ms = self.get_time_ms(time);
+        if let (Contact::Connected, Some(merge)) = (report.contact, report.merge) {
+            self.set_merge(report.key, merge);
+        }
+        self.update_record(report.key, |record| {
+            let is_newest = match report.contact {
+                Contact::Connected => {
+                    record.record_contact(now_ms, false);
+                    true
+                }
+                Contact::Lost {
+                    age_ms,
+                    is_estimate,
+                } => {
+                    record.record_contact(now_ms.saturating_sub_unsigned(age_ms), is_estimate)
+                        && !record.is_connected
+                }
+                Contact::Unknown => {
+                    let heads = report.backlog.iter().flatten();
+                    heads.for_each(|head| merge_head(&mut record.backlog, *head));
+                    false
+                }
+            };
+            if let Some(profile) = report.profile.filter(|_| is_newest) {
+                record.profile = profile;
+            }
+            if let Some(backlog) = report.backlog.filter(|_| is_newest) {
+                record.backlog = backlog;
+            }
+        });
+    }
+
+    /// Records the clock of the confirmer `key`. Returns whether that has corrected the restored times.
+    pub fn record_peer_clock(&mut self, time: Time, key: PublicKey, reading: ClockReading) -> bool {
+        let now_ms = self.get_time_ms(time);
+        let origin_ms = now_ms.saturating_sub(reading.monotonic_ms);
+        self.peer_origins
+            .insert(key, (reading.process_nonce, origin_ms));
+        self.unsaved_keys.insert(key);
+        let restored = self.restored_origins.get(&key);
+        let Some(&(_, restored_ms)) = restored.filter(|(nonce, _)| *nonce == reading.process_nonce)
+        else {
+            return false;
+        };
+        self.restored_origins.clear();
+        let error_ms = origin_ms.saturating_sub(restored_ms);
+        for (key, record) in &mut self.records {
+            if std::mem::take(&mut record.is_restored) {
+                record.contact_ms =
+                    (record.contact_ms).map(|time_ms| time_ms.saturating_add(error_ms).min(now_ms));
+                self.unsaved_keys.insert(*key);
+            }
+        }
+        true
+    }
+}
