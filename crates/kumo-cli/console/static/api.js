@@ -33,6 +33,19 @@
  * @property {Operation} operation
  * @property {string | null} reason
  * @typedef {Record<string, string | number>} Query
+ * @typedef {{unit: string, completed_count: number, total_count: number}} Transfer
+ * @typedef {{upload: Transfer | null, download: Transfer | null, seconds_left: number | null}} Merge
+ * @typedef {Merge & {name: string | null, site: string | null}} SiteMerge
+ * @typedef {object} FleetMember
+ * @property {string} name
+ * @property {string[]} roles
+ * @property {string | null} site
+ * @property {string | null} version
+ * @property {boolean} connected
+ * @property {number | null} last_contact_ms
+ * @property {number | null} seconds_since_contact
+ * @property {number | null} unconfirmed_count
+ * @property {Merge | null} merge
  * @typedef {object} Status
  * @property {string | null} name
  * @property {string[]} roles
@@ -44,6 +57,7 @@
  * @property {number} own_unconfirmed_count
  * @property {number | null} seconds_since_hub_contact
  * @property {string | null} confirmation_wait
+ * @property {SiteMerge[]} merges
  * @property {string[]} problems
  * @property {string[]} notices
  */

@@ -3,6 +3,8 @@
 /** @import {Status} from "./api.js" */
 import { ApiError, hasToken } from "./api.js";
 import { getElement } from "./dom.js";
+import { renderMerges } from "./fleet.js";
+import { patchChildren } from "./redraw.js";
 import { describeAge } from "./text.js";
 
 /** @type {string[]} */
@@ -35,6 +37,7 @@ export function showStatus(status) {
     "connection",
     `${contact} · ${count.toLocaleString()} unconfirmed ${count === 1 ? "write" : "writes"} of this device`,
   );
+  patchChildren(getElement("merges"), renderMerges(status.merges));
   const wait = status.confirmation_wait;
   statusNotices = [
     status.state === "ready" ? "" : "This device is catching up, and shows figures once it has.",
@@ -57,6 +60,7 @@ export function showStatusFailure(error) {
     const cause = error instanceof ApiError ? error.message : "The kumo node does not answer";
     statusNotices = [`${cause}. The figures may be out of date.`];
   }
+  getElement("merges").replaceChildren();
   pageNotice = "";
   const since = lastResponseTime ? ` since ${lastResponseTime.toLocaleString()}` : "";
   setText("connection", needsToken ? "" : `No status from this node${since}`);

@@ -4,6 +4,7 @@
 import { getJson, saveToken } from "./api.js";
 import { renderConflicts } from "./conflicts.js";
 import { createActions, createButton, createElement, getElement, readForm, setKey } from "./dom.js";
+import { renderFleet } from "./fleet.js";
 import { showPageFailure, showStatus, showStatusFailure } from "./header.js";
 import { renderHistory } from "./history.js";
 import { isKnownName, refreshNames, suggestNames, trimName } from "./names.js";
@@ -15,6 +16,7 @@ import { setWriteListener } from "./writes.js";
 const POLL_INTERVAL_MS = 1000;
 /** The last status is withdrawn when the next response takes longer than this. */
 const STALE_STATUS_TIMEOUT_MS = 2000;
+const FLEET_REFRESH_INTERVAL_MS = 2500;
 const PAGE_ROW_COUNT = 50;
 const PAGES = [
   { name: "stock", label: "Stock", render: renderStock, searchLabel: "Item" },
@@ -25,6 +27,7 @@ const PAGES = [
   { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
   { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
   { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
+  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name, role or version" },
 ];
 
 /** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */
@@ -32,7 +35,7 @@ let cursors = [];
 /** The last response to the status request, or null if it failed. @type {Status | null} */
 let status = null;
 /** Identify what the page shows, so that an unchanged one is not fetched again. */
-let rendered = { selection: "", viewVersion: "" };
+let rendered = { selection: "", viewVersion: "", time: 0 };
 
 /**
  * Returns a function that runs `task` one call at a time, so that an old response never replaces a
@@ -124,7 +127,12 @@ const refreshPage = serializeCalls(async () => {
   const { page, query, selection } = getSelection();
   // A reorder can change rows without changing either length.
   const viewVersion = JSON.stringify([status.length, status.confirmed_length, status.entries_applied, status.roles]);
-  if (selection === rendered.selection && viewVersion === rendered.viewVersion) return;
+  // The fleet changes independently of the view.
+  const isCurrent =
+    page.name === "fleet"
+      ? performance.now() < rendered.time + FLEET_REFRESH_INTERVAL_MS
+      : viewVersion === rendered.viewVersion;
+  if (selection === rendered.selection && isCurrent) return;
   try {
     const [{ elements, next }, writes, tabs] = await Promise.all([
       page.render(query, status),
@@ -142,7 +150,7 @@ const refreshPage = serializeCalls(async () => {
       patchChildren(getElement("tabs"), tabs);
       patchChildren(getElement("page"), [...elements, createListNavigation(page.hidesSite ? "" : query.site, next)]);
       patchChildren(getElement("writes"), writes);
-      rendered = { selection, viewVersion };
+      rendered = { selection, viewVersion, time: performance.now() };
     };
     await redrawPage(updatePage, selection !== rendered.selection);
   } catch (error) {
@@ -192,8 +200,8 @@ getElement("filter").onsubmit = (event) => event.preventDefault();
 getElement("filter").oninput = () => selectRows([]);
 window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   consumeLinkToken();
-  // Tasks and history have no item, so a search does not carry over between them and the other pages.
-  if ([oldURL, newURL].some((url) => /#(tasks|history)$/.test(url))) getFilterInput("item").value = "";
+  // Tasks, history and the fleet have no item, so a search does not carry over between them and the other pages.
+  if ([oldURL, newURL].some((url) => /#(tasks|history|fleet)$/.test(url))) getFilterInput("item").value = "";
   cursors = [];
   refreshAll();
 });

@@ -29,10 +29,12 @@ class TestNode {
    */
   constructor(name, host) {
     this.name = name;
+    this.site = name;
     this.env = { ...process.env, XDG_RUNTIME_DIR: root };
     this.listenAddress = `${host}:0`;
     this.apiAddress = `${host}:0`;
-    this.commonArguments = ["--json", "--data-dir", join(root, name)];
+    this.dataDirectory = join(root, name);
+    this.commonArguments = ["--json", "--data-dir", this.dataDirectory];
   }
 
   /** @param {string[]} commandArguments */
@@ -63,7 +65,7 @@ class TestNode {
 
   /** @param {string[]} extraArguments */
   async start(...extraArguments) {
-    const addresses = ["--listen", this.listenAddress, "--api", this.apiAddress, "--site", this.name];
+    const addresses = ["--listen", this.listenAddress, "--api", this.apiAddress, "--site", this.site];
     const serveArguments = ["serve", "--no-discovery", "--log-level", "error", ...addresses, ...extraArguments];
     const child = spawn(BINARY, [...serveArguments, ...this.commonArguments], {
       env: this.env,
@@ -93,8 +95,10 @@ export let device;
 export let page;
 /** @type {import("playwright-core").Browser} */
 let browser;
-/** Script errors, and requests to any origin but the device. @type {string[]} */
+/** Script errors, and requests to any origin but an opened console's. @type {string[]} */
 const violations = [];
+/** The nodes whose console the test may open. @type {TestNode[]} */
+let consoleNodes = [];
 
 export async function startFixture() {
   root = mkdtempSync(join(tmpdir(), "kumo-console-"));
@@ -113,7 +117,10 @@ export async function startFixture() {
   page = await browser.newPage({ viewport: { width: 1024, height: 768 }, hasTouch: true, locale: "en-GB" });
   page.setDefaultTimeout(TIMEOUT_MS);
   page.on("pageerror", (error) => violations.push(error.message));
-  page.on("request", (request) => new URL(request.url()).host === device.apiAddress || violations.push(request.url()));
+  consoleNodes = [device];
+  const isConsoleUrl = (/** @type {string} */ url) =>
+    consoleNodes.some((node) => new URL(url).host === node.apiAddress);
+  page.on("request", (request) => isConsoleUrl(request.url()) || violations.push(request.url()));
 }
 
 export async function stopFixture() {
@@ -146,6 +153,12 @@ export async function openConsole(operations) {
   await waitForConvergence();
   await page.goto(device.runCommand(["console"]).url);
   await findButton(page, "Receive stock").waitFor();
+}
+
+/** Signs in to the console of `node`. @param {TestNode} node */
+export async function switchConsole(node) {
+  consoleNodes.push(node);
+  await page.goto(node.runCommand(["console"]).url);
 }
 
 /** Writes on each node while the other is down, and merges. The hub's are ordered first. @param {object[]} hubOperations @param {object[]} deviceOperations */

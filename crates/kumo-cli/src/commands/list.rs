@@ -49,6 +49,17 @@ pub const STOCK_CARD: List = List {
         "id",
     ],
 };
+pub const FLEET: List = List {
+    path: "/v1/fleet",
+    columns: &[
+        "name",
+        "site",
+        "version",
+        "connected",
+        "last_contact",
+        "unconfirmed_count",
+    ],
+};
 pub const TASKS: List = List {
     path: "/v1/tasks",
     columns: &["task", "site", "owner", "title"],
@@ -136,6 +147,16 @@ pub struct ListArguments<F: clap::Args> {
 
 #[derive(Debug, clap::Args, Serialize)]
 pub struct NoFilter {}
+
+#[derive(Debug, clap::Args, Serialize)]
+pub struct FleetFilter {
+    /// Only members of this site.
+    #[arg(long)]
+    site: Option<String>,
+    /// Only members that are in contact, or only the others.
+    #[arg(long)]
+    connected: Option<bool>,
+}
 
 #[derive(Debug, clap::Args, Serialize)]
 pub struct StockFilter {

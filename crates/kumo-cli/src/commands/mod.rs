@@ -37,6 +37,8 @@ pub enum Command {
     Serve(serve::ServeArguments),
     /// Show the node's state, and why confirmation is waiting.
     Status(Connected<status::StatusArguments>),
+    /// List each member's site, version, last contact and known unconfirmed entries. Run it on a hub.
+    Fleet(Connected<ListArguments<list::FleetFilter>>),
     /// Print the link to the node's web console. It contains the API token.
     Console(ConnectionArguments),
     /// Save operations.
@@ -164,6 +166,7 @@ impl Command {
             }
             Self::Write(command) => command.call(is_json, write::write_operations),
             Self::Receipt(command) => command.call(is_json, write::print_receipt),
+            Self::Fleet(command) => command.print(&list::FLEET, is_json),
             Self::Stock(command) => command.print(&list::STOCK, is_json),
             Self::StockCard(command) => command.print(&list::STOCK_CARD, is_json),
             Self::Tasks(command) => command.print(&list::TASKS, is_json),

@@ -8,6 +8,7 @@ use kumo_ledger::query::ReservationItem;
 use serde_json::Value;
 
 use crate::client::{Client, ConnectionArguments, ResponseError};
+use crate::http::fleet::{SiteMerge, Transfer, TransferUnit};
 use crate::http::status::{NodeState, Status};
 use crate::http::{Lengths, WithLengths};
 use crate::output::{create_progress_bar, format_cell, print_outcome};
@@ -202,6 +203,32 @@ fn describe_peers(status: &Status) -> String {
     }
 }
 
+fn describe_merge(merge: &SiteMerge) -> String {
+    let describe_transfer = |verb, transfer: &Option<Transfer>| {
+        let transfer = transfer.as_ref()?;
+        let unit = match transfer.unit {
+            TransferUnit::Entries => "entries",
+            TransferUnit::SnapshotChunks => "snapshot chunks",
+            TransferUnit::Checkpoints => "checkpoints",
+        };
+        let [completed, total] = [transfer.completed_count, transfer.total_count].map(HumanCount);
+        Some(format!("{verb} {completed} of {total} {unit}, "))
+    };
+    let time_left = match merge.progress.seconds_left {
+        Some(seconds) => format!(
+            "about {} left",
+            HumanDuration(Duration::from_secs(seconds.into()))
+        ),
+        None => "time left unknown".to_owned(),
+    };
+    format!(
+        "Merge of {}: {}{}{time_left}.",
+        (merge.site.as_deref().or(merge.name.as_deref())).unwrap_or("this node"),
+        describe_transfer("uploaded", &merge.progress.upload).unwrap_or_default(),
+        describe_transfer("downloaded", &merge.progress.download).unwrap_or_default(),
+    )
+}
+
 /// Says in sentences what the node is waiting for, and what the operator can do.
 fn explain_state(status: &Status) -> Vec<String> {
     let mut sentences = Vec::new();
@@ -226,12 +253,13 @@ fn explain_state(status: &Status) -> Vec<String> {
         sentences.push(format!(
             "It is downloading a snapshot of {size}, and has {stored_count} of {count} chunks."
         ));
-    } else if missing_count > 0 {
+    } else if missing_count > 0 && status.merges.is_empty() {
         sentences.push(format!(
             "It has {} checkpoints left to download.",
             HumanCount(missing_count)
         ));
     }
+    sentences.extend(status.merges.iter().map(describe_merge));
     match (&status.confirmation_wait, &status.leader) {
         (Some(cause), _) => sentences.push(format!("Confirmation is waiting: {cause}.")),
         (None, Some(leader)) => {

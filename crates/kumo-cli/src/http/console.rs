@@ -28,6 +28,7 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("conflicts.js", "text/javascript"),
     embed_file!("dom.js", "text/javascript"),
     embed_file!("fields.js", "text/javascript"),
+    embed_file!("fleet.js", "text/javascript"),
     embed_file!("header.js", "text/javascript"),
     embed_file!("history.js", "text/javascript"),
     embed_file!("main.js", "text/javascript"),

@@ -10,6 +10,7 @@ mod entry_json;
 mod error;
 mod error_codes;
 mod events;
+pub mod fleet;
 mod history;
 pub mod invitations;
 mod ledger;
@@ -75,6 +76,7 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(events::stream_events))
         .routes(routes!(members::list_members, members::post_members))
         .routes(routes!(members::delete_member))
+        .routes(routes!(fleet::list_fleet))
         .routes(routes!(waivers::post_waiver))
         .routes(routes!(invitations::post_invitation))
         .routes(routes!(rules::upgrade_rules))

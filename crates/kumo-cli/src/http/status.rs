@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
+use super::fleet::SiteMerge;
 use super::lengths::Lengths;
 use super::limits::MAX_JSON_BYTES;
 use super::read::WithLengths;
@@ -103,6 +104,9 @@ pub struct Status {
     pub snapshot_length: u64,
     /// The snapshot that the node is downloading.
     pub snapshot_download: Option<SnapshotDownload>,
+    /// The merge of this node's site. A hub lists up to 8 merges, those with the largest uploads first.
+    #[serde(default)]
+    pub merges: Vec<SiteMerge>,
     /// The unconfirmed entries that this node wrote.
     pub own_unconfirmed_count: u64,
     /// The entries that wait for their dependencies.
@@ -178,6 +182,7 @@ pub async fn collect_status(node: &Node, kind: ViewKind) -> ApiResult<(Status, L
             chunk_count: progress.chunk_count,
             stored_chunk_count: progress.stored_chunk_count,
         }),
+        merges: replica.merges.into_iter().map(SiteMerge::from).collect(),
         own_unconfirmed_count: replica.own_unconfirmed_count,
         staged_entry_count: replica.staged_entry_count,
         seconds_since_hub_contact: (replica.last_hub_contact_ms).map(|contact_ms| {

@@ -7,6 +7,7 @@ mod corrections;
 mod damage;
 mod disasters;
 mod events;
+mod fleet;
 mod formats;
 mod invitations;
 mod lost_disks;

@@ -20,7 +20,7 @@ use crate::support::{TestNode, build_receive, wait_until};
 
 const STOLEN_NAME: &str = "stolen";
 
-fn generate_identity(hub: &TestNode) -> Identity {
+pub fn generate_identity(hub: &TestNode) -> Identity {
     Identity::generate(serde_json::from_value(hub.identity["database_id"].clone()).unwrap())
 }
 
