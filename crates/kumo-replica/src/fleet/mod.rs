@@ -138,10 +138,13 @@ impl FleetMonitor {
                 state.sender.repeat_reports();
                 state.sent_progress = ProgressReport::default();
             }
+            Ok(FleetMessage::Clock(_)) if chain.confirmers().find_index(&peer.key).is_none() => {
+                state
+                    .resend_from_count
+                    .get_or_insert(chain.checkpoint_count() + 1);
+            }
             Ok(FleetMessage::Clock(reading)) => {
-                if peer.kind == LinkKind::Mesh
-                    && self.table.record_peer_clock(env.time(), peer.key, reading)
-                {
+                if self.table.record_peer_clock(env.time(), peer.key, reading) {
                     (self.links.values_mut()).for_each(|state| state.sender.change_count = None);
                 }
             }
@@ -228,6 +231,7 @@ impl FleetMonitor {
             self.has_contact_changed = true;
             if let Some(peer) = live_peer {
                 state.members.insert(peer.key, true);
+                state.sender.change_count = None;
                 self.table.update_record(peer.key, |record| {
                     record.record_contact(now_ms, false);
                     if peer.protocol_version == 1 {
@@ -258,7 +262,7 @@ impl FleetMonitor {
     }
 
     fn save_table(&mut self, storage: &mut ChainStorage, env: &Environment) {
-        let has_changes = self.table.has_unsaved_changes();
+        let has_changes = self.table.has_unsaved_changes(env.time());
         let is_due = env.now() >= self.next_save_at && (has_changes || !self.links.is_empty());
         if is_due || (has_changes && !self.has_save_failed) {
             self.next_save_at = env.now() + SAVE_INTERVAL;

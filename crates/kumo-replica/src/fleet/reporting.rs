@@ -76,25 +76,34 @@ impl FleetMonitor {
         let Some(peer) = peers.get(link) else { return };
         let get_confirmed_length = |log: &LogId| storage.chain().get_log_length(log);
         let mut states = self.collect_states(env, get_confirmed_length);
-        for (log, header, lengths) in storage.graph().iter_logs() {
-            let backlog = &mut states.entry(header.writer).or_default().backlog;
-            merge_head(
-                backlog,
-                Head {
-                    log,
-                    length: lengths.stored,
-                },
-            );
-        }
+        let iter_stored = || {
+            let logs = storage.graph().iter_logs();
+            logs.map(|(log, header, lengths)| {
+                (
+                    header.writer,
+                    Head {
+                        log,
+                        length: lengths.stored,
+                    },
+                )
+            })
+        };
         let count_unsent = |head: &Head| {
             let known_length = exchange.get_known_length(link, &head.log);
             head.length
                 .saturating_sub(known_length.max(get_confirmed_length(&head.log)))
         };
-        let heads = states.values().flat_map(|state| &state.backlog);
-        let has_backlog = heads.map(count_unsent).fold(0, u64::saturating_add) >= MIN_MERGE_ENTRIES;
+        let reported = states
+            .values()
+            .flat_map(|state| &state.backlog)
+            .map(count_unsent);
+        let counts = reported.chain(iter_stored().map(|(_, head)| count_unsent(&head)));
+        let has_backlog = counts.fold(0, u64::saturating_add) >= MIN_MERGE_ENTRIES;
         let is_uploading =
             has_backlog || (self.own_merge.upload.is_some() && storage.is_confirmer(&peer.key));
+        for (writer, head) in iter_stored().take_while(|_| is_uploading) {
+            merge_head(&mut states.entry(writer).or_default().backlog, head);
+        }
         states.retain(|_, state| {
             // The entries of a connected member may still be in the link's queue.
             let is_connected = state.is_connected;

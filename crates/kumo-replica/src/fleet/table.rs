@@ -15,6 +15,8 @@ use super::{
 };
 use crate::{Time, records::RecordKind};
 
+const MAX_CLOCK_DRIFT_MS: u64 = 2000;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct MemberRecord {
     pub profile: MemberProfile,
@@ -89,6 +91,8 @@ pub(super) struct MemberTable {
     /// Those of the previous process, until one of them has measured the downtime.
     restored_origins: ClockOrigins,
     unsaved_keys: BTreeSet<PublicKey>,
+    /// The wall clock minus the table's time, at the last save.
+    saved_offset_ms: i64,
     change_count: u64,
 }
 
@@ -105,19 +109,25 @@ impl MemberTable {
         table.origin_ms = clock.time_ms.saturating_add(downtime_ms) - table.get_time_ms(time);
         table.restored_origins = clock.peer_origins;
         for (key, mut record) in RecordKind::FleetMember.read_all::<MemberRecord>(storage) {
+            let Ok(key) = key[1..].try_into().map(PublicKey) else {
+                continue;
+            };
             if std::mem::take(&mut record.is_connected) {
                 record.record_contact(clock.time_ms, false);
+                table.unsaved_keys.insert(key);
             }
             record.is_restored = true;
-            if let Ok(key) = key[1..].try_into() {
-                table.records.insert(PublicKey(key), record);
-            }
+            table.records.insert(key, record);
         }
         table
     }
 
-    pub fn has_unsaved_changes(&self) -> bool {
+    /// Whether a record has changed or the wall clock has been set since the last save.
+    pub fn has_unsaved_changes(&self, time: Time) -> bool {
+        let offset_ms = time.wall_clock_ms.saturating_sub(self.get_time_ms(time));
         !self.unsaved_keys.is_empty()
+            || (!self.records.is_empty()
+                && offset_ms.abs_diff(self.saved_offset_ms) > MAX_CLOCK_DRIFT_MS)
     }
 
     /// Stores the clock and the changed records. After a failure, the next call repeats them.
@@ -142,6 +152,7 @@ impl MemberTable {
         }));
         storage.change_records(changes)?;
         self.unsaved_keys.clear();
+        self.saved_offset_ms = clock.wall_clock_ms.saturating_sub(clock.time_ms);
         Ok(())
     }
 
@@ -259,5 +270,66 @@ impl MemberTable {
             }
         }
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HUB: PublicKey = PublicKey([1; 32]);
+    const DEVICE: PublicKey = PublicKey([2; 32]);
+
+    /// A table that last saw `DEVICE` at 4,000 ms, and that estimates the time of its restart as `origin_ms`.
+    fn create_restored_table(origin_ms: i64) -> MemberTable {
+        let record = MemberRecord {
+            contact_ms: Some(4000),
+            is_restored: true,
+            ..MemberRecord::default()
+        };
+        MemberTable {
+            records: [(DEVICE, record)].into(),
+            origin_ms,
+            restored_origins: [(HUB, (7, 1000))].into(),
+            ..MemberTable::default()
+        }
+    }
+
+    #[test]
+    fn confirmer_that_kept_running_corrects_the_downtime_in_both_directions() {
+        for origin_ms in [5000, 900_000] {
+            for (process_nonce, age_ms, is_estimate) in
+                [(7, 57_000, false), (8, origin_ms as u64 - 4000, true)]
+            {
+                let mut table = create_restored_table(origin_ms);
+                let reading = ClockReading {
+                    process_nonce,
+                    monotonic_ms: 60_000,
+                };
+                table.record_peer_clock(Time::default(), HUB, reading);
+                let contact = table.records[&DEVICE].describe_lost_contact(origin_ms);
+                assert_eq!(
+                    contact,
+                    Contact::Lost {
+                        age_ms,
+                        is_estimate
+                    }
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_later_measured_contact_replaces_a_known_one() {
+        let mut record = MemberRecord::default();
+        for (time_ms, is_estimate, expected_age_ms) in [
+            (20, true, 80),
+            (90, true, 80),
+            (10, false, 80),
+            (30, false, 70),
+        ] {
+            record.record_contact(time_ms, is_estimate);
+            assert_eq!(record.get_age_ms(100), Some(expected_age_ms));
+        }
     }
 }
