@@ -41,7 +41,7 @@
  * @property {string[]} roles
  * @property {string | null} site
  * @property {string | null} version
- * @property {boolean} connected
+ * @property {boolean | null} connected
  * @property {number | null} last_contact_ms
  * @property {number | null} seconds_since_contact
  * @property {number | null} unconfirmed_count

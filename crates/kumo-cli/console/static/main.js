@@ -27,7 +27,7 @@ const PAGES = [
   { name: "recounts", label: "Recounts", render: renderRecounts, searchLabel: "Item" },
   { name: "losses", label: "Losses", render: renderLosses, searchLabel: "Item" },
   { name: "history", label: "History", render: renderHistory, searchLabel: "Device", hidesSite: true },
-  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name, role or version" },
+  { name: "fleet", label: "Fleet", render: renderFleet, searchLabel: "Name or role" },
 ];
 
 /** The `after` cursors of the list's pages, from the second one to the selected one. @type {string[]} */

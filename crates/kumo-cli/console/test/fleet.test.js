@@ -99,13 +99,11 @@ test("shows a merge's upload on the hub and on the device, until it ends", async
 
   await hub.stop();
   await device.start();
-  device.writeTentative(
-    Array.from({ length: 20_000 }, (_, index) => ({
-      type: "kv.put",
-      key: "key",
-      value: hash("sha512", String(index)),
-    })),
-  );
+  for (const key of ["first", "second"]) {
+    device.writeTentative(
+      Array.from({ length: 10_000 }, (_, index) => ({ type: "kv.put", key, value: hash("sha256", key + index) })),
+    );
+  }
   await device.stop();
   await hub.start();
   device.site = LONG_SITE;

@@ -100,7 +100,7 @@ pub struct FleetItem {
     /// The version of its program.
     version: Option<String>,
     /// Whether it is in contact now.
-    connected: bool,
+    connected: Option<bool>,
     /// The last contact in milliseconds since 1970, by this node's clock. It is the present while connected.
     last_contact_ms: Option<i64>,
     /// The same time in ISO 8601.
@@ -122,7 +122,7 @@ impl From<&FleetMember> for FleetItem {
             roles: state.member.roles.iter().collect(),
             site: state.profile.site.clone(),
             version: state.profile.version.clone(),
-            connected: state.is_connected,
+            connected: state.contact_age_ms.map(|_| state.is_connected),
             last_contact_ms: state.last_contact_ms,
             last_contact: time.map(|time| format!("{time:.0}")),
             seconds_since_contact: state.contact_age_ms.map(|age_ms| age_ms / 1000),

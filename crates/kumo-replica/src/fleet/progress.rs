@@ -91,7 +91,10 @@ impl TransferMeter {
             return None;
         }
         let (_, first_position) = *self.start.get_or_insert((unit, first_position));
-        self.samples.retain(|(time, _)| *time + RATE_WINDOW >= now);
+        // The first chunks of a snapshot come from the local view, and say nothing about the link.
+        let min_position = u64::from(unit == TransferUnit::SnapshotChunks);
+        self.samples
+            .retain(|&(time, position)| time + RATE_WINDOW >= now && position >= min_position);
         self.samples.push_back((now, position));
         let (oldest_time, oldest_position) = self.samples[0];
         let seconds_left = (position > oldest_position).then(|| {
