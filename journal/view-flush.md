@@ -39,8 +39,29 @@ A restart after a crash replays up to a merge, which is 0.3 to 0.6 s of CPU on t
 
 The full compaction therefore has no visible cost at a million rows.
 
-## Not built
+## Deltas
 
-- **Runs of changed rows beside the pages**, folded in later. They would free the idle memory and the replay. By estimate they write as much, 3 MB per merge plus
-  a rewrite every fourth, and every batch would read each run.
-- **Spilling the overlay in the background.** It still syncs on the view thread, with tails above 40 MiB only.
+The budget only spread the cost. On full-size data a flush still wrote the whole view, 13 to 72 MB, for 3 MB of changed rows, and an idle device kept 8 MiB.
+
+Runs of changed rows had been rejected by an estimate for a view of 12 MB. That was wrong for real views, which grow with the open tasks.
+Now each commit is a new generation: a delta of changed rows, or a new base. The library's compaction is no longer used, and neither is the merging of idle layers.
+
+| Option | Result |
+| --- | --- |
+| One delta, rewritten by each flush | By estimate 11 MB per flush on standard data and 35 MB on rich data |
+| **Up to four deltas, and a new base at 40% of its size** | A delta is 2.3 to 2.7 MB and takes 24 to 33 ms; on rich data 3.6 to 3.9 MB. With the bases, by estimate 8 and 17 MB per flush. |
+| A new base at 100% | Less written, but 1,215 views at twice their size do not fit one disk |
+
+| MB written per merge, one run each | Before | After |
+| --- | --- | --- |
+| Field, standard, 9.36 million missed: a device that stayed; a truck device | 30.9; 46.5 | 8.0; 30.2 |
+
+The price is in reads: two deltas add 8 to 15% to [applying](view-apply-cost.md#on-real-checkpoints), and a short scan reads one page of each. Deleted rows
+keep their space until the next base. Since a flush is cheap, the idle budget went from 8 to 4 MiB.
+
+A delta has a format byte that 0.1.0 does not know, so that release empties the store instead of reading or updating only its base.
+
+## Spills
+
+A spill's commits and files are now a queue that jobs write, and reads include the queue. The view thread waits only when a second segment is due
+before the first is written, or when it undoes more than four. A full disk leaves the queue in memory, instead of discarding the overlay.

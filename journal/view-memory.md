@@ -1,0 +1,29 @@
+# A truck device's memory
+
+## Problem
+
+A truck device peaked at 220 MiB against 111 in 0.1.0, because the [fresh view](view-scheduler.md) executes the crew's 240,000 entries. By the sizes of
+its arrays, their undo records take about 62 MiB. Every checkpoint of the fleet then sorts before all of them. Each reorder left dead values, until
+the window was compacted, which holds two copies, or spilled, and the next checkpoint discarded the spill.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Records refer to the graph's entries instead of copying payloads | Not built. It saves about 12 MiB, but pins whole batches of a spilled graph. |
+| A smaller window | Not built. A late write into 200,000 entries needs all of their records. |
+| Free the records only while a snapshot downloads | Not built. The peaks are before and after the download. |
+| **No records while checkpoints are expected and have not confirmed the tail's order** | Chosen |
+
+Such a tail is executed like confirmed entries, and only its rows and outcomes stay. Each displacement executes all of it again, so the view thread's
+time did not fall. The first checkpoint that matches its order costs one more execution, with records. Without a quorum nothing changes.
+
+In a field merge with 9.36 million missed standard operations, the median truck device's private memory peaked at 101 MiB instead of 141, one run each.
+The truck's relay went from 200 to 181 MiB, since it also runs the codecs.
+
+**A fault that 24 seeds missed and the 57th found:** entries that were discarded, and reordered before their next execution, had no `reordered` event.
+Undoing a spilled segment had the same gap.
+
+## Idle memory
+
+A heap profile of an idle device had 1 to 2 MB of live data, while its private pages were 18 to 22 MiB. The rest is the allocator's.
