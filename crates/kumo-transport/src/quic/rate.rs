@@ -353,6 +353,10 @@ impl RateController {
             }
             self.end_startup(rate);
         }
+        // While this sender drains its queue, bytes arrive faster than they are sent, and the path is no slower.
+        let arrival_rate =
+            received_bytes / (last.received_at - first.received_at).max(MIN_ROUND_TRIP);
+        let rate = rate.max(arrival_rate.min(self.delivery_rate));
         self.smooth_delivery_rate(rate, received_bytes / sent_bytes, min_duration);
     }
 
