@@ -27,3 +27,12 @@ Undoing a spilled segment had the same gap.
 ## Idle memory
 
 A heap profile of an idle device had 1 to 2 MB of live data, while its private pages were 18 to 22 MiB. The rest is the allocator's.
+Private MiB after a LAN merge of 32 devices, one run each:
+
+| | A device that stayed | Median truck device | The truck's relay | CPU in the view's benchmark |
+| --- | --- | --- | --- | --- |
+| Before | 17 | 17 | 39 | |
+| Waiting job threads release their empty pages; the next rows have this too | 22 | 14 | 29 | |
+| mimalloc retains no full pages | 19 | 14 | 26 | |
+| **It purges after 10 ms instead of 1 s** | 10 | 12 | 26 | 0 to 2% more |
+| It purges at once | 9 | 10 | 22 | 9 to 17% more |

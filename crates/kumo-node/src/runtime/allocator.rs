@@ -28,6 +28,9 @@ pub use mimalloc::MiMalloc as Allocator;
 pub fn configure_allocator() {
     /// A buffer of this size grows by remapping its pages, and so leaves no freed copy behind.
     const REMAP_THRESHOLD_KIB: std::ffi::c_long = 256;
+    /// With the default of 1 s, an idle device keeps up to 10 MiB more. See `journal/view-memory.md`.
+    const PURGE_DELAY_MS: std::ffi::c_long = 10;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     mimalloc::option_set(
         mimalloc::sys::mi_option_remap_threshold,
         REMAP_THRESHOLD_KIB,
