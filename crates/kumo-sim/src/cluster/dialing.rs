@@ -21,7 +21,7 @@ use super::{Cluster, NodeId};
 use crate::Violation;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(45);
-/// How long a link is unusable before it is overdue, and an uplink before it is silent.
+/// How long an uplink is unusable before it is overdue, and before it is silent.
 const SILENCE_DELAYS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
 /// The range of the time after which an unusable link fails.
 const LINK_TIMEOUTS_MS: std::ops::Range<u64> = 2_000..5_000;
@@ -226,8 +226,10 @@ impl Cluster {
             if *state.closes_at.get_or_insert_with(draw_time) <= self.now {
                 return self.close_link(link);
             }
-            responsiveness = match SILENCE_DELAYS.map(|delay| self.now >= state.usable_at + delay) {
-                [_, true] if is_uplink => Responsiveness::Silent,
+            responsiveness = match SILENCE_DELAYS
+                .map(|delay| is_uplink && self.now >= state.usable_at + delay)
+            {
+                [_, true] => Responsiveness::Silent,
                 [true, _] => Responsiveness::Overdue,
                 _ => Responsiveness::Responsive,
             };

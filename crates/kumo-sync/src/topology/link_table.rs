@@ -76,18 +76,6 @@ impl Link {
             || (self.received.is_none() && now > self.connected_at + FIRST_STATUS_DELAY)
     }
 
-    /// Whether the peer's route is in doubt. A relay's standby doubts it sooner than other nodes.
-    pub fn is_route_unconfirmed(&self) -> bool {
-        match self.responsiveness {
-            Responsiveness::Responsive => false,
-            Responsiveness::Overdue => self
-                .received
-                .as_ref()
-                .is_some_and(|status| status.delegates_search),
-            Responsiveness::Silent => true,
-        }
-    }
-
     pub fn get_dial_result(&self, now: Duration, members: &MemberSet) -> DialResult {
         if self.received.is_none() {
             DialResult::Failed

@@ -450,7 +450,7 @@ impl Topology {
                 Some(route) => Cow::Borrowed(route),
                 None => Cow::Owned(self.assume_hub_route(link)?),
             };
-            if state.is_route_unconfirmed() && route.group < Group::UNCONFIRMED {
+            if state.responsiveness == Responsiveness::Silent && route.group < Group::UNCONFIRMED {
                 let route = route.to_mut();
                 (route.group, route.mesh) = (Group::UNCONFIRMED, Vec::new());
             }

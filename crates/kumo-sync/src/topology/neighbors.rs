@@ -14,7 +14,7 @@ use super::{
 };
 
 /// A link with a shorter round trip is never given up for a neighbor.
-pub(super) const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
+const MIN_SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// A link is given up if its round trip is at least this many times the neighbor's.
 const MIN_ROUND_TRIP_RATIO: u32 = 4;
 /// A relay whose uplink is older dials no neighbors, so a camp keeps its uplink when a truck arrives.
@@ -87,7 +87,6 @@ impl Topology {
         let is_from_device =
             state.dialed.is_none() && !self.members.confirmers.contains(&state.peer);
         (is_from_device || state.purpose == Some(Purpose::Hub))
-            && !self.is_upstream_overdue()
             && self.get_peer_site(link) != Some(self.node.site)
             && route.is_some_and(|route| {
                 route.group == Group::Majority

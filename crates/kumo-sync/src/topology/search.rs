@@ -3,11 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use super::{
-    Address, Group, LinkId, Topology,
+    Address, Group, LinkId, LinkKind, Topology,
     dialer::{DialPlan, Purpose},
     link_table::Link,
-    neighbors::MIN_SLOW_ROUND_TRIP,
-    route::Need,
     targets::DialResult,
 };
 
@@ -46,7 +44,7 @@ const EMPTY_SITE_HUB_DELAY: Duration = Duration::from_secs(1);
 pub(super) struct Search {
     /// Since when this node has searched for a majority.
     started_at: Option<Duration>,
-    /// The downstream link whose peer searches whenever it has no route to a majority.
+    /// The downstream link whose peer also searches.
     pub delegate: Option<LinkId>,
     /// Whether this node is not enrolled, and has dialed another such node of its site.
     has_met_empty_peer: bool,
@@ -95,37 +93,26 @@ impl Topology {
     /// Lets one device of the site at a time search too, in case only this node's uplink is down.
     pub(super) fn delegate_search(&mut self, now: Duration) {
         if !self.is_searching() {
-            (self.search.started_at, self.search.delegate) = (None, self.select_standby());
+            (self.search.started_at, self.search.delegate) = (None, None);
             self.search.has_met_empty_peer = false;
             return;
         }
         if self.search.started_at.is_none() {
-            (self.search.delegate, self.search.next_delegation_at) = (None, now + DELEGATION_DELAY);
+            self.search.next_delegation_at = now + DELEGATION_DELAY;
         }
         let started_at = *self.search.started_at.get_or_insert(now);
         if now >= self.search.next_delegation_at {
-            let (devices, previous) = (self.iter_local_devices(), self.search.delegate);
+            let devices = self.links.iter().filter_map(|(link, state)| {
+                let is_local = self.get_peer_site(link) == Some(self.node.site);
+                (is_local && state.kind == Some(LinkKind::Downstream)).then_some(link)
+            });
+            let previous = self.search.delegate;
             self.search.delegate = devices.min_by_key(|link| (Some(*link) <= previous, *link));
             let (min_period, max_period) = DELEGATION_PERIOD;
             let period = ((now - started_at) / 8).clamp(min_period, max_period);
             self.search.next_delegation_at = now + period;
         }
         self.schedule_update_at(self.search.next_delegation_at);
-    }
-
-    fn iter_local_devices(&self) -> impl Iterator<Item = LinkId> {
-        self.links.iter().filter_map(|(link, state)| {
-            let is_local = self.get_peer_site(link) == Some(self.node.site);
-            (is_local && state.received.as_ref()?.need == Need::Upstream).then_some(link)
-        })
-    }
-
-    /// On a relay with a slow uplink, the device that dials a hub as soon as this node is overdue. The site then has
-    /// its next uplink before the other devices' links time out.
-    fn select_standby(&self) -> Option<LinkId> {
-        let round_trip = self.links.get(self.upstream?)?.min_round_trip?;
-        let is_needed = self.route.has_hub_uplink() && round_trip >= MIN_SLOW_ROUND_TRIP;
-        self.iter_local_devices().find(|_| is_needed)
     }
 
     /// Slows the dials of a node that is not enrolled, or that is fetching the membership. One that is

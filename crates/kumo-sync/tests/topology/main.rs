@@ -137,38 +137,6 @@ fn a_silent_uplink_is_no_route_to_a_majority_and_is_kept_until_it_answers() {
 }
 
 #[test]
-fn one_device_dials_a_hub_while_its_relay_is_overdue() {
-    for seed in list_seeds(8) {
-        let mut network = start_converged(seed, 3, 1, 6);
-        let relay = find_relay(&network, 3..9).unwrap();
-        let links = network.nodes[relay]
-            .links
-            .iter()
-            .map(|(link, (peer, _))| (*link, *peer));
-        let links = Vec::from_iter(links);
-        let uplink_count = network.uplink_up_count;
-        // The first delay ends before the handshake does.
-        for (overdue_ms, expected_count) in [(300, 0), (1_400, 1)] {
-            for (responsiveness, duration_ms) in [
-                (Responsiveness::Overdue, overdue_ms),
-                (Responsiveness::Responsive, 20_000),
-            ] {
-                let is_stalled = responsiveness == Responsiveness::Overdue;
-                network.set_reachability(move |first, second| {
-                    !(is_stalled && [first, second].contains(&relay))
-                });
-                for &(link, device) in &links {
-                    network.set_responsiveness(device, link, responsiveness);
-                }
-                network.run_for(Duration::from_millis(duration_ms));
-            }
-            assert_eq!(network.uplink_up_count - uplink_count, expected_count);
-            assert!(has_converged(&network, 3, 6));
-        }
-    }
-}
-
-#[test]
 fn another_device_replaces_a_silent_relay() {
     for seed in list_seeds(8) {
         let mut network = start_converged(seed, 3, 2, 30);

@@ -227,19 +227,17 @@ impl Network {
 
     /// Tells the running node `index` whether the peer of its upstream link answers.
     pub fn set_upstream_responsiveness(&mut self, index: usize, responsiveness: Responsiveness) {
-        let mut links = self.nodes[index].links.iter();
+        let Node {
+            links, topology, ..
+        } = &mut self.nodes[index];
+        let mut links = links.iter();
         let (link, _) = links
             .find(|(_, (_, kind))| *kind == LinkKind::Upstream)
             .unwrap();
-        self.set_responsiveness(index, *link, responsiveness);
-    }
-
-    pub fn set_responsiveness(&mut self, index: usize, link: LinkId, value: Responsiveness) {
-        self.nodes[index]
-            .topology
+        topology
             .as_mut()
             .unwrap()
-            .set_responsiveness(link, value);
+            .set_responsiveness(*link, responsiveness);
         self.poll(index);
     }
 

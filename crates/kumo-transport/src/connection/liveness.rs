@@ -210,12 +210,9 @@ impl Liveness {
     }
 
     /// When the state after `responsiveness` begins if no byte arrives until then. A link in a site or between
-    /// hubs is cheap to replace, so it fails instead of becoming silent. It is overdue only in a transfer.
+    /// hubs has no such states: it is cheap to replace, and only fails.
     pub fn get_end_time(&self, responsiveness: Responsiveness) -> Duration {
         match responsiveness {
-            Responsiveness::Responsive if !self.is_quic && self.is_transferring() => {
-                self.get_expected_time() + MIN_TIMEOUT / 4 + 2 * self.peak_delay
-            }
             _ if self.interval < MIN_UPLINK_INTERVAL => self.get_failure_time(),
             Responsiveness::Responsive => self.get_overdue_time(),
             Responsiveness::Overdue => {
