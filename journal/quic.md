@@ -71,8 +71,39 @@ was then cut by 0.75 s, and that was not measured again.
 | Both ends sent heartbeats, out of phase. | An acknowledgment postpones the heartbeat. | 111 to 74 B/s |
 | A link dialed before it was shaped stayed on TCP. | One more QUIC dial, which replaces the link | It pauses the link for about two round trips. Behind the proxy that raised p99 from 1.5 to 2.1 s for nothing, so it is skipped there. |
 
-`messages_of_every_size_cross_a_quic_link` failed once, with its message not kept, and about 100 further runs of that code passed. A suspected cause was the
-reset key that all client endpoints shared. Each now has its own, as RFC 9000 section 21.11 asks, but 40 runs with the shared key did not confirm the suspicion.
-Another candidate was the test's own UDP port being in use, which the test now avoids.
+Not built: moving a live link from TCP to QUIC with no pause. The copies have since become [parity](parity.md).
 
-Not built: MTU discovery (0.8% of the bytes, by calculation), and moving a live link from TCP to QUIC with no pause.
+## A test that failed once
+
+`messages_of_every_size_cross_a_quic_link` failed once under load. The first guess was the reset key that all client endpoints shared, but 40 runs with it
+passed, and so did 36 on one overloaded core. A hub on port 0 took a free TCP port whose UDP port could be in use. With 7,000 UDP sockets open, 10 of 40 runs
+of a test with the same setup hung, and none once the listener required both ports. The original failure kept no message, so this is its probable cause.
+
+A reading of noq's source found one mismatch: our socket wrapper did not forward `may_fragment`, which silently disables MTU discovery.
+
+## The dial behind a proxy
+
+A proxy that answers SYNs, as the link emulator and satellite accelerators do, made the dial start QUIC during the outage. Its retransmissions had backed off
+by the heal, so TCP won and stayed. The benchmark's truck therefore ran on TCP in both local runs that were checked, which probably explains why the headline's download had slowed
+from 23 to 29 s. Such a dial now sends UDP probes of 25 bytes, which the hub answers with a stateless reset.
+
+At 20 kbit/s TCP also won, because QUIC's handshake has more bytes, and the later change to QUIC restarted the upload: 100 to 104 s, against 82 to 94 on TCP alone.
+TCP now waits two more round trips: 80 to 87 s.
+
+The first upload byte arrives 1.6 s after the heal: 0.2 until the next SYN, 0.6 for its answer, 0.6 for QUIC and 0.3 on the way. Repeating QUIC's first packet every second
+would save about 0.3 s by calculation, for 1.2 kB/s throughout an outage. 0-RTT would save 0.6 s, and needs tickets that last days. Neither was built.
+
+## The share beside Cubic
+
+Larger packets shifted the timing of a test, which showed that its share had been luck. kB/s of 250 with no loss, by the seconds that a Cubic download starts earlier:
+
+| Controller | 0 | 2 | 5 | 8 | 11 | 15 | 19 | 24 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,200-byte packets | 61 | 29 | 36 | 34 | 49 | 84 | 47 | 94 |
+| 1,452-byte packets | 62 | 26 | 12 | 31 | 33 | 23 | 32 | 60 |
+| The window falls by the loss, not by three times that | 82 | 44 | 13 | 42 | 49 | 26 | 34 | 64 |
+| The peak rate grows until an empty queue has been seen | 62 | 28 | 19 | 38 | 36 | 34 | 51 | 81 |
+| **Both** | 82 | 76 | 24 | 89 | 79 | 81 | 101 | 131 |
+
+All rows have a fix for the first column, which was 19: a burst between the first two packets of the train ended startup at a fifth of the link's rate.
+Requiring a longer train gave only 39, and cost 1 s behind a 50 ms queue. The second half of the train now corrects the estimate.

@@ -40,3 +40,10 @@ The idle figure also includes the change from TCP to QUIC.
 Only the round trip is compared, not the rate. A relay whose own uplink is over five minutes old keeps it. `SITE=HOST:PORT` addresses
 are not measured, because a list of the fleet would cost one handshake per device on the uplink. After an outage of the shared uplink,
 either site may hold the next one.
+
+## A whole truck
+
+`bench merge --truck-in-camp` showed two relays of the truck taking the site from each other within milliseconds. One shared the camp's uplink, and the other's earlier dial to a hub
+completed and offered a shorter path. The upload grew by 12%. A device that reaches a majority through its site now ignores such a link.
+
+The camp relay's own writes waited 18 to 26 s for confirmation. The probable cause is that it holds the truck's backlog, so its writes depend on all of it. That is open.

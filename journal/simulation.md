@@ -192,3 +192,11 @@ an election, which the model allows at any time; only its small bounds were run 
 
 Each of the 12 fuzz targets whose decoder last changed ran on `ce1c387`. Eleven found nothing in 10 minutes. `storage_frames`, which edits
 files and forges their checksums, found two panics at a node's start. Both are fixed and kept as regression inputs, and it has not run since.
+
+## The production topology and bulk inbox
+
+The simulator chose links itself, and ran each message's job at once. Every fourth seed now runs `Topology` and `BulkInbox` on each node, with silent links.
+The others keep the old choice, which makes more shapes, and keeps the meaning of earlier seeds.
+
+One of the first 1,700 such seeds failed (1000050306). The two copies of a cloned relay displaced each other at the hub several times per second, so the
+requests of the camp's other devices were lost until their backoff reached a minute. A device that learns of its clone now leaves its site, as one with a full disk does.
