@@ -21,7 +21,7 @@ Only the last was built.
 and the output queues, and no protocol state.
 
 The cost is length. The crate grew from 12,300 to 15,100 lines, nearly all of them parameter lists with one name per line. The router has
-about 800 lines and the confirmation driver 600, above the aim of 500.
+about 850 lines and the confirmation driver 670, above the aim of 500.
 
 ## Checking that behaviour stayed the same
 
@@ -55,6 +55,23 @@ precedes one behind an uplink. No timing was measured for these.
 The selector ignores the measured rate. That is the rate towards the peer, and it changes during a download, where each change of source
 restarts a row stream. Entries have no selector: the first offer of a log wins until it stalls.
 The election timeout keeps its own backoff, which also shrinks, in a crate that does not depend on `kumo-sync`.
+
+One mistake: counting failed requests for history instead of sent ones made a node give up a few seconds earlier. A new confirmer then counted
+as ready within the request that a scenario expects to be refused. `HistoryRepair` keeps its own count.
+
+## One speed estimate: not adopted
+
+The limit of a link's bulk queue doubles or halves with the time that a full queue takes to drain. `LinkEstimate` measures the same link again.
+The alternative sets the limit to two seconds of the estimated rate, and to 64 KiB until there is one.
+
+| Limit | Merge, s | Bytes to the truck, kB |
+| --- | --- | --- |
+| By drain time | 14.3, 14.0, 14.3 | 529, 510, 528 |
+| From the estimate | 24.4, 14.7, 14.2 | 655, 526, 526 |
+
+These are alternating, verified runs of `kumo bench merge --confirmers 3 --devices 8 --truck-devices 4 --camps 2 --items 50 --backlog 30000
+--missed-operations 200000 --links field --truck-link up_kbit=512,down_kbit=2000` on an overloaded machine. The cause of the slow run was not
+found, and may be that load. The alternative showed no gain, so both measurements remain.
 
 ## Terms
 
