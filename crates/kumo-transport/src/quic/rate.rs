@@ -219,9 +219,8 @@ impl RateController {
             // A queue that persists while this flow sends under half of its peak rate is another flow's. The
             // peak may then have been measured beside that flow, and be far below the link's rate.
             if !self.has_measured_link && self.is_congested() {
-                self.peak_rate = self
-                    .peak_rate
-                    .max(1.15 * self.compute_competitive_rate() / COMPETITIVE_SHARE);
+                let rate = (1.15 * self.compute_competitive_rate()).min(2.0 * self.delivery_rate);
+                self.peak_rate = self.peak_rate.max(rate / COMPETITIVE_SHARE);
             }
             self.has_measured_link |= round.empty_queue_balance > 0;
             let max_window = COMPETITIVE_SHARE * self.peak_rate * self.feedback_delay;
