@@ -34,11 +34,11 @@ Each change alone, on 1.8 MB up and 5 MB down, four seeds:
 | Before | 30.4 to 30.8 | 22.8 to 23.1 |
 | Parity | 30.4 to 30.6 | 22.3 to 22.5 |
 | Packets of 1,452 bytes | 30.1 to 30.4 | 22.2 to 22.7 |
-| A first window of 44 kB, not 32 (dropped: 8% more bytes at 20 kbit/s) | 30.1 to 30.3 | 22.3 |
+| A first window of 44 kB, not 32 (dropped: 7% more bytes at 20 kbit/s) | 30.1 to 30.3 | 22.3 |
 | The estimate does not fall while the sender drains its queue | 30.1 to 30.4 | 22.1 to 22.2 |
 
 Headers, 1% of loss and the one-way delay put the upload's floor at 29.8 s. In the whole merge with six camps, the last one followed the last
-confirmation by 1.2 to 1.4 s before (three runs), and by 0.7 to 1.3 s after (twelve runs, median 0.8). It was not measured with 150 camps.
+confirmation by 1.2 to 1.4 s before (three runs), and by 0.6 to 1.3 s after (twelve runs, median 0.75), on builds that differ in other changes too. It was not measured with 150 camps.
 
 ## Cost
 
