@@ -107,3 +107,8 @@ Larger packets shifted the timing of a test, which showed that its share had bee
 
 All rows have a fix for the first column, which was 19: a burst between the first two packets of the train ended startup at a fifth of the link's rate.
 Requiring a longer train gave only 39, and cost 1 s behind a 50 ms queue. The second half of the train now corrects the estimate.
+
+## A path that becomes longer
+
+After the round trip grew from 2 to 600 ms, the old base delay showed a queue for two more periods, and a download of 2 MB took 14.1 s in the simulation. It is now
+discarded when the smallest round trip rises fourfold: 9.9 s, with a floor of 8.7.

@@ -194,9 +194,15 @@ impl RateController {
     }
 
     pub fn record_acknowledgment(&mut self, now: f64, sent_at: f64, byte_count: f64) {
-        let round_trip = (now - sent_at).max(0.0);
+        let (round_trip, previous_base) =
+            ((now - sent_at).max(0.0), self.get_measured_round_trip());
         self.base_round_trip
             .record_value(now, round_trip, self.compute_base_period() / 2.0);
+        if previous_base.is_some_and(|base| self.get_round_trip() > 4.0 * base.max(MIN_ROUND_TRIP))
+        {
+            // The path has become longer, and the old base delay would show a queue for two more periods.
+            self.base_delay = ExpiringMinimum::default();
+        }
         self.round.acknowledged_bytes += byte_count;
         if sent_at > self.round.started_at && now > self.round.started_at + MIN_ROUND_TRIP {
             self.finish_round(now);

@@ -461,3 +461,23 @@ async fn short_messages_to_a_site_that_writes_nothing_get_no_parity() {
     let (_, overhead) = measure_burst_delays(0.01, 1_000, false).await;
     assert!(overhead < 1.3, "{overhead}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn delay_that_a_path_has_gained_is_not_taken_for_a_queue() {
+    let (network, [mut device, hub]) = connect_link(Shape {
+        round_trip: 0.002,
+        ..Shape::FIELD
+    })
+    .await;
+    for index in 0..20 {
+        if index == 10 {
+            network.0.lock().shape = Shape::FIELD;
+        }
+        hub.send_message(Channel::Bulk, vec![0; 8_000]);
+        tokio::join!(device.receive_message(), sleep(SECOND));
+    }
+    hub.send_bulk(2_000_000);
+    let seconds = device.receive_bulk(2_000_000).await;
+    println!("{seconds:.1} s, with a floor of 8.7");
+    assert!(seconds < 12.0);
+}
