@@ -73,6 +73,19 @@ Path exploration, which the trace resembled, was the wrong guess: the first two 
 made some seeds twice as slow. The device still ranks its own assumed route as a majority's, so it keeps the round trip that the assumption saves.
 The 300 devices then settled within 6 s, at 18 B/s, and reconnected in 7.1 s instead of 14 to 15 (one run, on a busier machine).
 
+## Reconnection times of release 0.1.0
+
+Measured over TCP for release 0.1.0, with `kumo cluster` on an overloaded 32-core machine (load average 80 to 280), one run each unless two figures are given:
+
+| Event | Until the nodes are connected again, 21 nodes, `field` | 1,215 nodes, `lan` |
+| --- | --- | --- |
+| Relay killed | 1.4 s | 1.1 s |
+| Relay paused | 4.6 s | 7.2 s |
+| Hub paused | 8.7 s | 3.6 s |
+| A camp in five groups is healed | 1.3 s | 0.3 s |
+| Two devices of one camp and two of another are cut off together | 9.8 s | 29 s; over 90 s |
+| All hubs are cut off | 10 s | 34 s |
+
 ## Left open
 
 - `kumo cluster up` with 1,215 processes took 134 s and 370 s while other work kept the load average at 100 to 280. In a

@@ -1,7 +1,7 @@
 //! The stock, task and key-value ledger: the application that the `kumo` binary runs.
 //!
 //! [`parse_operation`] validates a client's JSON and returns operation bytes, [`Ledger`] applies
-//! them to a view's rows, and [`query`] reads those rows. `docs/operations-reference.md` specifies
+//! them to a view's rows, and [`query`] reads those rows. `docs/ledger.md` specifies
 //! each operation.
 //!
 //! ```

@@ -47,7 +47,7 @@ pub enum Command {
     Receipt(Connected<write::ReceiptArguments>),
     /// List stock.
     Stock(Connected<ListArguments<list::StockRowFilter>>),
-    /// List every change of one item at one site, with running balances. Run it on a hub.
+    /// List every change of one item at one site, with running balances.
     StockCard(Connected<ListArguments<list::CardFilter>>),
     /// List open tasks.
     Tasks(Connected<ListArguments<list::TaskFilter>>),
