@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kumo_log::EntryId;
+use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -16,6 +17,7 @@ use tokio::time::sleep;
 use super::operations;
 use super::record::{Body, Lengths, Receipt, Request};
 use super::recorder::Recorder;
+use crate::workload::{DataKind, StandardWorkload, WorkloadArgs};
 
 const MAX_ATTEMPT_COUNT: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,6 +27,7 @@ const HISTORY_PAGE_SIZE: u64 = 400;
 /// A node gets one more client for each multiple of this rate.
 const REQUESTS_PER_SECOND_PER_CLIENT: f64 = 8.0;
 const BACKLOG_BATCH_SIZE: usize = 200;
+const RICH_FRACTION: f64 = 0.7;
 const TRUCK_POLL_INTERVAL: Duration = Duration::from_millis(300);
 
 /// The load of a run.
@@ -42,17 +45,32 @@ pub struct LoadArgs {
     /// Operations that each device of the truck writes whenever it loses the confirmer majority.
     #[arg(long, default_value_t = 2_000)]
     pub backlog: usize,
+    /// With `rich`, 70% of the random operations are those of the benchmarks' rich workload.
+    #[arg(long, value_enum, default_value = "standard")]
+    pub data: DataKind,
 }
 
 /// Starts the clients of every node. They end after [`Recorder::stop_clients`].
-pub fn spawn_clients(recorder: &Arc<Recorder>, load: LoadArgs, tasks: &mut JoinSet<()>) {
+pub fn spawn_clients(
+    recorder: &Arc<Recorder>,
+    load: LoadArgs,
+    tasks: &mut JoinSet<()>,
+) -> anyhow::Result<()> {
+    let workload = StandardWorkload::new(&WorkloadArgs {
+        data: load.data,
+        seed: load.seed,
+        ..WorkloadArgs::default()
+    })?;
     let mut random = ChaCha8Rng::seed_from_u64(load.seed);
     let node_count = recorder.clients.len();
     let mut ranks: Vec<usize> = (1..=node_count).collect();
     ranks.shuffle(&mut random);
     let total_weight: f64 = ranks.iter().map(|&rank| 1.0 / rank as f64).sum();
     for (node, rank) in ranks.into_iter().enumerate() {
+        let rich_operations = (load.data == DataKind::Rich)
+            .then(|| Arc::new(Mutex::new(workload.generate_live(node))) as SharedLines);
         let mut create_client = || Client {
+            rich_operations: rich_operations.clone(),
             recorder: recorder.clone(),
             node,
             random: ChaCha8Rng::from_rng(&mut random),
@@ -70,10 +88,15 @@ pub fn spawn_clients(recorder: &Arc<Recorder>, load: LoadArgs, tasks: &mut JoinS
             tasks.spawn(create_client().run_truck(load.backlog));
         }
     }
+    Ok(())
 }
+
+/// A stream of JSON operations that the clients of one node share.
+type SharedLines = Arc<Mutex<dyn Iterator<Item = String> + Send>>;
 
 /// A sequential client.
 struct Client {
+    rich_operations: Option<SharedLines>,
     recorder: Arc<Recorder>,
     node: usize,
     random: ChaCha8Rng,
@@ -127,9 +150,18 @@ impl Client {
         }
     }
 
+    fn draw_operation(&mut self) -> Value {
+        match &self.rich_operations {
+            Some(lines) if self.random.random_bool(RICH_FRACTION) => {
+                let line = lines.lock().next().expect("the stream is unbounded");
+                serde_json::from_str(&line).expect("the workload generates JSON")
+            }
+            _ => operations::draw_operation(&mut self.random),
+        }
+    }
+
     async fn write_random_operations(&mut self, count: usize) {
-        let operations = (0..count).map(|_| operations::draw_operation(&mut self.random));
-        let operations = operations.collect();
+        let operations = (0..count).map(|_| self.draw_operation()).collect();
         let query = match self.random.random_range(0..10) {
             0..2 if count == 1 => "precheck=true".into(),
             2 => format!("precheck=false&{WAIT_QUERY}"),

@@ -54,6 +54,11 @@ pub enum FaultKind {
     Partition,
     OneWayPartition,
     ThreeWayPartition,
+    /// Two sides reach each other only through one hub.
+    BridgePartition,
+    /// Links alternate between passing and dropping all packets.
+    DroppingLink,
+    BlockedUdp,
     TruckAbsence,
     /// A consequence of other faults: the nodes reach no confirmer majority in the whole interval.
     NoMajority,
@@ -70,11 +75,24 @@ impl FaultKind {
     }
 
     pub fn splits_network(self) -> bool {
-        use FaultKind::{OneWayPartition, Partition, ThreeWayPartition, TruckAbsence};
+        use FaultKind::{
+            BridgePartition, DroppingLink, OneWayPartition, Partition, ThreeWayPartition,
+            TruckAbsence,
+        };
         matches!(
             self,
-            Partition | OneWayPartition | ThreeWayPartition | TruckAbsence
+            Partition
+                | OneWayPartition
+                | ThreeWayPartition
+                | BridgePartition
+                | DroppingLink
+                | TruckAbsence
         )
+    }
+
+    /// Whether the fault may delay confirmation or a download.
+    pub fn may_delay(self) -> bool {
+        !matches!(self, FaultKind::ClockJump | FaultKind::BlockedUdp)
     }
 
     pub fn clears_boot_marker(self) -> bool {

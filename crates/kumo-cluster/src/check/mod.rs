@@ -16,9 +16,9 @@ mod schedule;
 mod statuses;
 mod upgrade;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use serde::Deserialize;
@@ -37,6 +37,7 @@ use schedule::Schedule;
 
 /// The body of a retry that must be refused.
 const MISMATCHED_OPERATION: &str = r#"{"type":"kv.put","key":"mismatch","value":0}"#;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The options of `kumo check`.
@@ -75,6 +76,9 @@ pub struct CheckArguments {
     /// Declares the faults that were injected from outside. It is read after the run.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Ends the load on external nodes before --seconds, once this file exists.
+    #[arg(long, value_name = "FILE")]
+    stop_file: Option<PathBuf>,
     /// Saves the record as JSON lines.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
@@ -145,6 +149,13 @@ impl CheckArguments {
         self.drive_nodes(nodes, local).await
     }
 
+    async fn wait_for_end(&self, duration: Duration) {
+        let start = Instant::now();
+        while start.elapsed() < duration && !self.stop_file.as_deref().is_some_and(Path::exists) {
+            sleep(STOP_POLL_INTERVAL).await;
+        }
+    }
+
     /// Injects faults if `nodes` are those of a `local` cluster.
     async fn drive_nodes(
         &self,
@@ -156,7 +167,7 @@ impl CheckArguments {
         let timeout = Duration::from_secs(self.convergence_seconds);
         let admins = run_with_timeout(timeout, "the admins", Admins::prepare(&recorder)).await?;
         let mut tasks = JoinSet::new();
-        clients::spawn_clients(&recorder, self.load, &mut tasks);
+        clients::spawn_clients(&recorder, self.load, &mut tasks)?;
         followers::spawn_clients(&recorder, self.load.seed, &mut tasks);
         statuses::spawn_clients(&recorder, &mut tasks);
         admins.spawn_clients(self.load.seed, &mut tasks);
@@ -177,7 +188,7 @@ impl CheckArguments {
                     let schedule = Schedule::new(cluster, &recorder, seed, truck_size);
                     schedule.run(duration, early_backups).await?;
                 }
-                None => sleep(duration).await,
+                None => self.wait_for_end(duration).await,
             }
             print_step("waiting for the nodes to agree");
             recorder.stop_clients();

@@ -76,11 +76,12 @@ impl Recorder {
         self.next_key.fetch_add(1, Ordering::Relaxed)
     }
 
-    /// Gives each operation its note, and records them as one write. Returns the write's key.
+    /// Starts each operation's note with `KEY/LINE`, and records them as one write. Returns the write's key.
     pub fn register_write(&self, operations: Vec<Value>) -> u64 {
         let key = self.allocate_key();
         let add_note = |(line, mut operation): (usize, Value)| {
-            operation["note"] = format!("{key}/{line}").into();
+            let text = operation["note"].as_str().unwrap_or_default();
+            operation["note"] = format!("{key}/{line} {text}").trim_end().into();
             operation.to_string()
         };
         let lines = operations.into_iter().enumerate().map(add_note).collect();

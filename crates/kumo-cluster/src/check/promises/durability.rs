@@ -14,7 +14,7 @@ use crate::verify::operation::{fingerprint_written, parse_recorded};
 /// The fields of an operation that link it to its request and its reservation.
 #[derive(Default, Deserialize)]
 struct Labels<'a> {
-    note: Option<&'a str>,
+    note: Option<String>,
     reservation: Option<&'a str>,
 }
 
@@ -24,7 +24,8 @@ fn parse_labels(entry: &Entry) -> Labels<'_> {
 }
 
 fn parse_note(entry: &Entry) -> Option<(u64, usize)> {
-    let (key, line) = parse_labels(entry).note?.split_once('/')?;
+    let note = parse_labels(entry).note?;
+    let (key, line) = note.split(' ').next()?.split_once('/')?;
     Some((key.parse().ok()?, line.parse().ok()?))
 }
 

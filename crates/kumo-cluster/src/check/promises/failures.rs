@@ -105,7 +105,7 @@ impl FailedRequest<'_> {
             (Write { .. } | Receipt { .. }, _, "catching_up")
                 if failure.message.contains(MISSING_OUTCOME_TEXT) =>
             {
-                self.has_fault_since(start - OUTCOME_SECONDS, |kind| kind != FaultKind::ClockJump)
+                self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
             }
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {

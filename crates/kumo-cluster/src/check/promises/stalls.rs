@@ -83,7 +83,7 @@ fn names_true_cause(index: &Index<'_>, sample: &StatusSample, is_removed: bool) 
             has_any_fault(FaultKind::splits_network, now)
                 || hubs.all(|(hub, _)| index.has_fault(hub, is_down, now))
         }
-        false => has_any_fault(|kind| kind != FaultKind::ClockJump, now),
+        false => has_any_fault(FaultKind::may_delay, now),
     };
     let is_disk_full = index.has_fault(sample.node, |kind| kind == FaultKind::FullDisk, now);
     status.confirmation_wait.is_some() && (is_wait_true || is_removed)
