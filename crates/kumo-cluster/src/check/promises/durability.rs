@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use serde::Deserialize;
 
-use super::{Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report};
 use crate::check::MISMATCHED_OPERATION;
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Entry, EntryKind, Event, Receipt, Request};
@@ -126,8 +126,13 @@ fn check_copies(index: &Index<'_>, report: &mut Report, attempts: &[&Event], cou
         index.report_event(report, Promise::Idempotency, "saved twice", last);
     } else if attempts.iter().all(is_refused) && counts.iter().any(|&count| count > 0) {
         index.report_event(report, Promise::Atomicity, "refused, but saved", last);
-    } else if losses.is_empty() && counts.iter().any(|&count| count != counts[0]) {
-        index.report_event(report, Promise::Atomicity, "partly saved", last);
+    } else if counts.iter().any(|&count| count != counts[0]) {
+        match losses.is_empty() {
+            true => index.report_event(report, Promise::Atomicity, "partly saved", last),
+            false => report.add_exemption(Exemption::WritePartlyLostWithDisk),
+        }
+    } else if counts[0] > 1 || ids.len() > 1 {
+        report.add_exemption(Exemption::WriteRepeatedAfterDiskLoss);
     }
 }
 
@@ -156,7 +161,7 @@ pub(super) fn check_missing_entry(
         before_loss.find(is_all_confirmed).is_none()
     });
     if is_exempt {
-        report.add_count("receipts_of_entries_lost_with_a_disk", 1);
+        report.add_exemption(Exemption::EntryLostWithDisk);
     } else {
         let problem = format!("{} is not in the final order", receipt.id);
         index.report_event(report, Promise::P1, &problem, event);
@@ -174,8 +179,10 @@ fn check_rejected_guarantee(
 ) {
     let end = f64::INFINITY;
     let has_lost_disk = index.has_fault(node, FaultKind::loses_disk, Interval { start, end });
-    if has_lost_disk || entry.reason.as_deref() == Some("writer_revoked") {
-        report.add_count("guarantees_ended_by_disk_loss_or_removal", 1);
+    if entry.reason.as_deref() == Some("writer_revoked") {
+        report.add_exemption(Exemption::GuaranteeEndedByRemoval);
+    } else if has_lost_disk {
+        report.add_exemption(Exemption::GuaranteeEndedByDiskLoss);
     } else {
         let message = format!("a guaranteed entry is rejected: {entry:?}");
         report.add_violation(Promise::Reservation, message);
@@ -206,6 +213,8 @@ fn check_later_requests(index: &Index<'_>, report: &mut Report) {
         let end = event.interval.end;
         if !index.has_fault(event.node, FaultKind::loses_disk, Interval { start, end }) {
             index.report_event(report, promise, "the node forgot a saved write", event);
+        } else {
+            report.add_exemption(Exemption::WriteForgottenWithDisk);
         }
     }
 }

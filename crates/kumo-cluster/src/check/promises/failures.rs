@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde_json::Value;
 
-use super::{Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
 use crate::check::recorder::MALFORMED_RESPONSE;
@@ -54,6 +54,8 @@ pub(super) fn check_failures(index: &Index<'_>, report: &mut Report) {
                 index.report_event(report, Promise::P2, "malformed response", event);
             } else if !request.is_explained(failure) {
                 index.report_event(report, Promise::P5, "no fault explains the failure", event);
+            } else if failure.message.contains(MISSING_OUTCOME_TEXT) {
+                report.add_exemption(Exemption::OwnOutcomePostponed);
             }
         }
     }

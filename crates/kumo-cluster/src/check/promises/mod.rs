@@ -19,8 +19,8 @@ use serde_json::Value;
 
 use super::fault::{Fault, FaultKind, Interval};
 use super::record::{Entry, Event, Record, Request};
-use report::Promise;
 pub use report::Report;
+use report::{Exemption, Promise};
 
 /// Returns every violation in `record`, with counts of what was checked.
 pub fn check_record(record: &Record) -> Report {

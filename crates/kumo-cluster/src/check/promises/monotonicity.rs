@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Request};
 
@@ -106,19 +106,17 @@ impl<'a> Session<'a, '_> {
             is_clear.then(|| faults.iter().filter(is_earlier).count())
         };
         // Per period between faults, the bounds that raise the maximum, by end time.
-        let mut maxima: BTreeMap<usize, Vec<&Sample<'_>>> = BTreeMap::new();
+        let mut maxima: BTreeMap<usize, Vec<Sample<'_>>> = BTreeMap::new();
         for (period, bound) in bounds.iter().filter_map(|b| Some((find_period(b)?, b))) {
-            let maxima = maxima.entry(period).or_default();
-            if maxima.last().is_none_or(|last| last.value < bound.value) {
-                maxima.push(bound);
-            }
+            raise_maximum(maxima.entry(period).or_default(), *bound);
+        }
+        let mut run_maxima = Vec::new();
+        for bound in bounds.iter().filter(|bound| bound.value != u64::MAX) {
+            raise_maximum(&mut run_maxima, *bound);
         }
         for sample in samples {
-            let Some(maxima) = find_period(sample).and_then(|period| maxima.get(&period)) else {
-                continue;
-            };
-            let count = maxima.partition_point(|bound| bound.interval.end < sample.interval.start);
-            if let Some(bound) = maxima[..count].last().filter(|b| b.value > sample.value) {
+            let maxima = find_period(sample).and_then(|period| maxima.get(&period));
+            if let Some(bound) = maxima.and_then(|maxima| find_higher_bound(maxima, sample)) {
                 let problem = format!(
                     "{problem} ({} < {}, from {})",
                     sample.value,
@@ -126,7 +124,26 @@ impl<'a> Session<'a, '_> {
                     index.describe_event(bound.event)
                 );
                 index.report_event(self.report, promise, &problem, sample.event);
+            } else if find_higher_bound(&run_maxima, sample).is_some() {
+                self.report.add_exemption(match promise {
+                    Promise::P2 => Exemption::LowerConfirmedLengthAfterDiskLoss,
+                    Promise::P3 => Exemption::WritePrecedesEntryShownBeforeDiskLoss,
+                    _ => Exemption::LowerConfirmedLengthAfterHubReboot,
+                });
             }
         }
     }
+}
+
+fn raise_maximum<'a>(maxima: &mut Vec<Sample<'a>>, bound: Sample<'a>) {
+    if maxima.last().is_none_or(|last| last.value < bound.value) {
+        maxima.push(bound);
+    }
+}
+
+/// Returns the last of `maxima` that ended before `sample` began, if its value is higher.
+fn find_higher_bound<'a>(maxima: &[Sample<'a>], sample: &Sample<'_>) -> Option<Sample<'a>> {
+    let count = maxima.partition_point(|bound| bound.interval.end < sample.interval.start);
+    let bound = maxima[..count].last().copied();
+    bound.filter(|bound| bound.value > sample.value)
 }

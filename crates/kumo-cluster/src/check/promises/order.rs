@@ -8,7 +8,7 @@ use kumo_log::{EntryId, Head};
 use kumo_order::reference::{self, Lengths};
 use parking_lot::Mutex;
 
-use super::{Index, Promise, Report};
+use super::{Exemption, Index, Promise, Report};
 use crate::check::record::{Entry, EntryKind};
 
 /// Returns whether the history has each position and each index of a log once, in order. The other
@@ -77,9 +77,15 @@ pub(super) struct Segment<'a> {
 /// Compares each segment with the reference, on all cores: its cost is entries times logs.
 pub(super) fn check_segments(index: &Index<'_>, report: &mut Report, segments: &[Segment<'_>]) {
     let (next_index, differing) = (AtomicUsize::new(0), Mutex::new(BTreeSet::new()));
+    let staged_count = AtomicUsize::new(0);
     let compare_segments = || {
         while let Some(segment) = segments.get(next_index.fetch_add(1, Ordering::Relaxed)) {
-            if !follows_rule(index, segment) {
+            if follows_rule(index, segment, None) {
+                continue;
+            }
+            if follows_rule(index, segment, segment.staged_writer) {
+                staged_count.fetch_add(1, Ordering::Relaxed);
+            } else {
                 differing.lock().insert(&segment.description);
             }
         }
@@ -89,13 +95,17 @@ pub(super) fn check_segments(index: &Index<'_>, report: &mut Report, segments: &
             scope.spawn(compare_segments);
         }
     });
+    for _ in 0..staged_count.into_inner() {
+        report.add_exemption(Exemption::TailWithStagedWrites);
+    }
     for description in differing.into_inner() {
         let message = format!("the order differs from the rule's in {description}");
         report.add_violation(Promise::P4, message);
     }
 }
 
-fn follows_rule(index: &Index<'_>, segment: &Segment<'_>) -> bool {
+/// Entries of `staged_writer` may lack a dependency, but must still be in the rule's order.
+fn follows_rule(index: &Index<'_>, segment: &Segment<'_>, staged_writer: Option<&str>) -> bool {
     let (start, entries, cuts) = (segment.start, &segment.entries, segment.cuts);
     let is_confirmer = |name: &str| segment.confirmers.contains(&name);
     // The reference starts every log at index 0, so the emitted entries are subtracted.
@@ -123,7 +133,7 @@ fn follows_rule(index: &Index<'_>, segment: &Segment<'_>) -> bool {
     // The reference treats a missing dependency as a closed log, and needs logs without gaps.
     let mut lengths = Lengths::new();
     for (entry, original) in entries.iter().zip(&segment.entries) {
-        let is_staged = segment.staged_writer == Some(&original.writer);
+        let is_staged = staged_writer == Some(&original.writer);
         let get_length = |log| lengths.get(&log).copied().unwrap_or(0);
         let is_held = |head: &Head| is_staged || head.length <= get_length(head.log);
         if entry.id.index != get_length(entry.id.log) || !entry.heads.iter().all(is_held) {

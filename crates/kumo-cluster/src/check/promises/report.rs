@@ -27,6 +27,23 @@ pub enum Promise {
     Diagnosis,
 }
 
+/// A documented limit that excuses a record. [`Report::failures`] counts the excused failed requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Exemption {
+    EntryLostWithDisk,
+    WritePartlyLostWithDisk,
+    WriteForgottenWithDisk,
+    WriteRepeatedAfterDiskLoss,
+    GuaranteeEndedByDiskLoss,
+    GuaranteeEndedByRemoval,
+    LowerConfirmedLengthAfterDiskLoss,
+    WritePrecedesEntryShownBeforeDiskLoss,
+    LowerConfirmedLengthAfterHubReboot,
+    TailWithStagedWrites,
+    OwnOutcomePostponed,
+}
+
 /// The violations of one promise.
 #[derive(Debug, Default, Serialize)]
 pub struct Violations {
@@ -40,6 +57,8 @@ pub struct Report {
     pub violations: BTreeMap<Promise, Violations>,
     /// What was observed and checked.
     pub counts: BTreeMap<&'static str, u64>,
+    /// The records that would be violations without a documented limit of their promise.
+    pub exemptions: BTreeMap<Exemption, u64>,
     pub faults: BTreeMap<FaultKind, u64>,
     /// Failed requests, by error code.
     pub failures: BTreeMap<String, u64>,
@@ -57,6 +76,7 @@ impl Report {
             violation_count: 0,
             violations: BTreeMap::new(),
             counts: counts.map(|(name, count)| (name, count as u64)).into(),
+            exemptions: BTreeMap::new(),
             faults: BTreeMap::new(),
             failures: BTreeMap::new(),
         };
@@ -82,6 +102,10 @@ impl Report {
         }
     }
 
+    pub(super) fn add_exemption(&mut self, exemption: Exemption) {
+        *self.exemptions.entry(exemption).or_default() += 1;
+    }
+
     pub(super) fn add_count(&mut self, name: &'static str, count: usize) {
         *self.counts.entry(name).or_default() += count as u64;
     }
@@ -93,6 +117,7 @@ impl fmt::Display for Report {
             writeln!(formatter, "{name:40}{count:>10}")?;
         }
         writeln!(formatter, "faults: {:?}", self.faults)?;
+        writeln!(formatter, "exemptions: {:?}", self.exemptions)?;
         writeln!(formatter, "failed requests: {:?}", self.failures)?;
         for (promise, violations) in &self.violations {
             writeln!(formatter, "{promise:?}: {} violations", violations.count)?;

@@ -1,6 +1,7 @@
 //! Each test changes a correct record, and expects the violation of one promise.
 
 mod access;
+mod exemptions;
 mod stalls;
 
 use kumo_ledger::Ledger;
