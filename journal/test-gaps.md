@@ -129,7 +129,7 @@ a new range, from 10^12 on, in which half of the faults damage a node that has u
 
 | Seed | Cause | Change | Still open |
 | --- | --- | --- | --- |
-| 603200631 | Two hubs that had fast-forwarded became confirmers, and the founder was restored before they had fetched its history. One confirmed checkpoint was lost for good. | A hub fetches the history before it reports that it is ready to confirm. | If no linked peer supplies it, the hub is ready without it, or lost history would block every later change. |
+| 603200631 | Two hubs that had fast-forwarded became confirmers, and the founder was restored before they had fetched its history. One confirmed checkpoint was lost for good. | A hub fetches the history before it reports that it is ready to confirm. | Once every linked confirmer that advertises it has replied that it cannot read it, the hub is ready without it, or lost history would block every later change. At first a few timeouts sufficed, which a stalled link reached. |
 
 An earlier run of the new range found one fault of the checker (1000000000558): it counted a restored node's staged writes only if the view had all of their log.
 

@@ -2,13 +2,13 @@
 //!
 //! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
 use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
-    replication::{Access, CheckpointItem, Message, Peers},
+    replication::{Access, CheckpointItem, Message, Peer, Peers},
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
@@ -43,6 +43,8 @@ pub(crate) struct HistoryRepair {
     request: RequestTracker,
     /// The requests since the last useful reply, apart from the next one to its source.
     attempt_count: usize,
+    /// The links that have replied with no checkpoint since the last useful reply.
+    empty_sources: BTreeSet<LinkId>,
     /// When the history is checked next, unless a request is outstanding.
     check_at: Duration,
     /// Whether a job is storing a reply. At most one does.
@@ -62,10 +64,21 @@ impl HistoryRepair {
     }
 
     /// Whether this node has all history that its peers can supply. A new confirmer must have it, or the loss of
-    /// a minority of the new set could take the only copy.
+    /// a minority of the new set could take the only copy. A linked confirmer that advertises the
+    /// missing part is awaited until it replies that it cannot read it.
     pub fn has_obtainable_history(&self, storage: &ChainStorage, peers: &Peers) -> bool {
-        (storage.history().find_missing_range(0))
-            .is_none_or(|indexes| self.is_history_unobtainable(storage, peers, &indexes))
+        storage
+            .history()
+            .find_missing_range(0)
+            .is_none_or(|indexes| {
+                let is_awaited = |(link, peer): (LinkId, &Peer)| {
+                    storage.is_confirmer(&peer.key)
+                        && advertises_end(peer, &indexes)
+                        && !self.empty_sources.contains(&link)
+                };
+                self.is_history_unobtainable(storage, peers, &indexes)
+                    && !peers.iter().any(is_awaited)
+            })
     }
 
     pub fn advance(
@@ -82,6 +95,7 @@ impl HistoryRepair {
             return;
         }
         self.request.fail_request();
+        self.empty_sources.retain(|&link| peers.get(link).is_some());
         self.unverified_indexes = Some(self.scrub_history(storage, env));
         if let Some(indexes) = catalog.find_missing_history(storage, view, env)
             && !peers.is_download_paused()
@@ -189,6 +203,8 @@ impl HistoryRepair {
             .find_missing_history(storage, view, env)
             .zip(items.last())
         else {
+            self.empty_sources
+                .extend(self.request.source().filter(|&source| source == link));
             return self.finish_history_request(env, link, false);
         };
         let is_requested = !self.is_storing
@@ -229,6 +245,7 @@ impl HistoryRepair {
             return;
         }
         if is_useful {
+            self.empty_sources.clear();
             self.request.complete_request();
             self.check_at = env.now() + REQUEST_INTERVAL;
         } else {
@@ -236,6 +253,12 @@ impl HistoryRepair {
             self.check_at = env.now() + CHECK_INTERVAL;
         }
     }
+}
+
+fn advertises_end(peer: &Peer, indexes: &Range<u64>) -> bool {
+    peer.status.is_some_and(|status| {
+        status.first_checkpoint_index < indexes.end && indexes.end <= status.checkpoint_count
+    })
 }
 
 /// The members that may have the end of `indexes`, first those that advertise it.
@@ -249,7 +272,7 @@ fn rank_sources(
         let status = peer
             .status
             .filter(|status| status.first_checkpoint_index < indexes.end);
-        let is_advertised = status.is_some_and(|status| indexes.end <= status.checkpoint_count);
+        let is_advertised = advertises_end(peer, indexes);
         // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
         let is_candidate =
             status.is_some() || membership.has_ever_had_role(&peer.key, Role::Confirmer);
@@ -258,17 +281,19 @@ fn rank_sources(
     SourceSelector::with_priorities(peers, candidates)
 }
 
-/// Replies with the readable end of `indexes`, which is empty if the link is busy.
+/// Replies with the readable end of `indexes`. A link with a full queue gets no reply.
 pub(crate) fn handle_history_request(
     storage: &ChainStorage,
     peers: &mut Peers,
     link: LinkId,
     indexes: Range<u64>,
 ) {
-    let has_capacity = peers.get(link).is_some_and(|peer| peer.has_bulk_capacity());
+    if !peers.get(link).is_some_and(Peer::has_reply_capacity) {
+        return;
+    }
     let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
     for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
-        if !has_capacity || byte_count >= REPLY_BYTES {
+        if byte_count >= REPLY_BYTES {
             break;
         }
         let Ok(record) = storage.history().read_record(index) else {

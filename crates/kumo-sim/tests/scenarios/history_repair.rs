@@ -316,8 +316,8 @@ fn new_confirmers_request_history_first_from_the_hub_that_advertises_it() -> Tes
     finish_scenario(&mut cluster)
 }
 
-#[test]
-fn history_survives_a_wipe_of_the_founder_right_after_it_has_added_confirmers() -> TestResult {
+/// Returns a founder with the only history, and two hubs that have fast-forwarded.
+fn start_founder_and_candidates() -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(ClusterConfig {
         confirmer_count: 1,
         ..create_snapshot_config(3, 0)
@@ -326,6 +326,28 @@ fn history_survives_a_wipe_of_the_founder_right_after_it_has_added_confirmers() 
     write_history(&mut cluster, 40)?;
     finish_scenario(&mut cluster)?;
     assert!((1..3).all(|hub| count_fast_forwards(&cluster, hub) == 1));
+    Ok(cluster)
+}
+
+#[test]
+fn a_hub_is_no_confirmer_before_a_stalled_link_has_delivered_the_history() -> TestResult {
+    let mut cluster = start_founder_and_candidates()?;
+    let roles = [(1, CONFIRMER_ROLES), (2, CONFIRMER_ROLES)];
+    cluster.stall_bulk_lane(HUB);
+    for _ in 0..20 {
+        let change = cluster.change_membership(HUB, build_changes(&cluster, &roles))?;
+        let state = wait_for_reply(&mut cluster, change)?;
+        assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
+    }
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30)?;
+    confirm_roles(&mut cluster, HUB, &roles)?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn history_survives_a_wipe_of_the_founder_right_after_it_has_added_confirmers() -> TestResult {
+    let mut cluster = start_founder_and_candidates()?;
     let changes = build_changes(&cluster, &[(1, CONFIRMER_ROLES), (2, CONFIRMER_ROLES)]);
     cluster.change_membership(HUB, changes)?;
     cluster.run_until(TIMEOUT, |cluster| {
