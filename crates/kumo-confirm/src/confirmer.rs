@@ -66,6 +66,8 @@ pub struct Confirmer {
     pub(crate) has_new_entries: bool,
     /// Until when this node does not resign again because of a slow disk.
     pub(crate) resignation_cooldown_ends_at: Duration,
+    /// Until when this node does not displace another leader because of slow links.
+    pub(crate) takeover_cooldown_ends_at: Duration,
     planned_confirmer_count: u8,
     /// Why this process has stopped voting, if it has.
     pub(crate) halt_reason: Option<WaitReason>,
@@ -145,6 +147,7 @@ impl Confirmer {
             quorum_seen_at: None,
             has_new_entries: true,
             resignation_cooldown_ends_at: Duration::ZERO,
+            takeover_cooldown_ends_at: Duration::ZERO,
             halt_reason: None,
             is_catching_up: false,
             outputs: VecDeque::new(),
@@ -362,6 +365,9 @@ impl Confirmer {
             Body::ProbeReply(probe) => self.handle_probe_reply(sender, probe),
             Body::NewerEpoch => {}
             Body::Resign { ballot } => self.handle_resign(ballot),
+            Body::SlowLinks { ballot, reply_age } => {
+                self.handle_slow_links(sender, ballot, reply_age)
+            }
         }
     }
 
@@ -376,6 +382,7 @@ impl Confirmer {
         if let Role::Waiting { candidacy_at } = self.role {
             self.advance_waiting(candidacy_at);
         }
+        self.advance_link_comparison(host.chain());
         self.advance_pre_vote(host.chain());
         self.advance_election(host);
         self.advance_leader(host);

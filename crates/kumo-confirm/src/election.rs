@@ -101,9 +101,13 @@ impl Confirmer {
 
     /// The stagger of this node's candidacy when the confirmer at `first_index` goes first.
     pub(crate) fn get_candidacy_delay(&self, first_index: usize) -> Duration {
+        self.timing.config.candidacy_stagger * self.get_candidacy_rank(first_index)
+    }
+
+    /// The number of confirmers that stand before this node when the one at `first_index` goes first.
+    pub(crate) fn get_candidacy_rank(&self, first_index: usize) -> u32 {
         let count = self.confirmers.keys.len();
-        let rank = (usize::from(self.own_index.unwrap_or(0)) + count - first_index % count) % count;
-        self.timing.config.candidacy_stagger * rank as u32
+        ((usize::from(self.own_index.unwrap_or(0)) + count - first_index % count) % count) as u32
     }
 
     /// Ends any candidacy or leadership, and waits one election timeout. The owner of the promised
@@ -163,6 +167,12 @@ impl Confirmer {
         let majority = self.confirmers.majority();
         self.timing
             .record_round_trip(sender.index, self.now.saturating_sub(echo), majority);
+        if let Some(comparison) = &mut self.follower.link_comparison
+            && sender.disk_state == DiskState::Current
+            && Some(sender.index) != self.own_index
+        {
+            comparison.reply_ages.record_echo(sender.index, echo);
+        }
         if let Role::PreVoting(pre_vote) = &mut self.role
             && echo >= pre_vote.started_at
         {

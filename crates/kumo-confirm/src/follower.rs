@@ -8,6 +8,7 @@ use kumo_log::{Hash, Signature};
 use crate::{
     Body, BodyStatus, ChainSize, Confirmer, HashedCheckpoint, Host, Output,
     confirmer::{BodyFetch, Role, Sender},
+    takeover::LinkComparison,
 };
 
 /// The most proposed checkpoints, and the most certificates, that wait to be committed.
@@ -21,6 +22,7 @@ pub(crate) struct Follower {
     /// The ballot whose candidate is sent a promise once that is published.
     unanswered_elect: Option<Ballot>,
     pub(crate) session: Option<Session>,
+    pub(crate) link_comparison: Option<LinkComparison>,
     /// Unverified certificates of checkpoints after the certified chain, by index.
     certificates: BTreeMap<u64, Certificate>,
 }

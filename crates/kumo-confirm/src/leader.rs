@@ -9,6 +9,7 @@ use crate::{
     Adoption, Body, Confirmer, HashedCheckpoint, Host, Proposal,
     confirmer::{Role, Sender},
     disk_lag::{ChainLengths, DiskLag},
+    takeover::LinkMonitor,
 };
 
 /// The most uncertified checkpoints of a leader.
@@ -38,6 +39,7 @@ pub(crate) struct Leader {
     progressed_at: Duration,
     heartbeat_at: Duration,
     disk_lag: DiskLag,
+    link_monitor: LinkMonitor,
 }
 
 /// What a leader knows about one confirmer.
@@ -88,6 +90,7 @@ impl Confirmer {
             progressed_at: self.now,
             heartbeat_at: self.now,
             disk_lag: DiskLag::new(sampling_starts_at.max(self.resignation_cooldown_ends_at)),
+            link_monitor: LinkMonitor::new(self.now),
         });
     }
 
@@ -133,6 +136,9 @@ impl Confirmer {
         let majority = self.confirmers.majority();
         self.timing
             .record_round_trip(sender.index, self.now.saturating_sub(echo), majority);
+        if is_voter && Some(sender.index) != self.own_index {
+            (leader.link_monitor.reply_ages).record_echo(sender.index, echo);
+        }
         let first_index = signed_length.saturating_sub(signatures.len() as u64);
         let progress = &mut leader.followers[usize::from(sender.index)];
         progress.heard_at = is_voter.then_some(self.now);
@@ -236,9 +242,10 @@ impl Confirmer {
         let timeout = self.timing.get_reply_timeout();
         let stalled_at = leader.progressed_at + timeout * STALL_TIMEOUT_COUNT;
         let is_idle = leader.uncertified.is_empty();
-        if quorum_seen_at.is_none_or(|seen_at| self.has_timed_out(seen_at + timeout)) {
-            self.start_pre_vote();
-        } else if !is_idle && self.has_timed_out(stalled_at) {
+        // The cause may be this node's links, so its candidacy must not displace a successor.
+        if quorum_seen_at.is_none_or(|seen_at| self.has_timed_out(seen_at + timeout))
+            || (!is_idle && self.has_timed_out(stalled_at))
+        {
             self.defer_candidacy();
         }
     }
@@ -330,8 +337,11 @@ impl Confirmer {
             return;
         };
         let is_heartbeat_due = self.now >= leader.heartbeat_at;
+        let (ballot, mut slow_reply_age) = (leader.ballot, None);
         if is_heartbeat_due {
             leader.heartbeat_at = self.now + self.timing.config.heartbeat_interval;
+            slow_reply_age =
+                (leader.link_monitor).poll_report(self.now, self.confirmers.majority());
         }
         let length = self.checkpoint_count + leader.uncertified.len() as u64;
         let mut groups: BTreeMap<(u64, bool), Vec<u8>> = BTreeMap::new();
@@ -365,6 +375,12 @@ impl Confirmer {
         self.wake_at(heartbeat_at);
         for (recipients, body) in messages {
             self.send_to(recipients, body);
+        }
+        if let Some(reply_age) = slow_reply_age {
+            self.send_to(
+                self.get_other_indexes(),
+                Body::SlowLinks { ballot, reply_age },
+            );
         }
     }
 }

@@ -25,6 +25,7 @@ mod message;
 mod probe;
 mod quorum;
 mod status;
+mod takeover;
 mod timing;
 mod vote_state;
 

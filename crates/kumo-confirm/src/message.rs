@@ -115,8 +115,10 @@ pub struct Message {
 impl Message {
     /// The message for a confirmer of protocol version 1, which has no [`DiskState::Lost`]. It would
     /// count such a sender towards an election, so it gets no pre-vote reply or promise from one.
+    /// It has no [`Body::SlowLinks`] either.
     pub fn to_version_1(&self) -> Option<Self> {
         let disk_state = match (self.disk_state, &self.body) {
+            (_, Body::SlowLinks { .. }) => return None,
             (DiskState::Lost, Body::PreVoteReply { .. } | Body::Promise { .. }) => return None,
             (DiskState::Lost, _) => DiskState::Unverified,
             (disk_state, _) => disk_state,
@@ -218,5 +220,12 @@ pub enum Body {
     Resign {
         /// The ballot of the former candidate or leader.
         ballot: Ballot,
+    },
+    /// States that a majority answers the leader late, so that a better connected follower may take over.
+    SlowLinks {
+        /// The leader's ballot.
+        ballot: Ballot,
+        /// The mean time since the leader sent the newest message that a majority had answered.
+        reply_age: Duration,
     },
 }

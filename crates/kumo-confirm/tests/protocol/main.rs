@@ -8,3 +8,4 @@ mod random_faults;
 mod script;
 mod simulation;
 mod slow_disk;
+mod slow_links;

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::node::{CertifiedChain, Entry, Node, Restart, find_node, get_entry, get_key};
 
 const REPLICATION_INTERVAL: Duration = Duration::from_secs(1);
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Conditions {
@@ -54,6 +55,10 @@ pub struct Simulation {
     pub paused_until: Vec<Duration>,
     /// How much longer than `Conditions::sync_duration` each node's sync takes.
     pub sync_delays: Vec<Duration>,
+    /// The delay that is added to each message from or to each node.
+    pub link_delays: Vec<Duration>,
+    /// The probability that a message from or to each node is retransmitted, which delays later ones as in TCP.
+    pub link_loss_probabilities: Vec<f64>,
     pub certified: CertifiedChain,
     pub sent_signature_count: usize,
     pub persist_count: usize,
@@ -62,6 +67,7 @@ pub struct Simulation {
     pub entries: Vec<Entry>,
     events: BTreeMap<(Duration, u64), (usize, Event)>,
     event_count: u64,
+    last_send_times: BTreeMap<(usize, usize), Duration>,
     wake_times: Vec<Option<Duration>>,
     replicate_at: Duration,
 }
@@ -81,6 +87,8 @@ impl Simulation {
             cut_links: BTreeSet::new(),
             paused_until: vec![Duration::ZERO; node_count],
             sync_delays: vec![Duration::ZERO; node_count],
+            link_delays: vec![Duration::ZERO; node_count],
+            link_loss_probabilities: vec![0.0; node_count],
             certified: CertifiedChain::default(),
             sent_signature_count: 0,
             persist_count: 0,
@@ -89,6 +97,7 @@ impl Simulation {
             entries: Vec::new(),
             events: BTreeMap::new(),
             event_count: 0,
+            last_send_times: BTreeMap::new(),
             wake_times: vec![None; node_count],
             replicate_at: REPLICATION_INTERVAL,
         };
@@ -290,6 +299,16 @@ impl Simulation {
         {
             return;
         }
+        let mut retransmission_delay = Duration::ZERO;
+        for probability in [sender, recipient].map(|node| self.link_loss_probabilities[node]) {
+            while probability > 0.0 && self.random.random_bool(probability) {
+                retransmission_delay = 2 * retransmission_delay + RETRANSMISSION_TIMEOUT;
+            }
+        }
+        let sent_at = self.last_send_times.entry((sender, recipient)).or_default();
+        *sent_at = (self.now + retransmission_delay).max(*sent_at);
+        let link_delay =
+            *sent_at - self.now + self.link_delays[sender] + self.link_delays[recipient];
         for _ in 0..=u8::from(self.random.random_bool(conditions.duplication_probability)) {
             let is_straggler = self.random.random_bool(conditions.straggler_probability);
             let jitter = if is_straggler {
@@ -297,7 +316,7 @@ impl Simulation {
             } else {
                 conditions.jitter
             };
-            let delay = conditions.delay + jitter.mul_f64(self.random.random());
+            let delay = conditions.delay + link_delay + jitter.mul_f64(self.random.random());
             self.schedule(self.now + delay, recipient, event.clone());
         }
     }
