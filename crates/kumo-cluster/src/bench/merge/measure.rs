@@ -38,6 +38,7 @@ pub(super) type LinkSample = (Instant, Vec<ByteCounts>);
 /// The raw data of the timed part.
 pub(super) struct Measurement {
     pub(super) warmup_start: Instant,
+    pub(super) settled_time: Instant,
     pub(super) heal_time: Instant,
     /// When each node served the merged view.
     pub(super) completion_times: Vec<Instant>,
@@ -119,6 +120,7 @@ impl Benchmark {
         let progress = progress.borrow().clone();
         Ok(Measurement {
             warmup_start,
+            settled_time: warmup_start + Duration::from_secs(self.args.settle_seconds.into()),
             heal_time,
             completion_times,
             arrival_times,

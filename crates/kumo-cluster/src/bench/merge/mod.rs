@@ -53,6 +53,9 @@ pub struct MergeArgs {
     /// Seconds for which they write before the heal; gives the idle confirmation latency.
     #[arg(long, default_value_t = 1)]
     warmup_seconds: u32,
+    /// Seconds at the start of the warmup that the idle latency omits, while uplinks adapt to the shaping.
+    #[arg(long, default_value_t = 0)]
+    settle_seconds: u32,
     /// Has the truck's devices write concurrently over HTTP, at most this many requests per second each.
     /// By default they write in turn, and the benchmark signs their entries.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]

@@ -169,7 +169,7 @@ impl Measurement {
         let [write, read, confirmation] =
             [ProbeKind::Write, ProbeKind::Read, ProbeKind::Confirmation]
                 .map(|kind| select(kind, self.heal_time..end));
-        let warmup = select(ProbeKind::Confirmation, self.warmup_start..self.heal_time);
+        let warmup = select(ProbeKind::Confirmation, self.settled_time..self.heal_time);
         Latencies {
             write_count: write.get_count(),
             write_latency_ms_p50: write.get_percentile(50),
