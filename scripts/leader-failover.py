@@ -177,14 +177,11 @@ def measure_fault(
     confirmed_times = sorted(end for _, end in writes)
     pauses = [later - earlier for earlier, later in itertools.pairwise(confirmed_times)]
     latencies = sorted(end - start for start, end in writes)
-    fault_time = start + fault_step * WRITE_INTERVAL_SECONDS
-    slow_ends = [end - fault_time for start, end in writes if end - start > 0.5]
     return {
         "longest_pause_seconds": round(max(pauses), 2),
         "pauses_over_1_second": sum(pause > 1 for pause in pauses),
         "median_latency_seconds": round(latencies[len(latencies) // 2], 2),
         "longest_latency_seconds": round(latencies[-1], 2),
-        "last_slow_write_seconds": round(max(slow_ends, default=0), 2),
         "leaders": [index for index, _ in itertools.groupby(leader_indexes)],
     }
 

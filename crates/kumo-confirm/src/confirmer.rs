@@ -91,7 +91,7 @@ pub(crate) enum Role {
     },
     PreVoting(PreVote),
     Electing(Election),
-    Leading(Leader),
+    Leading(Box<Leader>),
 }
 
 /// The last message from a confirmer.

@@ -78,7 +78,7 @@ impl Confirmer {
         self.has_new_entries = true;
         // The first proposals also wait for the write of the adopted chain.
         let sampling_starts_at = self.now + self.timing.config.heartbeat_interval;
-        self.role = Role::Leading(Leader {
+        self.role = Role::Leading(Box::new(Leader {
             ballot,
             adoption,
             uncertified,
@@ -91,7 +91,7 @@ impl Confirmer {
             heartbeat_at: self.now,
             disk_lag: DiskLag::new(sampling_starts_at.max(self.resignation_cooldown_ends_at)),
             link_monitor: LinkMonitor::new(self.now),
-        });
+        }));
     }
 
     /// Drops the proposals that `chain` contains. If it has any other checkpoint, a higher ballot
