@@ -1,8 +1,7 @@
 //! Detects a leader whose disk is much slower than those of a majority.
 //!
-//! A sample follows one checkpoint. Its lag is the time that only the leader's disk takes: until the leader's
-//! own entries in it are durable and may be sent, and from its certificate until the leader's vote is
-//! durable. The time between those two periods is the majority's latency. See `journal/slow-leader.md`.
+//! A sample follows one checkpoint. The time until its certificate is the majority's latency, and the time from
+//! then until the leader's vote is durable is its lag. See `journal/slow-leader.md`.
 
 use std::time::Duration;
 
@@ -10,8 +9,6 @@ use std::time::Duration;
 const MIN_SLOW_LAG: Duration = Duration::from_millis(150);
 /// A slow lag is at least this many times the majority's latency. With equal disks it is at most twice that.
 const MIN_SLOW_LAG_RATIO: u32 = 3;
-/// Multiplies the limit while the followers wait for entries, because their disks may have stalled too.
-const BLOCKED_LIMIT_FACTOR: u32 = 3;
 
 /// The lag of one leadership.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -26,8 +23,6 @@ pub(crate) struct DiskLag {
 /// How many checkpoints of the leader's chain have reached each stage.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ChainLengths {
-    /// Their entries may be sent to the followers.
-    pub(crate) shareable: u64,
     pub(crate) certified: u64,
     /// The leader's vote for them is durable.
     pub(crate) durable: u64,
@@ -37,7 +32,6 @@ pub(crate) struct ChainLengths {
 struct Sample {
     chain_length: u64,
     proposed_at: Duration,
-    shareable_at: Option<Duration>,
     certified_at: Option<Duration>,
 }
 
@@ -56,7 +50,6 @@ impl DiskLag {
             self.sample.get_or_insert(Sample {
                 chain_length,
                 proposed_at: now,
-                shareable_at: None,
                 certified_at: None,
             });
         }
@@ -70,18 +63,13 @@ impl DiskLag {
         max_total_lag: Duration,
     ) -> Option<Duration> {
         let sample = self.sample.as_mut()?;
-        if lengths.shareable < sample.chain_length {
-            let limit = max_total_lag.max(self.majority_latency) * BLOCKED_LIMIT_FACTOR;
-            return Some(sample.proposed_at + limit);
-        }
-        let shareable_at = *sample.shareable_at.get_or_insert(now);
         if lengths.certified < sample.chain_length {
             return None;
         }
         let certified_at = *sample.certified_at.get_or_insert(now);
-        self.majority_latency = certified_at - shareable_at;
+        self.majority_latency = certified_at - sample.proposed_at;
         let slow_lag = MIN_SLOW_LAG.max(self.majority_latency * MIN_SLOW_LAG_RATIO);
-        let lag = now - sample.proposed_at - self.majority_latency;
+        let lag = now - certified_at;
         let max_lag = slow_lag.max(max_total_lag.saturating_sub(self.total_lag));
         if lengths.durable < sample.chain_length || lag >= max_lag {
             return Some(now - lag + max_lag);

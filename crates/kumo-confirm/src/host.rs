@@ -25,11 +25,6 @@ pub trait Host {
     /// Whether [`Host::chain`] contains an entry that this process wrote.
     fn is_fresh_entry_confirmed(&self) -> bool;
 
-    /// Whether every entry of the proposed `checkpoint` may be sent. An own entry must be durable first.
-    fn is_body_shareable(&self, _checkpoint: &HashedCheckpoint) -> bool {
-        true
-    }
-
     /// Whether the node has looked for certified checkpoints outside its own disk, and a chain of
     /// `size` covers all that it learned of. A `recovering` node grants no pre-vote otherwise.
     ///

@@ -180,7 +180,7 @@ impl Confirmer {
     pub(crate) fn advance_leader(&mut self, host: &mut impl Host) {
         while self.certify_next(host) {}
         self.check_leadership();
-        self.check_disk_lag(host);
+        self.check_disk_lag();
         self.propose_next(host);
         self.send_proposals();
     }
@@ -252,7 +252,7 @@ impl Confirmer {
 
     /// Ends a leadership whose disk is much slower than those of a majority. The limit grows with the
     /// election timeout, so each short leadership makes the next resignation less likely.
-    fn check_disk_lag(&mut self, host: &impl Host) {
+    fn check_disk_lag(&mut self) {
         let Role::Leading(leader) = &mut self.role else {
             return;
         };
@@ -261,12 +261,7 @@ impl Confirmer {
             .filter(|accepted| accepted.ballot == leader.ballot)
             .map_or(0, |accepted| accepted.length);
         let max_total_lag = self.timing.get_election_timeout() * 4 / 3;
-        let shareable = leader
-            .uncertified
-            .iter()
-            .take_while(|checkpoint| host.is_body_shareable(checkpoint));
         let lengths = ChainLengths {
-            shareable: self.checkpoint_count + shareable.count() as u64,
             certified: self.checkpoint_count,
             durable: durable_length,
         };

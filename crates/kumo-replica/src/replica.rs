@@ -328,6 +328,12 @@ impl Replica {
                 self.replicator
                     .pause_camps_until(self.confirmation.get_election_deadline());
             }
+            (Step::PaceBacklog, Running(_)) => {
+                if self.confirmation.get_role(env).is_leader {
+                    let queued_count = self.replicator.count_queued_entries(peers);
+                    self.confirmation.pace_backlog(env, queued_count);
+                }
+            }
             (Step::RunConfirmer, Running(storage)) => {
                 self.confirmation
                     .advance(storage, peers, &self.writer, &self.readiness, env)
@@ -565,6 +571,7 @@ impl Replica {
             (Waiter::OwnEntries(head), _) => {
                 self.group_commit.record_own_entries(env.now(), head);
                 self.writer.record_durable(head);
+                self.confirmation.handle_new_entries();
                 self.replicator
                     .offer_own_entries(env.now(), peers, head.log);
             }

@@ -5,6 +5,7 @@
 pub(crate) enum Step {
     AdmitBatches,
     DisplaceLeader,
+    PaceBacklog,
     RunConfirmer,
     SaveConfirmerState,
     WriteAnchor,
@@ -43,6 +44,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     // 1. Confirm. Admission comes first, so that a proposal has the admitted entries.
     Step::AdmitBatches,
     Step::DisplaceLeader,
+    Step::PaceBacklog,
     Step::RunConfirmer,
     Step::SaveConfirmerState,
     // 2. Append control entries, which depend on the chain and the leader after step 1.

@@ -19,6 +19,11 @@ use crate::{
     window::WindowLoader,
 };
 
+/// A log with at most this many entries left has fresh writes.
+const MAX_FRESH_LOG_ENTRIES: u64 = 256;
+/// The most fresh writes that one checkpoint takes ahead of the loose order.
+const MAX_FRESH_ENTRIES: usize = 1024;
+
 /// Bounds on one checkpoint. Each is also capped by the limits of a pack and a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ProposalLimits {
@@ -28,6 +33,8 @@ pub struct ProposalLimits {
     pub max_bytes: usize,
     /// The most cuts.
     pub max_cuts: usize,
+    /// After this many loose entries, only fresh writes that depend on no omitted entry are added.
+    pub max_loose_entries: usize,
     /// Whether a checkpoint with a waiver also takes the staged entries that this releases. They have
     /// the other limits to themselves.
     pub applies_waivers: bool,
@@ -39,6 +46,7 @@ impl Default for ProposalLimits {
             max_entries: MAX_PACK_ENTRIES,
             max_bytes: MAX_PACK_BYTES - MAX_ENTRY_BYTES,
             max_cuts: MAX_CUTS,
+            max_loose_entries: usize::MAX,
             applies_waivers: true,
         }
     }
@@ -92,20 +100,24 @@ impl Graph {
             };
             Proposal { checkpoint, pack }
         };
-        Ok(self.draft_proposal(base, limits)?.map(encode_pack))
+        Ok(self
+            .draft_proposal(base, limits, &BTreeMap::new())?
+            .map(encode_pack))
     }
 
     /// Like [`Self::propose`], but leaves encoding the pack, which is most of the work, to the caller.
+    /// It takes no entry of a log past its length in `max_lengths`.
     pub fn draft_proposal(
         &mut self,
         base: &ChainState,
         limits: &ProposalLimits,
+        max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<Option<Draft>, LoadError> {
         if self.counts.held == 0 || base.checkpoint_count() < self.chain().checkpoint_count() {
             return Ok(None);
         }
         self.anchor_sequence.update(&self.state.anchors);
-        let mut prefix = OrderPrefix::new(&self.state, base, limits);
+        let mut prefix = OrderPrefix::new(&self.state, base, limits, max_lengths);
         let serials = self.anchor_sequence.iter_from(0);
         for anchor in serials.filter_map(|serial| self.state.anchors.get(serial)) {
             if prefix.is_full() {
@@ -116,14 +128,31 @@ impl Graph {
             }
         }
         if !prefix.is_full() {
-            let tails = self.iter_active_tails();
-            prefix.add_segment(tails.map(|tail| (tail.slot, tail.lengths.held)))?;
+            self.add_loose_entries(&mut prefix)?;
         }
         let waived_logs = self.collect_waived_logs(&prefix);
         if limits.applies_waivers && !waived_logs.is_empty() {
             prefix.add_released_segment(waived_logs)?;
         }
         prefix.build_draft()
+    }
+
+    fn add_loose_entries(&self, prefix: &mut OrderPrefix<'_>) -> Result<(), LoadError> {
+        let (limits, base) = (prefix.limits, prefix.base);
+        let get_end = |tail: &LogTail| (tail.slot, tail.lengths.held);
+        let loose_end = prefix.items.len().saturating_add(limits.max_loose_entries);
+        prefix.limits.max_entries = limits.max_entries.min(loose_end);
+        prefix.add_segment(self.iter_active_tails().map(get_end))?;
+        prefix.limits.max_entries =
+            (limits.max_entries).min(loose_end.saturating_add(MAX_FRESH_ENTRIES));
+        if prefix.items.len() == loose_end && !prefix.is_full() {
+            let is_fresh = |tail: &&LogTail| {
+                tail.lengths.held <= base.get_log_length(&tail.id) + MAX_FRESH_LOG_ENTRIES
+            };
+            prefix.add_segment(self.iter_active_tails().filter(is_fresh).map(get_end))?;
+        }
+        prefix.limits = limits;
+        Ok(())
     }
 
     /// The logs that the waivers in `prefix` name.
@@ -226,6 +255,7 @@ struct OrderPrefix<'a> {
     state: &'a TailSnapshot,
     base: &'a ChainState,
     limits: ProposalLimits,
+    max_lengths: &'a BTreeMap<LogId, u64>,
     loader: WindowLoader,
     /// The length of each examined log after `items`, or `None` if `base` has another branch of it.
     lengths: HashMap<LogId, Option<u64>>,
@@ -237,7 +267,12 @@ struct OrderPrefix<'a> {
 }
 
 impl<'a> OrderPrefix<'a> {
-    fn new(state: &'a TailSnapshot, base: &'a ChainState, limits: &ProposalLimits) -> Self {
+    fn new(
+        state: &'a TailSnapshot,
+        base: &'a ChainState,
+        limits: &ProposalLimits,
+        max_lengths: &'a BTreeMap<LogId, u64>,
+    ) -> Self {
         let caps = ProposalLimits::default();
         Self {
             state,
@@ -248,6 +283,7 @@ impl<'a> OrderPrefix<'a> {
                 max_cuts: limits.max_cuts.clamp(1, caps.max_cuts),
                 ..*limits
             },
+            max_lengths,
             loader: WindowLoader::new(state),
             lengths: HashMap::new(),
             items: Vec::new(),
@@ -267,6 +303,7 @@ impl<'a> OrderPrefix<'a> {
         let mut ranges = Vec::new();
         for (slot, end) in cut {
             let tail = self.state.get_tail(slot);
+            let end = self.limit_length(&tail.id, end);
             if let Some(start) = self.find_next_index(tail)?
                 && start < end
             {
@@ -338,6 +375,12 @@ impl<'a> OrderPrefix<'a> {
     fn get_length(&self, log: &LogId) -> u64 {
         let length = self.lengths.get(log).copied().flatten();
         length.unwrap_or_else(|| self.base.get_log_length(log))
+    }
+
+    fn limit_length(&self, log: &LogId, length: u64) -> u64 {
+        self.max_lengths
+            .get(log)
+            .map_or(length, |limit| length.min(*limit))
     }
 
     fn emit_ranges(&mut self, ranges: Vec<LogRange>) -> Result<(), LoadError> {

@@ -359,3 +359,26 @@ fn anchor_lists_at_most_the_limit_of_heads() {
     fleet.anchor(0, 0).unwrap();
     assert_eq!(fleet.nodes[0].graph.counts().unanchored, 0);
 }
+
+#[test]
+fn only_independent_fresh_writes_overtake_a_limited_backlog() {
+    let mut fleet = Fleet::new(4, 1);
+    let backlog = fleet.write(1, &[0; 1000]).log;
+    let independent = fleet.write(2, &[5000]).log;
+    fleet.send_all(1, 3);
+    let dependent = fleet.write(3, &[5000]).log;
+    (1..4).for_each(|node| fleet.send_all(node, 0));
+    let limits = ProposalLimits {
+        max_loose_entries: 400,
+        ..ProposalLimits::default()
+    };
+    for expected_lengths in [[400, 1, 0], [800, 1, 0], [1000, 1, 1]] {
+        let graph = &mut fleet.nodes[0].graph;
+        let proposal = graph.propose(&fleet.chain, &limits).unwrap().unwrap();
+        let collection = graph.collect(&fleet.chain, &proposal.checkpoint);
+        assert!(matches!(collection, Ok(Collection::Ready(_))));
+        fleet.chain = fleet.chain.apply(&proposal.checkpoint).unwrap();
+        let lengths = [backlog, independent, dependent].map(|log| fleet.chain.get_log_length(&log));
+        assert_eq!(lengths, expected_lengths);
+    }
+}

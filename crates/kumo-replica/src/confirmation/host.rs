@@ -1,5 +1,7 @@
 //! The confirmation state machine's access to the replica's chain and entries.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use kumo_chain::{Certificate, ChainState, Checkpoint, Vote};
 use kumo_confirm::{BodyStatus, ChainSize, HashedCheckpoint, Host, Marker, Proposal};
@@ -9,7 +11,7 @@ use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::replication::Peers;
 
 use crate::{
-    confirmation::{ConfirmationDriver, is_body_shareable, pack_jobs::ProposalPoll},
+    confirmation::{ConfirmationDriver, pack_jobs::ProposalPoll},
     environment::Environment,
     event::Event,
     local_writer::LocalWriter,
@@ -109,10 +111,6 @@ impl Host for ConfirmerHost<'_> {
         own_logs.any(|log| self.chain().get_log_length(log) > 0)
     }
 
-    fn is_body_shareable(&self, checkpoint: &HashedCheckpoint) -> bool {
-        is_body_shareable(self.writer, checkpoint)
-    }
-
     fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
         covers_known_checkpoints(self.storage, self.peers, self.readiness, self.env, size)
     }
@@ -138,7 +136,18 @@ impl Host for ConfirmerHost<'_> {
                 is_full: true,
             }),
             None => {
-                (self.driver.pack_jobs).poll_proposal(self.storage, self.peers, self.env, &base)
+                // Followers get an own entry only once it is durable, and all later checkpoints would wait for that.
+                let max_lengths = match base.confirmers().keys.len() {
+                    1 => &BTreeMap::new(),
+                    _ => self.writer.durable_lengths(),
+                };
+                (self.driver.pack_jobs).poll_proposal(
+                    self.storage,
+                    self.peers,
+                    self.env,
+                    &base,
+                    max_lengths,
+                )
             }
         };
         let (checkpoint, pack, is_full) = match poll {

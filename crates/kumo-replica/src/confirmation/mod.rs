@@ -1,5 +1,6 @@
 //! Driving the confirmation state machine, and carrying its messages.
 
+mod backlog_pacing;
 pub(crate) mod envelopes;
 pub(crate) mod healing;
 mod host;
@@ -184,6 +185,13 @@ impl ConfirmationDriver {
 
     pub fn handle_refused_batch(&mut self) {
         (self.has_refused_entries, self.has_new_entries) = (true, true);
+    }
+
+    /// `queued_count` is the number of entries that wait for the median camp, if most have slow links.
+    pub fn pace_backlog(&mut self, env: &mut Environment, queued_count: Option<u64>) {
+        let pacer = &mut self.pack_jobs.pacer;
+        pacer.set_queued_count(queued_count);
+        self.has_new_entries |= (pacer.get_next_draft_time()).is_some_and(|time| env.is_due(time));
     }
 
     pub fn finish_pack_job(&mut self, slot: PackSlot, pack: pack::Pack) {
@@ -662,7 +670,7 @@ impl ConfirmationDriver {
 }
 
 /// An own entry that a power loss could take, with its idempotency key, must not leave this node.
-pub(crate) fn is_body_shareable(writer: &LocalWriter, checkpoint: &Checkpoint) -> bool {
+fn is_body_shareable(writer: &LocalWriter, checkpoint: &Checkpoint) -> bool {
     checkpoint.logs.iter().all(|update| {
         let (log, length) = (update.log, update.length);
         writer.is_durable(Head { log, length })

@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, VecDeque};
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
 use kumo_log::{
-    Hash,
+    Hash, LogId,
     pack::{self, Pack},
 };
 use kumo_order::{Collection, Draft, LoadError, ProposalLimits};
 use kumo_sync::replication::Peers;
 
 use crate::{
-    environment::Environment, jobs::JobOutput, missing_logs::can_apply_waivers,
-    storage::ChainStorage,
+    confirmation::backlog_pacing::BacklogPacer, environment::Environment, jobs::JobOutput,
+    missing_logs::can_apply_waivers, storage::ChainStorage,
 };
 
 /// A larger checkpoint compresses better, and a smaller one takes less of a device's memory.
@@ -24,6 +24,7 @@ const PROPOSAL_LIMITS: ProposalLimits = ProposalLimits {
     max_entries: 65_536,
     max_bytes: 4 << 20,
     max_cuts: kumo_chain::MAX_CUTS,
+    max_loose_entries: usize::MAX,
     applies_waivers: false,
 };
 /// The most drafts of a leader, and the most packs that a follower encodes ahead.
@@ -38,6 +39,7 @@ pub(crate) struct PackJobs {
     parent: Hash,
     drafts: VecDeque<PendingDraft>,
     draft_count: u64,
+    pub pacer: BacklogPacer,
     /// The packs of proposed checkpoints by their index and hash, or `None` while the job runs.
     proposed_packs: BTreeMap<(u64, Hash), Option<Pack>>,
 }
@@ -111,11 +113,14 @@ impl PackJobs {
         peers: &Peers,
         env: &mut Environment,
         base: &ChainState,
+        max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<ProposalPoll, LoadError> {
         if std::mem::replace(&mut self.parent, base.last_hash()) != base.last_hash() {
             self.drafts.clear();
         }
-        while self.drafts.len() < MAX_PACK_JOBS && self.add_draft(storage, peers, env, base)? {}
+        while self.drafts.len() < MAX_PACK_JOBS
+            && self.add_draft(storage, peers, env, base, max_lengths)?
+        {}
         let Some(pack) = self.drafts.front_mut().map(|draft| draft.pack.take()) else {
             return Ok(ProposalPoll::Idle);
         };
@@ -143,20 +148,39 @@ impl PackJobs {
         peers: &Peers,
         env: &mut Environment,
         base: &ChainState,
+        max_lengths: &BTreeMap<LogId, u64>,
     ) -> Result<bool, LoadError> {
-        let limits = ProposalLimits {
+        if (self.pacer.get_next_draft_time()).is_some_and(|time| !env.is_due(time)) {
+            return Ok(false);
+        }
+        let mut limits = ProposalLimits {
             applies_waivers: can_apply_waivers(storage, peers, env),
             ..PROPOSAL_LIMITS
         };
         let graph = storage.graph_mut();
-        let held_end = graph.chain().confirmed_length() + graph.counts().held;
+        let count_excluded = |(log, length): (_, &u64)| {
+            let length = graph.chain().get_log_length(log).max(*length);
+            graph.get_held_length(log).saturating_sub(length)
+        };
+        let excluded_count: u64 = max_lengths.iter().map(count_excluded).sum();
+        let held_end = graph.chain().confirmed_length() + graph.counts().held - excluded_count;
         let min_count = FOLLOWING_DRAFT_RATIO * env.min_job_entries();
         let base = match self.drafts.back().map(|last| &last.next_base) {
             None => base,
             Some(Some(base)) if held_end >= base.confirmed_length() + min_count => base,
             Some(_) => return Ok(false),
         };
-        let Some(Draft { checkpoint, slices }) = graph.draft_proposal(base, &limits)? else {
+        let backlog_count = match graph.counts().held == graph.counts().unanchored {
+            true => held_end.saturating_sub(base.confirmed_length()),
+            // The camps have anchored entries already.
+            false => 0,
+        };
+        if let Some(limit) = self.pacer.take_entry_limit(env.now(), backlog_count) {
+            limits.max_loose_entries = limit as usize;
+        }
+        let Some(Draft { checkpoint, slices }) =
+            graph.draft_proposal(base, &limits, max_lengths)?
+        else {
             return Ok(false);
         };
         let is_large = is_large_checkpoint(env, base, &checkpoint);

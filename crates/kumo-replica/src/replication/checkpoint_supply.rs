@@ -45,12 +45,15 @@ const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CODED_CHECKPOINT_DIVISOR: u64 = 4;
 /// Downlinks are congested once subscribers lag by this many times the entries of the smallest job.
 const CONGESTED_LAG_RATIO: u64 = 4;
-/// For how long large checkpoints are coded after that.
+/// Confirming more entries per second fills most of a satellite downlink with packs, so the excess counts as lag.
+const MAX_PACK_ENTRY_RATE: f64 = 16_000.0;
+/// For how long large checkpoints are coded after a congestion.
 const CONGESTION_DURATION: Duration = Duration::from_secs(2);
 /// A subscriber that awaits this many confirmed entries gets no coded checkpoints.
 const MIN_UPLOADER_ENTRIES: u64 = 1024;
-/// For how long a subscriber gets packs after it has asked for them.
-const PACK_PREFERENCE_DURATION: Duration = Duration::from_secs(600);
+/// For how long a subscriber gets packs after it has asked for them. Each request multiplies that by 4, because
+/// the first may follow only a short load on its processor.
+const PACK_PREFERENCE_DURATIONS: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(600);
 /// Converts the bytes in a send queue to entries.
 const TYPICAL_ENTRY_BYTES: usize = 8;
 
@@ -60,10 +63,36 @@ pub(crate) struct CheckpointSupply {
     /// The index of the first checkpoint for which coding has not been decided.
     next_index: u64,
     congested_until: Duration,
+    rate_excess: RateExcess,
     /// The subscribers that get a snapshot instead of their next checkpoints.
     paused_links: BTreeSet<LinkId>,
-    /// Until when each of these subscribers gets no coded checkpoints.
-    packs_preferred_until: BTreeMap<LinkId, Duration>,
+    /// The last period in which each of these subscribers gets no coded checkpoints.
+    pack_periods: BTreeMap<LinkId, Range<Duration>>,
+}
+
+/// The recently confirmed entries beyond [`MAX_PACK_ENTRY_RATE`]. Unlike a subscriber's lag, it does not fall when
+/// coding starts, and it is the same on every confirmer.
+#[derive(Default)]
+struct RateExcess {
+    /// The confirmed length that the rate allows at `updated_at`.
+    allowed_length: u64,
+    updated_at: Duration,
+}
+
+impl RateExcess {
+    /// Returns the excess, up to `max_count`, when the chain has grown to `confirmed_length`.
+    fn record_length(&mut self, now: Duration, confirmed_length: u64, max_count: u64) -> u64 {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
+        let allowed_length = match self.allowed_length {
+            0 => confirmed_length,
+            length => length + (elapsed.as_secs_f64() * MAX_PACK_ENTRY_RATE) as u64,
+        };
+        let excess_count = confirmed_length
+            .saturating_sub(allowed_length)
+            .min(max_count);
+        self.allowed_length = confirmed_length - excess_count;
+        excess_count
+    }
 }
 
 /// An encoded message of checkpoints.
@@ -83,19 +112,21 @@ impl CheckpointSupply {
     pub fn remove_link(&mut self, link: LinkId) {
         self.fanout.remove_link(link);
         self.paused_links.remove(&link);
-        self.packs_preferred_until.remove(&link);
+        self.pack_periods.remove(&link);
     }
 
     pub fn prefer_packs(&mut self, now: Duration, link: LinkId) {
         self.fanout.remove_link(link);
-        (self.packs_preferred_until).insert(link, now + PACK_PREFERENCE_DURATION);
+        let Range { start, end } = PACK_PREFERENCE_DURATIONS;
+        let period = self.pack_periods.entry(link).or_default();
+        *period = now..now + (4 * (period.end - period.start)).clamp(start, end);
     }
 
     fn accepts_coded_checkpoints(&self, now: Duration, link: LinkId, peer: &Peer) -> bool {
         peer.protocol_version >= 2
             && peer.kind != LinkKind::Mesh
             && peer.estimate.is_slow()
-            && (self.packs_preferred_until.get(&link)).is_none_or(|time| now >= *time)
+            && (self.pack_periods.get(&link)).is_none_or(|period| now >= period.end)
     }
 
     pub fn set_paused_links(&mut self, links: BTreeSet<LinkId>) {
@@ -189,14 +220,14 @@ impl CheckpointSupply {
         }
     }
 
-    /// The median of the confirmed entries that wait for each subscriber, if most have slow links.
-    fn compute_slow_subscriber_lag(
+    /// The median of each subscriber's queued entries and its unsent ones below `confirmed_length`, if most
+    /// have slow links.
+    pub fn compute_slow_subscriber_lag(
         &self,
-        storage: &ChainStorage,
+        confirmed_length: u64,
         peers: &Peers,
         subscriptions: &Subscriptions,
     ) -> Option<u64> {
-        let confirmed_length = storage.chain().confirmed_length();
         let (mut lags, mut fast_count) = (Vec::new(), 0);
         for (link, peer) in peers.iter().filter(|(_, peer)| peer.kind != LinkKind::Mesh) {
             let sent_length = subscriptions.get_sent_length(link);
@@ -231,10 +262,16 @@ impl CheckpointSupply {
         }
         let graph = storage.graph();
         let min_lag = CONGESTED_LAG_RATIO * env.min_job_entries();
-        if (self.compute_slow_subscriber_lag(storage, peers, subscriptions))
-            .is_some_and(|lag| lag + graph.counts().held >= min_lag)
+        let confirmed_length = storage.chain().confirmed_length();
+        let excess_count = (self.rate_excess).record_length(now, confirmed_length, 2 * min_lag);
+        if (self.compute_slow_subscriber_lag(confirmed_length, peers, subscriptions))
+            .is_some_and(|lag| lag + excess_count + graph.counts().held >= min_lag)
         {
-            self.congested_until = now + CONGESTION_DURATION;
+            let ended_at = std::mem::replace(&mut self.congested_until, now + CONGESTION_DURATION);
+            // A small first pack uses the idle links while the model is built.
+            if ended_at <= now && excess_count < env.min_job_entries() {
+                return;
+            }
         }
         if now >= self.congested_until
             || !peers
@@ -294,9 +331,13 @@ impl CheckpointSupply {
         peers: &Peers,
         subscriptions: &Subscriptions,
     ) -> u64 {
-        let lag = role
-            .is_confirming
-            .then(|| self.compute_slow_subscriber_lag(storage, peers, subscriptions));
+        let lag = role.is_confirming.then(|| {
+            self.compute_slow_subscriber_lag(
+                storage.chain().confirmed_length(),
+                peers,
+                subscriptions,
+            )
+        });
         lag.flatten()
             .map_or(0, |lag| storage.graph().counts().held + lag)
     }
@@ -455,4 +496,30 @@ fn estimate_header_bytes(record: &HistoryRecord) -> usize {
     let checkpoint = &record.checkpoint;
     let head_count: usize = checkpoint.inner_cuts.iter().map(Vec::len).sum();
     80 + 52 * checkpoint.logs.len() + 20 * head_count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_repeated_requests_for_packs_last_long() {
+        let (mut supply, link) = (CheckpointSupply::default(), LinkId(1));
+        for expected_seconds in [1, 4, 16, 64, 256, 600, 600] {
+            supply.prefer_packs(Duration::ZERO, link);
+            assert_eq!(supply.pack_periods[&link].end.as_secs(), expected_seconds);
+        }
+    }
+
+    #[test]
+    fn three_uploads_exceed_the_rate_of_packs_and_one_does_not() {
+        for (rate, expected_count) in [(10_000, 0), (30_000, 32_768)] {
+            let (mut excess, mut excess_count) = (RateExcess::default(), 0);
+            for second in 1..6 {
+                excess_count =
+                    excess.record_length(Duration::from_secs(second), second * rate, 32_768);
+            }
+            assert_eq!(excess_count, expected_count);
+        }
+    }
 }

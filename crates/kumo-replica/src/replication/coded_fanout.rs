@@ -1,7 +1,7 @@
 //! One coded stream of large checkpoints, which a confirmer shares among its subscribers on slow links.
 //!
 //! A model per subscriber would multiply the confirmer's work by their number. A subscriber that has not
-//! received every earlier message of the stream gets packs. If many have not, a new stream starts.
+//! received every earlier message of the stream gets packs. If many have not, or the stream is long, a new one starts.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,6 +23,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 /// The most checkpoints that wait for the encoder. Further ones are sent as packs.
 const MAX_WAITING_CHECKPOINTS: usize = 16;
+/// A stream with this many checkpoints restarts for a single subscriber. A new model costs every other about 10 kB.
+const MIN_RESTARTED_LENGTH: u64 = 16;
 /// The most entry bytes of a coded checkpoint, which bounds the time of decoding it.
 const MAX_ENTRY_BYTES: usize = 5 << 20;
 
@@ -102,7 +104,10 @@ impl CodedFanout {
         let waiting = self.checkpoints.iter().filter(|coded| coded.item.is_some());
         if waiting.count() < MAX_WAITING_CHECKPOINTS {
             self.used_at = now;
-            let is_restarted = 4 * self.excluded_links.len() > self.sent_indexes.len();
+            let is_restarted = 4 * self.excluded_links.len() > self.sent_indexes.len()
+                || (!self.excluded_links.is_empty()
+                    && (self.checkpoints.back())
+                        .is_some_and(|last| last.stream_index >= MIN_RESTARTED_LENGTH));
             if is_restarted {
                 self.excluded_links.clear();
             }

@@ -182,6 +182,11 @@ impl Replicator {
         }
     }
 
+    /// The entries in the send queue of the median subscriber, if most have slow links.
+    pub fn count_queued_entries(&self, peers: &Peers) -> Option<u64> {
+        (self.checkpoint_supply).compute_slow_subscriber_lag(0, peers, &self.subscriptions)
+    }
+
     pub fn search_forks(
         &mut self,
         storage: &ChainStorage,

@@ -6,7 +6,7 @@ use crate::support::*;
 
 #[test]
 fn leader_whose_own_writes_wait_for_a_slow_disk_delays_other_writes_once() -> TestResult {
-    for (sync_delay_ms, max_latency_ms) in [(400, 2000), (1000, 3000), (20_000, 4000)] {
+    for (sync_delay_ms, max_latency_ms) in [(400, 1000), (1000, 1000), (20_000, 1000)] {
         let mut cluster = start_cluster(3, 0)?;
         run_seconds(&mut cluster, 30)?;
         let leader = find_leader(&cluster);
