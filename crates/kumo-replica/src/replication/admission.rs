@@ -14,7 +14,7 @@ use kumo_sync::{replication::LogRange, topology::LinkId};
 
 /// The entries between admission and a camp's link from which batches wait. Fewer would leave a satellite
 /// downlink idle while the next batch is confirmed.
-const MAX_UNSENT_ENTRIES: u64 = 49_152;
+const MAX_UNSENT_ENTRIES: u64 = 32_768;
 /// Batches with fewer entries have fresh writes.
 const MIN_BACKLOG_ENTRIES: u64 = 1024;
 /// One batch is admitted in this time, however slow the camps are.

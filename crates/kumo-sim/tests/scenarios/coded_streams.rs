@@ -98,3 +98,21 @@ fn a_deferred_backlog_is_confirmed_after_its_sender_has_left() -> TestResult {
     assert!(get_status(&cluster, 0).unconfirmed_entry_count + count_confirmed(&cluster) < 50_000);
     cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) == 50_008)
 }
+
+#[test]
+fn a_fresh_write_overtakes_the_backlog_that_the_leader_holds() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    (config.network.min_delay, config.network.max_delay) =
+        (Duration::from_millis(300), Duration::from_millis(301));
+    let mut cluster = start_cluster_with(config)?;
+    confirm_write(&mut cluster, 1)?;
+    let start_length = cluster.chain().confirmed_length();
+    let count_confirmed = |cluster: &Cluster| cluster.chain().confirmed_length() - start_length;
+    for _ in 0..8 {
+        cluster.write_operations(0, &[PUT; 5_000], false)?;
+    }
+    confirm_write(&mut cluster, 1)?;
+    assert!((3_000..40_000).contains(&count_confirmed(&cluster)));
+    cluster.run_until(TIMEOUT, |cluster| count_confirmed(cluster) > 40_000)?;
+    finish_scenario(&mut cluster)
+}
