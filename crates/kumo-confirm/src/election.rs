@@ -125,19 +125,18 @@ impl Confirmer {
         self.wake_at(candidacy_at);
     }
 
-    /// Stands soon, instead of after a timeout: the last leader has given up, and may be unable to return.
-    pub(crate) fn hasten_candidacy(&mut self) {
+    /// Stands after `min_delay`, instead of a timeout: the last leader has given up, and may be unable to return.
+    pub(crate) fn hasten_candidacy(&mut self, min_delay: Duration) {
         self.follower.contact_at = None;
         let delay = self.get_candidacy_delay(usize::from(self.acceptor.promise().confirmer) + 1);
         if let Role::Waiting { candidacy_at } = &mut self.role {
-            *candidacy_at =
-                (self.now + self.timing.config.heartbeat_interval + delay).min(*candidacy_at);
+            *candidacy_at = (self.now + min_delay + delay).min(*candidacy_at);
         }
     }
 
     pub(crate) fn handle_resign(&mut self, ballot: Ballot) {
         if ballot == self.acceptor.promise() {
-            self.hasten_candidacy();
+            self.hasten_candidacy(Duration::ZERO);
         }
     }
 

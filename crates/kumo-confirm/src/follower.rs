@@ -114,7 +114,7 @@ impl Confirmer {
         let promise = self.acceptor.promise();
         let is_owner = promise.round > 0 && promise.confirmer == sender.index;
         if is_owner {
-            self.hasten_candidacy();
+            self.hasten_candidacy(self.timing.config.heartbeat_interval);
         }
         let is_free = self.is_promise_abandoned();
         self.is_catching_up =
