@@ -412,6 +412,11 @@ impl Confirmer {
         if chain.checkpoint_count() == self.checkpoint_count {
             return;
         }
+        assert!(
+            chain.checkpoint_count() > self.checkpoint_count,
+            "the certified chain shrank below {} checkpoints",
+            self.checkpoint_count
+        );
         self.checkpoint_count = chain.checkpoint_count();
         self.timing.record_progress();
         if chain.confirmers().epoch != self.confirmers.epoch {

@@ -406,6 +406,10 @@ impl Confirmer {
         let Some(published) = published.filter(|accepted| accepted.ballot == session.ballot) else {
             return Vec::new();
         };
+        assert!(
+            published <= self.acceptor.accepted(),
+            "{published:?} is signed, but was not accepted"
+        );
         // A certificate of part of the adopted chain would outrank the whole chain of an older ballot.
         let first_index = (session
             .adopted_length

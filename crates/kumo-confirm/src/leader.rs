@@ -304,6 +304,16 @@ impl Confirmer {
                 checkpoint,
                 is_full,
             } => {
+                let parent = leader
+                    .uncertified
+                    .last()
+                    .map_or(host.chain().last_hash(), HashedCheckpoint::hash);
+                let index = self.checkpoint_count + leader.uncertified.len() as u64;
+                assert_eq!(
+                    (checkpoint.index, checkpoint.parent),
+                    (index, parent),
+                    "a proposal does not extend the chain of its ballot"
+                );
                 self.acceptor.add_body(&checkpoint);
                 if leader.uncertified.is_empty() {
                     leader.progressed_at = self.now;
