@@ -178,9 +178,10 @@ impl Confirmer {
     }
 
     pub(crate) fn advance_leader(&mut self, host: &mut impl Host) {
+        let checkpoint_count = self.checkpoint_count;
         while self.certify_next(host) {}
         self.check_leadership();
-        self.check_disk_lag();
+        self.check_disk_lag(self.checkpoint_count > checkpoint_count);
         self.propose_next(host);
         self.send_proposals();
     }
@@ -251,8 +252,9 @@ impl Confirmer {
     }
 
     /// Ends a leadership whose disk is much slower than those of a majority. The limit grows with the
-    /// election timeout, so each short leadership makes the next resignation less likely.
-    fn check_disk_lag(&mut self) {
+    /// election timeout, so each short leadership makes the next resignation less likely. It waits until the
+    /// leader `has_certified` a checkpoint, when the fewest writes wait for the election.
+    fn check_disk_lag(&mut self, has_certified: bool) {
         let Role::Leading(leader) = &mut self.role else {
             return;
         };
@@ -268,7 +270,7 @@ impl Confirmer {
         let deadline = leader
             .disk_lag
             .update_deadline(self.now, lengths, max_total_lag);
-        if deadline.is_some_and(|deadline| self.has_timed_out(deadline)) {
+        if has_certified && deadline.is_some_and(|deadline| self.has_timed_out(deadline)) {
             self.resignation_cooldown_ends_at = self.now + RESIGNATION_COOLDOWN;
             self.defer_candidacy();
         }
