@@ -34,5 +34,5 @@ wrote 43.8 MB, against a goal of 30, and a device that stayed wrote 16.5 MB.
 
 ## Left
 
-Rows are still stored twice, as chunks and in the view store. The view thread waits for the final commit. The checkpoints after the snapshot are
+Rows are still stored twice, as chunks and in the view store; on rich data the chunks are 13 of the 102 MB that a truck device writes. The view thread waits for the final commit. The checkpoints after the snapshot are
 requested and applied only once it is stored, since they need all of its rows.

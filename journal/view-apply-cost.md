@@ -86,4 +86,16 @@ sum plus the other threads' 0.1 s.** It needs a digest over packs and rules that
 | Rules version 2 rewrite a 66-byte row for each inflow | 6 MB of dead values per merge, and about 40% of a tail's entries have changed inputs in a reorder |
 | Layers were merged when idle, and the whole view was then flushed anyway | 53 and 90 ms |
 
-In that configuration the one device also serves all of the benchmark's 128 requests per second, which cost 0.17 to 0.28 s in either release.
+In that configuration the one device also serves all of the benchmark's 128 requests per second, which cost 0.1 to 0.3 s in either release.
+
+**With those three fixed it is still slower.** 34 processes on 8 cores, alternately:
+
+| | Now | 0.1.0 |
+| --- | --- | --- |
+| The backlog is confirmed, s | 1.24, 1.45, 1.42 | 0.75, 1.01, 1.06 |
+| The device that stayed has merged, s | 2.15, 1.65, 2.48 | 0.97, 1.70, 1.39 |
+| Its CPU, s | 0.53, 0.63, 0.68 | 0.42, 0.50, 0.50 |
+| Of that, view and flush | 0.31, 0.32, 0.33 | 0.27, 0.30, 0.30 |
+| A truck device's CPU, s | 0.52, 0.58, 0.61 | 0.39, 0.45, 0.45 |
+
+The rest of the device's time follows the merge's length, through those requests. The later confirmation was not traced.

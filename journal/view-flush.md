@@ -54,7 +54,9 @@ Now each commit is a new generation: a delta of changed rows, or a new base. The
 
 | MB written per merge, one run each | Before | After |
 | --- | --- | --- |
-| Field, standard, 9.36 million missed: a device that stayed; a truck device | 30.9; 46.5 | 8.0; 30.2 |
+| Field, standard, 9.36 million missed: a device that stayed; a truck device | 30.9; 46.5 | 8.0; 30.2. A later build, whose job threads also ran: 14.0; 30.7 |
+| The same on rich data | 35.1; 171 | 11.4; 102 |
+| LAN, nothing missed: the device that stayed | 14.3 | 5.9 |
 
 The price is in reads: two deltas add 8 to 15% to [applying](view-apply-cost.md#on-real-checkpoints), and a short scan reads one page of each. Deleted rows
 keep their space until the next base. Since a flush is cheap, the idle budget went from 8 to 4 MiB.

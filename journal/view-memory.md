@@ -21,6 +21,9 @@ time did not fall. The first checkpoint that matches its order costs one more ex
 In a field merge with 9.36 million missed standard operations, the median truck device's private memory peaked at 101 MiB instead of 141, one run each.
 The truck's relay went from 200 to 181 MiB, since it also runs the codecs.
 
+On rich data the largest device went only from 232 to 214 MiB of RSS. That peak is in the first 4 s, when the crew's entries probably get records
+because no hub has answered yet. Freeing them as soon as the node was catching up gave 218 MiB, and was dropped.
+
 **A fault that 24 seeds missed and the 57th found:** entries that were discarded, and reordered before their next execution, had no `reordered` event.
 Undoing a spilled segment had the same gap.
 
