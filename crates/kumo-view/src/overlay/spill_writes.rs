@@ -1,6 +1,9 @@
 //! The queue of a spill's changes to its store and its files, which jobs write in order.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use kumo_store::{
     FileSystem, blob,
@@ -15,7 +18,7 @@ use crate::{
 
 pub(super) const SEGMENT_DIRECTORY: &str = "overlay-segments";
 
-/// Repeating a sequence of writes after a failure gives the same result.
+/// Only the write that failed may be repeated. An earlier commit would store its metadata over later rows.
 pub(super) enum SpillWrite {
     /// Deletes every row and file.
     Clear,
@@ -80,6 +83,8 @@ pub(crate) struct SpillDisk {
     queue: Vec<Arc<SpillWrite>>,
     /// The number of items of `queue` that a job is writing.
     running_count: usize,
+    /// The number of those that it has finished.
+    written_count: Arc<AtomicUsize>,
 }
 
 impl SpillDisk {
@@ -89,6 +94,7 @@ impl SpillDisk {
             file_system,
             queue: Vec::new(),
             running_count: 0,
+            written_count: Arc::default(),
         }
     }
 
@@ -148,8 +154,13 @@ impl SpillDisk {
         }
         self.running_count = self.queue.len();
         let (writes, file_system) = (self.queue.clone(), self.file_system.clone());
+        let written_count = self.written_count.clone();
         Some(self.store.create_job(Box::new(move |store| {
-            (writes.iter()).try_for_each(|write| write.run(store, &*file_system))
+            (writes.iter()).try_for_each(|write| {
+                write.run(store, &*file_system)?;
+                written_count.fetch_add(1, Ordering::Relaxed);
+                Ok(())
+            })
         })))
     }
 
@@ -163,16 +174,56 @@ impl SpillDisk {
         Ok(())
     }
 
-    /// Returns the result of a finished job, once. After a failure, its writes stay in the queue.
+    /// Returns the result of a finished job, once. After a failure, its unfinished writes stay in the queue.
     pub fn take_job_result(&mut self) -> Option<StoreResult> {
         let result = self.store.take_result()?;
-        let count = std::mem::take(&mut self.running_count);
+        self.running_count = 0;
+        let count = self.written_count.swap(0, Ordering::Relaxed);
         let is_clear = |write: &Arc<SpillWrite>| matches!(**write, SpillWrite::Clear);
         let obsolete_count = match result {
             Ok(()) => count,
-            Err(_) => self.queue.iter().rposition(is_clear).unwrap_or(0),
+            Err(_) => self
+                .queue
+                .iter()
+                .rposition(is_clear)
+                .unwrap_or(0)
+                .max(count),
         };
         self.queue.drain(..obsolete_count);
         Some(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_store::{MemoryFileSystem, view_store::MemoryViewStore};
+
+    use super::*;
+
+    #[test]
+    fn a_retry_never_commits_older_metadata_over_newer_rows() {
+        let file_system = Arc::new(MemoryFileSystem::new());
+        let mut disk = SpillDisk::new(Box::new(MemoryViewStore::default()), file_system.clone());
+        for number in [1, 2] {
+            let mut layer = Layer::default();
+            layer.push(&[number], Some(b"row"));
+            disk.push_write(SpillWrite::Commit {
+                layer: Arc::new(layer),
+                outcomes: None,
+                metadata: Some(vec![number]),
+            });
+            disk.push_write(SpillWrite::CreateFile {
+                path: format!("{SEGMENT_DIRECTORY}/{number}"),
+                bytes: vec![0; 1000],
+            });
+        }
+        // The first attempt has space for one file, and the second for none.
+        for free_bytes in [Some(1500), Some(0), None] {
+            file_system.set_free_bytes(free_bytes);
+            assert_eq!(disk.finish_writes().is_ok(), free_bytes.is_none());
+            let rows = disk.get_snapshot();
+            assert!(rows.get(&[2]).unwrap().is_some());
+            assert_eq!(rows.get(METADATA_KEY).unwrap(), Some(vec![2]));
+        }
     }
 }
