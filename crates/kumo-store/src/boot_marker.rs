@@ -120,8 +120,9 @@ impl BootMarker for FileBootMarker {
     }
 
     fn read_growth_record(&self) -> u64 {
-        let content = self.growth_path.as_deref().and_then(read_file);
-        let bytes = content.and_then(|content| content.try_into().ok());
+        let content = self.growth_path.as_deref().and_then(decode_file);
+        // The record is a lower bound, so a copy of it, or a file with a new owner or mode, counts too.
+        let bytes = content.and_then(|(content, _)| content.try_into().ok());
         bytes.map_or(0, u64::from_le_bytes)
     }
 
@@ -147,18 +148,24 @@ fn open_with_directory(path: &Path) -> io::Result<fs::File> {
     }
 }
 
+/// Returns the content of the file at `path`, if it is intact and no copy.
 fn read_file(path: &Path) -> Option<Vec<u8>> {
+    let (content, written_at_ms) = decode_file(path)?;
+    let is_last_write = match matches_marker_record(path, &content) {
+        Some(is_match) => is_match,
+        None => written_at_ms == 0 || is_original(read_path_identity(path).ok()?, written_at_ms),
+    };
+    is_last_write.then_some(content)
+}
+
+/// Returns the content of the file at `path` and the time of its write, if it is intact.
+fn decode_file(path: &Path) -> Option<(Vec<u8>, i64)> {
     let bytes: [u8; FILE_LENGTH] = fs::read(path).ok()?.try_into().ok()?;
     let (body, checksum) = bytes.split_last_chunk::<8>()?;
     let written_at_ms = i64::from_le_bytes(*body.last_chunk()?);
     let content = body[2..TIME_OFFSET].get(..usize::from(body[1]))?;
-    let is_last_write = match matches_marker_record(path, content) {
-        Some(is_match) => is_match,
-        None => written_at_ms == 0 || is_original(read_path_identity(path).ok()?, written_at_ms),
-    };
-    let is_valid =
-        body[0] == FORMAT_VERSION && xxh3_64(body).to_le_bytes() == *checksum && is_last_write;
-    is_valid.then(|| content.to_vec())
+    let is_valid = body[0] == FORMAT_VERSION && xxh3_64(body).to_le_bytes() == *checksum;
+    is_valid.then(|| (content.to_vec(), written_at_ms))
 }
 
 #[allow(

@@ -143,9 +143,10 @@ impl Storage {
         storage.record_losses();
         // A power loss may have dropped both records of the last sync, and later damage would then look torn.
         // After a loss, the old value is the evidence until the next sync.
-        if !storage.report.has_lost_state() && storage.wal.get_durable_position() > synced_position
+        if !storage.report.has_lost_state() && storage.wal.get_durable_position() >= synced_position
         {
-            storage.write_synced_end(false);
+            // A killed process may not have synced its last value.
+            storage.write_synced_end(storage.tail.is_some());
         }
         if had_genesis_record || durable.checkpoint_count == 0 {
             storage.restore_genesis_record()?;

@@ -142,6 +142,20 @@ fn truncation_at_a_power_loss_is_reported_once_the_synced_end_is_durable() {
 }
 
 #[test]
+fn a_start_makes_the_synced_end_of_a_killed_process_durable() {
+    for seed in 0..16 {
+        let (disk, mut storage) = create_storage();
+        let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+        save_entries(&mut storage, 0..1);
+        drop(storage);
+        drop(open_storage(&disk));
+        disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        disk.truncate_file(&path, Some(length));
+        assert_eq!(open_storage(&disk).list_losses().len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
 fn repaired_wal_damage_is_no_new_loss_after_a_power_loss() {
     for seed in 0..8 {
         let (disk, mut storage) = create_storage();

@@ -53,6 +53,19 @@ fn a_file_marker_returns_its_last_content_unless_it_is_damaged() {
 }
 
 #[test]
+fn a_copy_of_the_growth_record_counts_and_a_copy_of_the_marker_does_not() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, copy_path] = ["growth", "copy"].map(|name| directory.path().join(name));
+    let mut original = FileBootMarker::new(&path).with_growth_record(Some(path.clone()));
+    original.write_growth_record(7).unwrap();
+    let copy = FileBootMarker::new(&copy_path).with_growth_record(Some(copy_path.clone()));
+    // A file counts as a copy once its change time is 20 ms after the write.
+    std::thread::sleep(std::time::Duration::from_millis(50));
+    std::fs::copy(&path, &copy_path).unwrap();
+    assert_eq!((copy.read_growth_record(), copy.read_marker()), (7, None));
+}
+
+#[test]
 fn storage_survives_a_restart_on_the_real_file_system() {
     let directory = tempfile::tempdir().unwrap();
     let open_storage = || {
