@@ -31,7 +31,7 @@ const UPDATE_MERGE_PERCENT: u64 = 40;
 /// If one update takes them past this percentage, compaction does not wait for the next.
 const COMPACTION_MERGE_PERCENT: u64 = 60;
 
-/// A [`ViewStore`] in a directory of its own. Every commit is durable.
+/// A [`ViewStore`] in a directory of its own. Every commit is durable, except that Windows needs a sync.
 pub struct DiskViewStore {
     directory: PathBuf,
     page_bytes: usize,
@@ -157,6 +157,15 @@ impl ViewStore for DiskViewStore {
             self.begin_generation(0, IngestionMode::Update)?.commit()?;
         }
         Ok(self.remove_replaced_tables()? || needs_base)
+    }
+
+    fn sync(&mut self) -> Result<(), ViewStoreError> {
+        // The library syncs no directory on Windows.
+        if cfg!(windows) {
+            kumo_platform::sync_directory(&self.directory.join(lsm_tree::file::TABLES_FOLDER))?;
+            kumo_platform::sync_directory(&self.directory)?;
+        }
+        Ok(())
     }
 
     fn size_bytes(&self) -> u64 {
