@@ -75,9 +75,17 @@ impl RecordKind {
         }
     }
 
+    fn decode_value<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
+        codec::decode("record", value)
+            .inspect_err(|error| {
+                tracing::warn!("ignoring a stored record of kind {self:?}: {error}")
+            })
+            .ok()
+    }
+
     /// Reads and decodes one record.
     pub fn read<T: DeserializeOwned>(self, storage: &Storage, suffix: &[u8]) -> Option<T> {
-        codec::decode("record", storage.get_record(&self.build_key(suffix))?).ok()
+        self.decode_value(storage.get_record(&self.build_key(suffix))?)
     }
 
     /// Reads and decodes every record of this kind, with its key.
@@ -85,7 +93,7 @@ impl RecordKind {
         let prefix = [self as u8];
         let records = storage.iter_records(&prefix);
         records
-            .filter_map(|(key, value)| Some((key.to_vec(), codec::decode("record", value).ok()?)))
+            .filter_map(|(key, value)| Some((key.to_vec(), self.decode_value(value)?)))
             .collect()
     }
 }
