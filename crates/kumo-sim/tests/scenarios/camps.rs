@@ -91,3 +91,22 @@ fn a_camp_replaces_its_cloned_relay() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn each_copy_of_a_device_keeps_the_uplink_for_several_round_trips() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.camp_count = NonZeroUsize::new(1);
+    let mut cluster = start_cluster_with(config)?;
+    let clone = cluster.clone_node(1);
+    cluster.start_node(clone)?;
+    run_seconds(&mut cluster, 20)?;
+    for node in [1, clone] {
+        let mut samples = Vec::new();
+        for _ in 0..150 {
+            cluster.run_for(Duration::from_millis(100))?;
+            samples.push(!get_status(&cluster, node).peers.is_empty());
+        }
+        assert!(samples.windows(25).any(|window| window == [true; 25]));
+    }
+    Ok(())
+}

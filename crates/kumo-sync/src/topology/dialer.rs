@@ -154,9 +154,15 @@ struct Schedule {
 pub(super) struct Dialer {
     dials: BTreeMap<Address, Dial>,
     schedules: BTreeMap<Purpose, Schedule>,
+    paused_until: Duration,
 }
 
 impl Dialer {
+    /// Starts no dial before `time`.
+    pub fn pause_until(&mut self, time: Duration) {
+        self.paused_until = time;
+    }
+
     /// Removes the dial to `address`, and returns its purpose if it was in flight.
     pub fn finish_dial(&mut self, address: &Address) -> Option<Purpose> {
         self.dials.remove(address).map(|dial| dial.purpose)
@@ -206,7 +212,7 @@ impl Dialer {
                 activated_at: now,
                 next_dial_at: now,
             });
-            let start_time = schedule.activated_at + delay;
+            let start_time = (schedule.activated_at + delay).max(self.paused_until);
             let time = match start_time > now {
                 true => Some(start_time),
                 false => self.start_dials(now, purpose, plan, targets, actions),

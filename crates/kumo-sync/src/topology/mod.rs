@@ -40,6 +40,9 @@ use route::{Hop, Route, abbreviate_key};
 use search::Search;
 use targets::{DialResult, Targets};
 
+/// Two processes with one key displace each other's uplink. This delay gives each several round trips.
+const CLONE_REDIAL_DELAY: Duration = Duration::from_secs(3);
+
 /// What the driver of a [`Topology`] must do, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -290,6 +293,9 @@ impl Topology {
         };
         if state.kind.is_some() {
             self.actions.push_back(Action::LinkDown(link));
+        }
+        if self.is_cloned && state.kind == Some(LinkKind::Upstream) {
+            self.dialer.pause_until(now + CLONE_REDIAL_DELAY);
         }
         if self.is_confirmer() && state.kind == Some(LinkKind::Lateral) && is_mutual {
             // The link may have been the only one to a better group.
