@@ -34,3 +34,40 @@ random peers of six or seven, and reached the bridge one time in three. One of t
 | With the reverse path | 78 | 0.35 s | 0.73 s | 0 |
 
 The leader stays. Moving the leadership to the bridge would save one hop, but needs an election and a new message about each hub's links.
+
+## A slow disk, with writes at every hub
+
+On real processes the rule above once paused for 3.6 s: each checkpoint waited for an entry that only the leader had. Proposing only durable entries
+was then built after all. The objection above holds only for a single confirmer, because followers get an entry only after that sync anyway.
+The allowance of 3 s for a sync that never ends was removed with it.
+
+## Slow or lossy links
+
+| Option | Result |
+| --- | --- |
+| Resign above a fixed round trip | Not built: equally slow links would rotate the leader. |
+| All confirmers measure each other always | Not built: 15 times the heartbeat traffic. |
+| The leader reports a slow majority; followers then measure, and one that is twice as fast stands | Chosen. The old leader confirms until the election, and the message changes no vote. |
+
+The measure is the age of the newest message that a majority has answered, which grows during a TCP retransmission too. The leader reports its mean, and a
+follower compares its maximum over a longer period, so a stall of the whole network displaces nobody.
+
+What failed:
+
+- With 6 s between all hubs, a follower took over before any answer had arrived, since its ages were only lower bounds. A sample now needs an answer.
+- A leader that lost its majority started a pre-vote at once, and its late ballot displaced its successor: three pauses of up to 5.0 s. It now resigns.
+- Followers waited a heartbeat after a `Resign`. With 1.5 s added, that made one pause of 2.11 s in six runs.
+- A resignation by timer could fall just after a write had arrived. It now follows a certificate.
+
+`scripts/leader-failover.py`: five real hubs 100 ms apart on one 8-core machine, kernel TCP, 20 writes per second, and a fault of 30 s. The seven faults ran at the same
+time, partly beside a merge benchmark. One run before, and three after. Seconds, for the writes at the other hubs:
+
+| Fault of the leader | Longest pause before | After | Median latency before | After | Changes of leader before; after |
+| --- | --- | --- | --- | --- | --- |
+| Power loss | 1.16 | 1.17, 1.18, 1.24 | 0.21 | 0.21 to 0.28 | 1; 1 |
+| 1 s per sync | 1.53 | 0.45, 0.48, 0.57 | 0.21 | 0.21 to 0.28 | 1; 1 |
+| 600 ms more round trip | 0.68 | 0.40, 0.57, 0.60 | 1.52 | 0.21 to 0.28 | 0; 1 |
+| 1.5 s more | 4.93 | 1.16, 1.25, 1.26 | 0.23 | 0.21 to 0.30 | 3; 1 |
+| 300 ms more and 5% loss | 0.83 | 0.48, 0.51, 0.54 | 1.27 | 0.22 to 0.31 | 0; 1 |
+| 30% loss | 0.89 | 0.44, 0.46, 0.47 | 0.57 | 0.28 to 0.34 | 1; 1 |
+| 10% loss | 0.57 | 0.34, 0.37, 0.40 | 0.36 | 0.36 to 0.45 | 0; 0 |
