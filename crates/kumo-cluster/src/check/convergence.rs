@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
+use kumo_log::EntryId;
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -18,6 +19,7 @@ use crate::tasks::map_concurrently;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_PAGES_IN_FLIGHT: usize = 8;
+const MAX_RECEIPTS_IN_FLIGHT: usize = 256;
 const MAX_DESCRIBED_NODES: usize = 8;
 
 /// Waits up to `timeout` until every node has confirmed all that it holds, at one length, and every
@@ -82,8 +84,10 @@ async fn read_final_length(recorder: &Recorder, node: usize) -> Option<u64> {
 
 /// Repeats each read of a receipt that got `catching_up`. Records a failure if one still does after
 /// `timeout`.
-pub async fn read_postponed_receipts(recorder: &Recorder, timeout: Duration) {
-    let is_postponed = |failure: &Failure| failure.code == "catching_up";
+pub async fn read_postponed_receipts(
+    recorder: &Arc<Recorder>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
     let find_receipt = |event: &Event| match (&event.request, &event.response) {
         (Request::Receipt { id }, Err(failure)) if is_postponed(failure) => Some((event.node, *id)),
         _ => None,
@@ -92,19 +96,32 @@ pub async fn read_postponed_receipts(recorder: &Recorder, timeout: Duration) {
         .filter_map(find_receipt)
         .collect();
     let deadline = Instant::now() + timeout;
-    for (node, id) in receipts {
-        let client = &recorder.clients[node];
-        let read_receipt = || {
-            let request = client.build_request(Method::GET, format_args!("/v1/operations/{id}"));
-            recorder.send_request(node, Request::Receipt { id }, false, request)
-        };
-        while read_receipt().await.as_ref().is_err_and(is_postponed) {
-            if Instant::now() > deadline {
-                let message = format!("{} has no receipt for {id}", client.get_name());
-                return recorder.record.lock().run_failures.push(message);
-            }
-            sleep(POLL_INTERVAL).await;
+    let reads = map_concurrently(receipts, MAX_RECEIPTS_IN_FLIGHT, |(node, id)| {
+        let recorder = recorder.clone();
+        async move {
+            wait_for_receipt(&recorder, node, id, deadline).await;
+            Ok(())
         }
+    });
+    reads.await.map(drop)
+}
+
+fn is_postponed(failure: &Failure) -> bool {
+    failure.code == "catching_up"
+}
+
+async fn wait_for_receipt(recorder: &Recorder, node: usize, id: EntryId, deadline: Instant) {
+    let client = &recorder.clients[node];
+    let read_receipt = || {
+        let request = client.build_request(Method::GET, format_args!("/v1/operations/{id}"));
+        recorder.send_request(node, Request::Receipt { id }, false, request)
+    };
+    while read_receipt().await.as_ref().is_err_and(is_postponed) {
+        if Instant::now() > deadline {
+            let message = format!("{} has no receipt for {id}", client.get_name());
+            return recorder.record.lock().run_failures.push(message);
+        }
+        sleep(POLL_INTERVAL).await;
     }
 }
 

@@ -194,7 +194,7 @@ impl CheckArguments {
             recorder.stop_clients();
             tasks.join_all().await;
             convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
-            convergence::read_postponed_receipts(&recorder, timeout).await;
+            convergence::read_postponed_receipts(&recorder, timeout).await?;
             print_step("reading the final order");
             convergence::fetch_final_order(&recorder).await
         };
