@@ -102,6 +102,9 @@ impl FailedRequest<'_> {
         });
         match (&self.event.request, failure.status, failure.code.as_str()) {
             (_, None, _) => is_unresponsive,
+            (_, Some(503), "stopping") => {
+                self.has_fault_since(start, |kind| kind == FaultKind::Kill)
+            }
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
             // `convergence` requires that the node answers postponed receipts in the end.
             (Write { .. } | Receipt { .. }, _, "catching_up")

@@ -8,7 +8,9 @@ use serde::Serialize;
 use crate::check::fault::FaultKind;
 use crate::check::record::Record;
 
-const MAX_EXAMPLES_PER_PROMISE: usize = 10;
+const MAX_EXAMPLES_PER_PROMISE: usize = 1_000;
+/// The text report omits most examples beyond this count; the JSON report has them.
+const MAX_PRINTED_EXAMPLES: usize = 10;
 
 /// A promise of `docs/guarantees.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -121,8 +123,10 @@ impl fmt::Display for Report {
         writeln!(formatter, "failed requests: {:?}", self.failures)?;
         for (promise, violations) in &self.violations {
             writeln!(formatter, "{promise:?}: {} violations", violations.count)?;
-            for example in &violations.examples {
-                writeln!(formatter, "  {example}")?;
+            for (example, number) in violations.examples.iter().zip(1usize..) {
+                if number <= MAX_PRINTED_EXAMPLES || number.is_power_of_two() {
+                    writeln!(formatter, "  {example}")?;
+                }
             }
         }
         write!(formatter, "violations: {}", self.violation_count)

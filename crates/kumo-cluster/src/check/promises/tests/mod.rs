@@ -366,6 +366,7 @@ fn unexplained_failure_of_a_write_violates_p5() {
         (None, "no_response", FaultKind::Pause),
         (Some(503), "catching_up", FaultKind::Wipe),
         (Some(507), "storage_failed", FaultKind::FullDisk),
+        (Some(503), "stopping", FaultKind::Kill),
     ] {
         assert_passes(fail_write(status, code, cause));
         assert_violates(Promise::P5, fail_write(status, code, FaultKind::NoMajority));
