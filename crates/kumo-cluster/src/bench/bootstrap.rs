@@ -374,7 +374,7 @@ impl Benchmark<'_> {
     }
 }
 
-fn parse_cores(text: &str) -> anyhow::Result<CpuSet> {
+pub(super) fn parse_cores(text: &str) -> anyhow::Result<CpuSet> {
     let (first, last) = text.split_once('-').context("expected FIRST-LAST")?;
     let (first, last): (usize, usize) = (first.parse()?, last.parse()?);
     ensure!(

@@ -1,6 +1,7 @@
 //! The `kumo bench` commands, and the parts that benchmarks share.
 
 mod bootstrap;
+mod follow;
 mod merge;
 mod outage;
 pub mod probe;
@@ -36,6 +37,8 @@ pub enum BenchCommand {
     Bootstrap(Box<bootstrap::BootstrapArgs>),
     /// Measures the sustained rate of confirmed operations.
     Throughput(Box<throughput::ThroughputArgs>),
+    /// Measures the wake-ups and disk writes of nodes that follow a steady rate of writes.
+    Follow(Box<follow::FollowArgs>),
     /// Measures late writes, memory, restart and traffic while no confirmer majority is reachable.
     #[command(subcommand)]
     Tail(outage::TailCommand),
@@ -58,6 +61,7 @@ impl BenchCommand {
             Self::Merge(args) => args.run(is_json),
             Self::Bootstrap(args) => args.run(is_json),
             Self::Throughput(args) => args.run(is_json),
+            Self::Follow(args) => args.run(is_json),
             Self::Tail(command) => command.run(is_json),
             Self::Heal(args) => args.run(is_json),
             Self::Workload {

@@ -38,6 +38,16 @@ pub fn read_written_bytes(pid: u32) -> Option<u64> {
     lines.find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok())
 }
 
+/// Reads the resident anonymous memory of the process `pid`.
+pub fn read_private_bytes(pid: u32) -> Option<u64> {
+    let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let value = text
+        .lines()
+        .find_map(|line| line.strip_prefix("RssAnon:"))?;
+    let kibibytes: u64 = value.split_whitespace().next()?.parse().ok()?;
+    Some(kibibytes << 10)
+}
+
 fn read_thread(task_directory: &Path) -> Option<(String, ThreadUsage)> {
     let name = fs::read_to_string(task_directory.join("comm")).ok()?;
     let statistics = fs::read_to_string(task_directory.join("schedstat")).ok()?;

@@ -122,7 +122,7 @@ impl HealArgs {
             devices: devices.by_ref().take(per_side).collect(),
         };
         let sides: Vec<_> = self.sides.iter().map(take_side).collect();
-        (self.common).run(plan, is_json, async |outage| {
+        (self.common).run(plan, &[], is_json, async |outage| {
             self.measure(outage, &sides).await
         })
     }

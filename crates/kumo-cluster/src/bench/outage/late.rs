@@ -73,7 +73,12 @@ impl LateArgs {
         );
         let device_count = 1 + self.late_counts.len() * usize::from(self.trials);
         let plan = ClusterPlan::new(1, 1, device_count)?;
-        (self.common).run(plan, is_json, async |outage| self.measure(outage).await)
+        (self.common).run(
+            plan,
+            &Vec::from_iter(HOLDER + 1..=device_count),
+            is_json,
+            async |outage| self.measure(outage).await,
+        )
     }
 
     async fn measure(&self, outage: &Outage) -> anyhow::Result<LateReport> {

@@ -109,7 +109,7 @@ impl LongTailArgs {
             truck: (HUB_COUNT + fleet_size..HUB_COUNT + device_count).collect(),
             fleet,
         };
-        (self.common).run(plan, is_json, async |outage| {
+        (self.common).run(plan, &groups.truck, is_json, async |outage| {
             self.measure(outage, &groups).await
         })
     }

@@ -13,15 +13,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use rustix::thread::CpuSet;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 pub use heal::HealArgs;
 
+use super::bootstrap::parse_cores;
 use super::probe::{ProbeConfig, ProbeKind, ProbeResults, Probes};
 use super::wait_until_quiet;
 use crate::client::{Digest, NodeClient, Status, repeat_until};
-use crate::launcher::{Cluster, ClusterConfig, ClusterPlan};
+use crate::launcher::{Cluster, ClusterConfig, ClusterPlan, ProgramArgs};
 use crate::output::{print_result, print_step};
 use crate::tasks::{map_concurrently, run_command};
 use crate::verify::{SavedOperations, read_batch};
@@ -64,6 +66,12 @@ struct CommonArgs {
     /// Seed of the generated workload.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Runs the devices that arrive late, or the truck, on these cores. Under `taskset` with other cores, they
+    /// then take no CPU time from the measured nodes, as on separate machines.
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_cores)]
+    late_cores: Option<CpuSet>,
+    #[command(flatten)]
+    program: ProgramArgs,
     /// A new directory for the nodes' data and logs, which is kept [default: a temporary one].
     #[arg(long)]
     directory: Option<PathBuf>,
@@ -77,19 +85,29 @@ impl CommonArgs {
     fn run<R: Serialize>(
         &self,
         plan: ClusterPlan,
+        late_nodes: &[usize],
         is_json: bool,
         measure: impl AsyncFnOnce(&Outage) -> anyhow::Result<R>,
     ) -> anyhow::Result<()> {
+        anyhow::ensure!(
+            self.late_cores.is_none() || !late_nodes.is_empty(),
+            "--late-cores is set, but this benchmark has no late devices"
+        );
         let workload = StandardWorkload::new(&WorkloadArgs {
             seed: self.seed,
             items: Some(self.items),
             ..WorkloadArgs::default()
         })?;
         let report = run_command(async {
-            let cluster = Cluster::create_new(ClusterConfig {
+            let cluster = Cluster::create_new(self.program.configure(ClusterConfig {
                 directory: self.directory.clone(),
                 ..ClusterConfig::new(plan)?
-            })?;
+            }))?;
+            if let Some(cores) = self.late_cores {
+                late_nodes
+                    .iter()
+                    .for_each(|&node| cluster.set_cores(node, cores));
+            }
             let outage = Outage {
                 cluster: cluster.clone(),
                 workload,

@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use tokio::time::{Instant, interval};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval, sleep};
 
 use super::{CommonArgs, Latencies, Outage, read_digest};
 use crate::bench::reset_peak_memory;
-use crate::client::MAX_PAGE_SIZE;
+use crate::bench::statistics::Samples;
+use crate::client::{MAX_PAGE_SIZE, NodeClient, Status};
 use crate::launcher::ClusterPlan;
 use crate::output::print_step;
 use crate::verify::verify_cluster;
@@ -17,6 +19,7 @@ const HOLDER: usize = 1;
 const LATE_BATCH_SIZE: usize = 100;
 /// The holder's write rate while the devices arrive.
 const WRITE_RATE: u32 = 28;
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// The options of `kumo bench tail stream`.
 #[derive(Debug, clap::Args)]
@@ -46,6 +49,9 @@ struct StreamReport {
     applies_per_entry: f64,
     /// From the last arrival until the holder's view has every late write.
     settle_seconds: f64,
+    /// From the receipt of each device's writes until the holder's view has them.
+    view_delay_seconds_median: f64,
+    view_delay_seconds_max: f64,
     peak_rss_bytes: u64,
     #[serde(flatten)]
     latencies: Latencies,
@@ -54,7 +60,10 @@ struct StreamReport {
 impl StreamArgs {
     pub(super) fn run(self, is_json: bool) -> anyhow::Result<()> {
         let plan = ClusterPlan::new(1, 1, 1 + usize::from(self.devices))?;
-        (self.common).run(plan, is_json, async |outage| self.measure(outage).await)
+        let late_nodes = Vec::from_iter((HOLDER + 1..).take(self.devices.into()));
+        (self.common).run(plan, &late_nodes, is_json, async |outage| {
+            self.measure(outage).await
+        })
     }
 
     async fn measure(&self, outage: &Outage) -> anyhow::Result<StreamReport> {
@@ -82,17 +91,28 @@ impl StreamArgs {
             Duration::from_millis(self.interval_ms.into()),
         );
         let mut timer = interval(period);
-        for device in late_devices {
+        let receipts = tokio::spawn(record_receipt_times(
+            holder.clone(),
+            count_received_entries(&before),
+            self.backlog.into(),
+            last_ids.len(),
+        ));
+        let mut waits = JoinSet::new();
+        for (device, id) in late_devices.zip(last_ids.into_iter().rev()) {
             timer.tick().await;
             sides[device].clear();
             sides[HOLDER].push(device);
             emulator.set_partition(&sides);
+            let holder = holder.clone();
+            waits.spawn(async move { super::wait_for_entry(&holder, &id).await });
         }
         let last_arrival = Instant::now();
-        for id in &last_ids {
-            super::wait_for_entry(holder, id).await;
-        }
+        let mut shown_times = waits.join_all().await;
         let end = Instant::now();
+        shown_times.sort();
+        let times = shown_times.into_iter().zip(receipts.await??);
+        let view_delays =
+            Samples::from_iter(times.map(|(shown, received)| (shown - received).as_secs_f64()));
         let (after, digest) = (holder.get_status().await?, read_digest(holder).await?);
         let tail_length = digest.length - digest.confirmed_length;
 
@@ -106,8 +126,36 @@ impl StreamArgs {
             applies_per_entry: (after.entries_applied - before.entries_applied) as f64
                 / tail_length as f64,
             settle_seconds: (end - last_arrival).as_secs_f64(),
+            view_delay_seconds_median: view_delays.get_percentile(50),
+            view_delay_seconds_max: view_delays.get_max(),
             peak_rss_bytes: after.peak_rss_bytes,
             latencies: Latencies::select(&probes, &(start..end)),
         })
     }
+}
+
+fn count_received_entries(status: &Status) -> u64 {
+    status
+        .counters
+        .get("entries_received")
+        .copied()
+        .unwrap_or(0)
+}
+
+/// Returns the last time at which `client` had not received each of `backlog_count` further backlogs.
+async fn record_receipt_times(
+    client: NodeClient,
+    initial_count: u64,
+    backlog_size: u64,
+    backlog_count: usize,
+) -> anyhow::Result<Vec<Instant>> {
+    let (mut times, mut previous_poll_time) = (Vec::new(), Instant::now());
+    while times.len() < backlog_count {
+        sleep(STATUS_POLL_INTERVAL).await;
+        let poll_time = Instant::now();
+        let entry_count = count_received_entries(&client.get_status().await?) - initial_count;
+        times.resize((entry_count / backlog_size) as usize, previous_poll_time);
+        previous_poll_time = poll_time;
+    }
+    Ok(times)
 }

@@ -104,7 +104,9 @@ impl WritersArgs {
             self.confirmers
         );
         let plan = ClusterPlan::new(self.confirmers, self.count_camps(), device_count)?;
-        (self.common).run(plan, is_json, async |outage| self.measure(outage).await)
+        (self.common).run(plan, &[], is_json, async |outage| {
+            self.measure(outage).await
+        })
     }
 
     fn count_camps(&self) -> usize {
