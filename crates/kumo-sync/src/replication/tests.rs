@@ -249,6 +249,32 @@ fn the_early_batch_of_a_new_uplink_continues_a_log_that_the_lost_one_did_not_car
 }
 
 #[test]
+fn a_sparse_stream_is_pushed_without_delay_after_a_burst() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.run_until_idle();
+    let (relay, mut now) = (&mut network.nodes[0], network.now);
+    relay.peers.handle_round_trip(LinkId(1), Duration::ZERO);
+    let mut count_batches = |interval_ms: u32| {
+        let mut batch_count = 0;
+        for elapsed_ms in 0..100 * interval_ms {
+            now += Duration::from_millis(1);
+            if elapsed_ms % interval_ms == 0 {
+                *relay.logs.0.entry(LOG).or_default() += 1;
+                relay.exchange.record_stored(now, &relay.peers, LOG, None);
+            }
+            (relay.exchange).advance(now, &mut relay.peers, &mut relay.logs);
+            while let Some(Transmit { link, bytes, .. }) = relay.peers.poll_transmit() {
+                relay.peers.handle_drained(link, bytes.len());
+                batch_count += 1;
+            }
+        }
+        batch_count
+    };
+    assert!(count_batches(2) < 10);
+    assert!(count_batches(36) > 90);
+}
+
+#[test]
 fn entries_flow_away_from_confirmers_only_without_a_majority() {
     let mut network = Network::new(4, &[(1, 0), (2, 1), (3, 1)]);
     network.nodes[0].has_majority = true;

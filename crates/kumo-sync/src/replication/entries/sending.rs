@@ -17,6 +17,9 @@ const NEW_LINK_DELAY: Duration = Duration::from_millis(500);
 /// The longest time for which a stream of entries is gathered on a link that leads away from the
 /// confirmers. Every receiver pays one signature check per log and push.
 const MAX_PUSH_DELAY: Duration = Duration::from_millis(100);
+/// A fast link gathers only streams of this many entries per second. Every entry that is in transit during a
+/// write adds a head to later entries. See `journal/ordering.md`.
+const MIN_GATHERED_ENTRY_RATE: f64 = 100.0;
 /// The entry bytes of a batch between confirmers or away from them. Larger batches compress better.
 const BATCH_BYTES: usize = 3 << 20;
 /// The entry bytes of a batch towards the confirmers.
@@ -149,7 +152,15 @@ impl EntryExchange {
             if now < push_at {
                 return push_at;
             }
-            session.push_delay = match now < push_at + session.push_delay.max(MAX_PUSH_DELAY / 16) {
+            let ranges =
+                (session.unpushed.iter()).map(|log| session.get_unreported(log, &get_shared(log)));
+            let entry_count: u64 = ranges
+                .map(|range| range.end.saturating_sub(range.start))
+                .sum();
+            let elapsed_seconds = (now - session.pushed_at).as_secs_f64();
+            let is_dense = entry_count as f64 >= MIN_GATHERED_ENTRY_RATE * elapsed_seconds;
+            let is_continued = now < push_at + session.push_delay.max(MAX_PUSH_DELAY / 16);
+            session.push_delay = match is_continued && (is_dense || peer.estimate.is_slow()) {
                 true => (session.push_delay * 2).clamp(MAX_PUSH_DELAY / 16, MAX_PUSH_DELAY),
                 false => Duration::ZERO,
             };
