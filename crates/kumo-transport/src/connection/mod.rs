@@ -50,6 +50,10 @@ use read::Reader;
 use window::Window;
 use write::Writer;
 
+/// One event that postpones the deadline by more than this replaces the timer, which saves a quiet link a
+/// wake-up. A busy link keeps its early timers, which measure the scheduling delay.
+const MIN_TIMER_POSTPONEMENT: Duration = Duration::from_millis(250);
+
 /// The change of the round trip from which the engine is told.
 const MIN_REPORTED_CHANGE_MICROS: u64 = 2_000;
 
@@ -195,10 +199,14 @@ impl Connection {
         commands: &mut mpsc::UnboundedReceiver<Command>,
     ) -> Result<(), LinkError> {
         let mut timer = pin!(sleep_until(self.started_at + self.liveness.interval));
+        let mut deadline = timer.deadline();
         loop {
-            let deadline = self.get_deadline();
+            let previous_deadline = std::mem::replace(&mut deadline, self.get_deadline());
             if deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
+            } else if deadline > previous_deadline + MIN_TIMER_POSTPONEMENT && !timer.is_elapsed() {
+                // After `reset`, tokio would still wake this thread at the earlier time.
+                timer.set(sleep_until(deadline));
             }
             tokio::select! {
                 biased;
