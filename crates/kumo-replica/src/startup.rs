@@ -59,7 +59,10 @@ pub(crate) fn inspect_disk(
         sync_record(storage, RecordKind::DataLoss);
     }
     marker.write_votes(marker.votes().filter(|_| !is_damaged))?;
-    let origin = if stored_length.is_some() && RecordKind::HasView.is_present(storage) {
+    // An operation is written only on a view, so its record replaces a damaged `HasView`.
+    let has_view =
+        RecordKind::HasView.is_present(storage) || RecordKind::LastLog.is_present(storage);
+    let origin = if stored_length.is_some() && has_view {
         Origin::View
     } else if config.genesis.is_some() && marker.is_unused_key() {
         Origin::NewKey
