@@ -1,6 +1,7 @@
 //! Decides when to ping, and when a silent peer has failed.
 //!
-//! Any byte from the peer proves that it is alive, so a pong that is late behind data is no failure.
+//! Any byte from the peer proves that it is alive, so a pong that is late behind data is no failure. On QUIC, a
+//! peer that keeps sending and acknowledges nothing has failed too: the path towards it is cut.
 
 use std::time::Duration;
 
@@ -46,6 +47,9 @@ pub(super) struct Liveness {
     pub is_quic: bool,
     /// On QUIC, when the first packet after the last acknowledged one was sent.
     pub unacknowledged_since: Option<Duration>,
+    last_acknowledged_at: Duration,
+    /// On QUIC, how long the peer has been heard while this end awaited an acknowledgment.
+    one_way_duration: Option<Duration>,
     last_keepalive_at: Duration,
     last_ping_at: Duration,
     last_urgent_message_at: Duration,
@@ -68,6 +72,8 @@ impl Liveness {
             base_round_trip: handshake_time,
             is_quic: false,
             unacknowledged_since: None,
+            last_acknowledged_at: Duration::ZERO,
+            one_way_duration: None,
             last_keepalive_at: Duration::ZERO,
             last_ping_at: Duration::ZERO,
             last_urgent_message_at: Duration::ZERO,
@@ -138,8 +144,21 @@ impl Liveness {
 
     pub fn record_heard(&mut self, time: Duration) {
         if time > self.last_heard_at {
+            if let Some(duration) = &mut self.one_way_duration {
+                // A longer gap is an outage of both directions, which the acknowledgments have yet to follow.
+                *duration += (time - self.last_heard_at).min(MIN_TIMEOUT / 2);
+            } else if self.is_quic && self.pinged_at.is_some_and(|pinged_at| pinged_at <= time) {
+                self.one_way_duration = Some(Duration::ZERO);
+            }
             self.last_heard_at = time;
             self.pinged_at = self.pinged_at.filter(|pinged_at| *pinged_at > time);
+        }
+    }
+
+    /// Records when the last QUIC acknowledgment arrived. It follows [`Self::record_heard`].
+    pub fn record_acknowledged(&mut self, time: Duration) {
+        if std::mem::replace(&mut self.last_acknowledged_at, time) < time {
+            self.one_way_duration = None;
         }
     }
 
@@ -229,10 +248,14 @@ impl Liveness {
 
     /// When the peer has failed if no byte arrives until then.
     pub fn get_failure_time(&self) -> Duration {
+        let timeout = MIN_TIMEOUT + 3 * self.peak_delay;
+        if self.one_way_duration > Some(timeout) {
+            return self.last_heard_at;
+        }
         let has_allowance =
             self.is_quic && self.is_transferring() && self.base_round_trip >= MIN_OUTAGE_ROUND_TRIP;
         let allowance = OUTAGE_ALLOWANCE * u32::from(has_allowance);
-        self.get_expected_time() + (MIN_TIMEOUT + 3 * self.peak_delay).max(allowance)
+        self.get_expected_time() + timeout.max(allowance)
     }
 
     /// When the peer's silence is long enough to prepare for its failure.

@@ -287,6 +287,10 @@ impl Connection {
             false => now,
             true => last_read_at.saturating_duration_since(self.started_at),
         });
+        if let Some(streams) = self.carrier.as_quic() {
+            self.liveness
+                .record_acknowledged(streams.get_last_acknowledged_time() - self.started_at);
+        }
     }
 
     fn handle_timer(&mut self, deadline: Instant) -> Result<(), LinkError> {

@@ -28,6 +28,7 @@ pub(super) struct PathState {
     pub controller: RateController,
     /// When an acknowledgment or a datagram last arrived.
     pub last_heard_at: Instant,
+    pub last_acknowledged_at: Instant,
     /// Decaying counts of the sent packets, and of the runs of lost ones. An outage is one run.
     loss_counts: (f64, f64),
     last_lost_packet: u64,
@@ -191,6 +192,7 @@ impl SharedPath {
         let state = PathState {
             controller: RateController::default(),
             last_heard_at: Instant::now(),
+            last_acknowledged_at: Instant::now(),
             loss_counts: INITIAL_LOSS_COUNTS,
             last_lost_packet: 0,
             unacknowledged_times: VecDeque::new(),
@@ -241,6 +243,7 @@ impl Controller for SharedPath {
     ) {
         let mut state = self.state.lock();
         state.last_heard_at = now.into();
+        state.last_acknowledged_at = now.into();
         let (now, sent_at) = (state.convert_time(now), state.convert_time(sent_at));
         while (state
             .unacknowledged_times

@@ -90,6 +90,10 @@ impl QuicStreams {
         times.fold(self.path.state.lock().last_heard_at, Instant::max)
     }
 
+    pub fn get_last_acknowledged_time(&self) -> Instant {
+        self.path.state.lock().last_acknowledged_at
+    }
+
     /// When the first packet after the last acknowledged one was sent.
     pub fn get_unacknowledged_time(&self) -> Option<Instant> {
         self.path.state.lock().get_unacknowledged_time()

@@ -327,6 +327,22 @@ async fn dead_hub_is_overdue_and_silent_within_seconds_and_its_link_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn link_that_is_cut_only_towards_the_hub_ends_within_seconds() {
+    let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
+    hub.send_bulk(5_000_000);
+    device.receive_bulk(500_000).await;
+    network.0.lock().shape.bytes_per_second[0] = 0.0;
+    let blocked_at = Instant::now();
+    device.send_bulk(MESSAGE_BYTES);
+    while device.wait_for_responsiveness().await.is_some() {}
+    assert!(
+        blocked_at.elapsed() < 8 * SECOND,
+        "{:?}",
+        blocked_at.elapsed()
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn both_ends_report_an_outage_and_its_end() {
     let (network, [mut device, mut hub]) = connect_link(Shape::FIELD).await;
     device.send_bulk(2_000_000);
