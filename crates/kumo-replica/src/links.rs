@@ -36,6 +36,11 @@ impl LinkMonitor {
         self.observed_keys = keys;
     }
 
+    /// Whether this node's route ends at confirmers that are no majority.
+    pub fn reaches_minority(&self) -> bool {
+        self.observed_keys.minority_confirmer.is_some()
+    }
+
     /// Reports this node's status, and supplies the genesis record to members that lack it.
     pub fn advance(
         &mut self,

@@ -262,7 +262,7 @@ impl StatusSources<'_> {
             || storage.get_roles(&self.env.key()).is_empty()
         {
             self.explain_isolation()
-        } else if has_confirmer_link(storage, self.peers) {
+        } else if has_confirmer_link(storage, self.peers) || self.links.reaches_minority() {
             "the hub of this node has no confirmer majority; run `kumo status` there"
         } else {
             "no linked peer has a route to a confirmer majority; check the site's uplink"

@@ -47,6 +47,7 @@ impl Router {
         let keys = ObservedKeys {
             non_members: self.topology.non_members().clone(),
             cloned: self.clones.poll_cloned_keys(now).copied().collect(),
+            minority_confirmer: self.topology.find_minority_confirmer(),
         };
         self.topology.set_cloned(keys.cloned.contains(&own_key));
         (std::mem::replace(&mut self.reported_keys, keys.clone()) != keys).then_some(keys)

@@ -110,3 +110,24 @@ fn each_copy_of_a_device_keeps_the_uplink_for_several_round_trips() -> TestResul
     }
     Ok(())
 }
+
+#[test]
+fn no_device_blames_a_working_uplink_for_a_lost_majority() -> TestResult {
+    let mut cluster = start_camp(0)?;
+    let [_, linked_hub] = find_uplink(&cluster);
+    cluster.isolate_nodes(&Vec::from_iter(
+        (0..HUB_COUNT).filter(|hub| *hub != linked_hub),
+    ));
+    let mut causes = Vec::new();
+    for _ in 0..400 {
+        cluster.run_for(Duration::from_millis(20))?;
+        causes.extend(
+            DEVICES
+                .iter()
+                .filter_map(|device| get_status(&cluster, *device).confirmation_wait),
+        );
+    }
+    assert!(!causes.is_empty());
+    assert_eq!(causes.iter().find(|cause| cause.contains("uplink")), None);
+    Ok(())
+}

@@ -66,6 +66,8 @@ pub struct ObservedKeys {
     pub non_members: BTreeSet<PublicKey>,
     /// The keys, this node's included, that two processes use at once.
     pub cloned: BTreeSet<PublicKey>,
+    /// One of the confirmers that this node's route reaches, if they are no majority.
+    pub minority_confirmer: Option<PublicKey>,
 }
 
 /// Where a node accepts connections, as `HOST:PORT`.

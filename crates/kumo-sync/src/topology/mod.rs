@@ -190,6 +190,14 @@ impl Topology {
         &self.members
     }
 
+    /// One of the confirmers that the route reaches, if they are no majority.
+    pub fn find_minority_confirmer(&self) -> Option<PublicKey> {
+        match self.route.group {
+            Group::Minority(key) if self.route.group != Group::UNCONFIRMED => Some(key),
+            _ => None,
+        }
+    }
+
     /// On a member, the connected keys that are not known as members.
     pub fn non_members(&self) -> &BTreeSet<PublicKey> {
         &self.non_members

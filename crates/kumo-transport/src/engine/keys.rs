@@ -47,7 +47,9 @@ impl Engine {
         let cloned_keys = self.clones.poll_cloned_keys(now);
         if *self.topology.non_members() != self.reported_keys.non_members
             || cloned_keys.clone().ne(&self.reported_keys.cloned)
+            || self.topology.find_minority_confirmer() != self.reported_keys.minority_confirmer
         {
+            self.reported_keys.minority_confirmer = self.topology.find_minority_confirmer();
             self.reported_keys.cloned = cloned_keys.clone().copied().collect();
             self.reported_keys.non_members = self.topology.non_members().clone();
             self.topology.set_cloned(
