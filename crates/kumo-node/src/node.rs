@@ -273,25 +273,6 @@ impl Node {
         send_request().await.map(drop)
     }
 
-    /// Lets the node sync small changes from its peers less often while nobody reads, which saves wake-ups and
-    /// disk writes. From then on, a read that does not follow [`Self::refresh_view`] may lack the last 5 s of them.
-    pub fn enable_deferred_syncs(&self) {
-        self.shared().view_demand.lock().are_reads_announced = true;
-    }
-
-    /// Waits up to 0.1 s for a deferred sync, if there is one, and defers none during the next `read_window`.
-    pub async fn refresh_view(&self, read_window: Duration) {
-        let (demand, now) = (
-            &self.shared().view_demand,
-            self.shared().clock.read_monotonic(),
-        );
-        let timeout = demand.lock().record_read(now, read_window);
-        if let Some(timeout) = timeout {
-            let probe = || (!demand.lock().has_deferred_changes()).then_some(());
-            self.wait_until(timeout, probe).await;
-        }
-    }
-
     /// Returns an immutable, consistent view, without waiting for any other thread's work.
     pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
         let shared = self.shared();
@@ -341,9 +322,6 @@ impl Node {
         mut probe: impl FnMut() -> Option<T>,
     ) -> Option<T> {
         let mut changes = self.shared().changes.subscribe();
-        if self.shared().view_demand.lock().has_deferred_changes() {
-            self.shared().inbox.report_new_view();
-        }
         let wait = async {
             loop {
                 let value = probe();
@@ -437,7 +415,6 @@ async fn serve_enrolments(node: Weak<Inner>, mut requests: mpsc::Receiver<Enrolm
         && let Some(inner) = node.upgrade()
     {
         let node = Node { inner };
-        node.refresh_view(Duration::ZERO).await;
         let response = node.answer_enrolment(request.peer, &request.bytes).await;
         // A device that has disconnected repeats its request.
         let _ = request.response.send(response);

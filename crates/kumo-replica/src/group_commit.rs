@@ -2,27 +2,16 @@
 //!
 //! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
 //! that it does not cover: replies wait here, and views in the view engine. See `journal/durability.md`.
-//!
-//! Without readers, a node that reaches a majority defers the sync of small changes. See `journal/following.md`.
 
 use std::{collections::VecDeque, time::Duration};
 
 use kumo_log::{Hash, Head};
 use kumo_store::{Storage, StoreError, SyncResult};
 
-use crate::{
-    Output, Reply, RequestError, RequestId, confirmation::ConfirmerRole, environment::Environment,
-    event::Event,
-};
+use crate::{Output, Reply, RequestError, RequestId, environment::Environment, event::Event};
 
 /// How long an own entry stays unconfirmed before the record of its sync is synced too.
 const SYNCED_END_DELAY: Duration = Duration::from_secs(1);
-/// The longest deferral on a confirmer. It exceeds the time between two proposals, whose votes start syncs.
-const CONFIRMER_SYNC_DELAY: Duration = Duration::from_millis(300);
-/// The same on other nodes.
-const DEVICE_SYNC_DELAY: Duration = Duration::from_secs(5);
-/// More bytes than this would slow the sync that a vote or a client waits for.
-const MAX_DEFERRED_BYTES: u64 = 32 << 10;
 
 /// What happens once the changes before it are durable.
 #[derive(Debug)]
@@ -53,12 +42,6 @@ pub(crate) struct GroupCommit {
     covered_sequence: u64,
     /// When the record of the finished syncs is due to be synced, and the newest own entries that it covers.
     synced_end_due: Option<(Duration, Head)>,
-    /// Whether the driver has reported that no client reads the view.
-    has_no_readers: bool,
-    /// When the deferred sync starts at the latest.
-    sync_deadline: Option<Duration>,
-    /// The storage sequence number of the last change whose sync was deferred.
-    deferred_sequence: u64,
 }
 
 impl GroupCommit {
@@ -76,40 +59,11 @@ impl GroupCommit {
         self.waiters.push_back((sequence, waiter));
     }
 
-    pub fn set_readers_present(&mut self, has_readers: bool) {
-        self.has_no_readers = !has_readers;
-    }
-
-    pub fn has_deferred_changes(&self, storage: &Storage) -> bool {
-        self.deferred_sequence > storage.durable_sequence() && storage.stop_cause().is_none()
-    }
-
-    /// Starts a sync if one is due and none is running. `is_following` says whether the node is readable,
-    /// reaches a majority, and has no flush or membership request that waits for a sync.
-    pub fn start_sync(
-        &mut self,
-        role: ConfirmerRole,
-        is_following: bool,
-        storage: &mut Storage,
-        env: &mut Environment,
-    ) {
+    /// Starts a sync if there is a change and none is running.
+    pub fn start_sync(&mut self, storage: &mut Storage, env: &mut Environment) {
         self.request_synced_end(storage, env);
         let sequence = storage.sequence();
         if !self.is_syncing && sequence > self.covered_sequence && storage.stop_cause().is_none() {
-            let delay = match role.is_confirmer {
-                true => CONFIRMER_SYNC_DELAY,
-                false => DEVICE_SYNC_DELAY,
-            };
-            let can_defer = is_following
-                && self.has_no_readers
-                && self.waiters.is_empty()
-                && storage.count_unsynced_bytes() <= MAX_DEFERRED_BYTES;
-            let deadline = *self.sync_deadline.get_or_insert(env.now() + delay);
-            if can_defer && !env.is_due(deadline) {
-                self.deferred_sequence = sequence;
-                return;
-            }
-            self.sync_deadline = None;
             self.is_syncing = true;
             self.sync_number += 1;
             self.covered_sequence = sequence;

@@ -135,10 +135,6 @@ impl MembershipChanges {
         changes.find_map(|change| (change.request == id).then_some(change.sequence))
     }
 
-    pub fn has_pending_requests(&self) -> bool {
-        !self.requests.is_empty() || !self.appended_changes.is_empty()
-    }
-
     pub fn start_request(
         &mut self,
         storage: &ChainStorage,

@@ -244,17 +244,6 @@ impl Replica {
         self.env.deadline()
     }
 
-    /// Says whether clients read the view, which is the default. Without readers, the replica may defer the sync
-    /// of small changes, and with it their visibility, by up to 5 s.
-    pub fn set_readers_present(&mut self, has_readers: bool) {
-        self.group_commit.set_readers_present(has_readers);
-    }
-
-    /// Whether a change whose sync was deferred is not durable yet.
-    pub fn has_deferred_changes(&self) -> bool {
-        self.group_commit.has_deferred_changes(&self.storage)
-    }
-
     /// The replica's storage, for inspection.
     pub fn storage(&self) -> &Storage {
         &self.storage
@@ -319,15 +308,7 @@ impl Replica {
                 .writer
                 .expire_idempotency_records(&mut self.storage, env),
             (Step::ReleaseWaiters, _) => self.group_commit.release_waiters(&self.storage, env),
-            (Step::StartSync, _) => self.group_commit.start_sync(
-                self.confirmation.get_role(env),
-                peers.local_status().quorum_distance.is_some()
-                    && self.readiness.is_readable()
-                    && !self.membership.has_pending_requests()
-                    && !self.view.get_status().is_flush_blocked,
-                &mut self.storage,
-                env,
-            ),
+            (Step::StartSync, _) => self.group_commit.start_sync(&mut self.storage, env),
             (Step::MaintainStorage, _) => self.maintenance.advance(&mut self.storage, env),
             (Step::UpdateLinks, AwaitingGenesis) => request_genesis(peers, env),
             (Step::SelectCheckpointSources, AwaitingGenesis) => {

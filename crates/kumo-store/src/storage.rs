@@ -384,11 +384,6 @@ impl Storage {
         self.sequence > self.syncing_sequence && self.stop_cause.is_none()
     }
 
-    /// The bytes that were appended since the last sync job began.
-    pub fn count_unsynced_bytes(&self) -> u64 {
-        self.wal.unsynced_bytes + self.history.unsynced_bytes
-    }
-
     /// Returns the job that makes every change so far durable. Run one job at a time, and pass its
     /// result to [`finish_sync`](Self::finish_sync). Changes may continue meanwhile.
     pub fn begin_sync(&mut self) -> SyncJob {

@@ -23,9 +23,6 @@ use crate::{
     visibility::Visibility,
 };
 
-/// A replaced view that differs by at most this many entries is freed in the worker's next step, without waking it.
-const MAX_RETAINED_ENTRIES: u64 = 1024;
-
 /// Counters and conditions of the worker. The counters run from process start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ViewStatus {
@@ -41,8 +38,6 @@ pub struct ViewStatus {
     pub applied_checkpoint_count: u64,
     /// The checkpoints in the store. A restart reads the history from this index on.
     pub flushed_checkpoint_count: u64,
-    /// Whether a flush is due, and waits for the history's sync.
-    pub is_flush_blocked: bool,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,
     /// Whether unconfirmed entries are spilled to disk.
@@ -267,15 +262,9 @@ impl ViewHandle {
         };
         self.shared.notify_listener();
         replaced.retain(|view| !Arc::ptr_eq(&view.base, &visible.base));
-        let is_large_change = replaced.iter().any(|view| {
-            view.base.store_generation != visible.base.store_generation
-                || view.digest.length.abs_diff(visible.digest.length) > MAX_RETAINED_ENTRIES
-                || (view.base.point.digest.length).abs_diff(visible.base.point.digest.length)
-                    > MAX_RETAINED_ENTRIES
-        });
-        self.shared.inbox.lock().replaced_views.extend(replaced);
-        if is_large_change {
-            self.wake_worker();
+        if !replaced.is_empty() {
+            self.shared
+                .signal_worker(|inbox| inbox.replaced_views.extend(replaced));
         }
     }
 

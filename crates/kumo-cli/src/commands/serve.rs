@@ -214,7 +214,6 @@ async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool
     let _ = node
         .wait_for_view(ViewKind::Latest, STARTUP_TIMEOUT, |_| true)
         .await;
-    node.enable_deferred_syncs();
     let api_url = format!("http://{address}");
     tracing::info!(api_url, listen = %node.listen_address(), public_key = %node.public_key(), database_id = %node.database(), "node started");
     if is_json {

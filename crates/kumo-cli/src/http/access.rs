@@ -1,7 +1,7 @@
 //! Admission of requests: the bearer token, the web origin and the limit on concurrency.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
@@ -14,11 +14,6 @@ use super::error::{ApiError, ApiResult};
 use super::limits::MAX_CONCURRENT_REQUESTS;
 use super::server::ConnectionAuthentication;
 use super::state::ApiState;
-
-/// How long after a read of the view the node syncs every change at once, so that further reads do not wait.
-const READ_WINDOW: Duration = Duration::from_secs(60);
-/// These are polled all day, and start no such window.
-const MONITORING_PATHS: [&str; 2] = ["/v1/status", "/metrics"];
 
 /// Passes on only requests that carry the node's token and come from no other web origin.
 ///
@@ -40,9 +35,6 @@ pub async fn admit_request(
         request.method().clone(),
         request.uri().clone(),
     );
-    let is_view_read = method.is_safe() && !MONITORING_PATHS.contains(&uri.path());
-    let read_window = READ_WINDOW * u32::from(is_view_read);
-    state.node.refresh_view(read_window).await;
     let mut response = next.run(request).await;
     // A write has taken effect, so its receipts are never replaced by an error.
     if method.is_safe() {

@@ -216,18 +216,8 @@ impl Core {
     }
 
     fn advance_replica(&mut self) {
-        let has_readers = self.shared.has_readers();
-        self.replica.set_readers_present(has_readers);
         self.replica.advance(self.shared.clock.read_time());
-        let is_deferred = self.replica.has_deferred_changes();
-        if (self.shared.view_demand.lock()).set_deferred_changes(is_deferred) {
-            self.shared.changes.send_replace(());
-        }
         self.dispatch_outputs();
-        // A reader that arrived meanwhile saw no reason to wake this thread.
-        if is_deferred && !has_readers && self.shared.has_readers() {
-            self.shared.inbox.report_new_view();
-        }
     }
 
     /// A send to another thread fails only while the node stops, so such failures are ignored.

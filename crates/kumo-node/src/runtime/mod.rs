@@ -16,7 +16,6 @@ mod core_thread;
 mod inbox;
 mod priority;
 mod startup;
-mod view_demand;
 
 use std::fs::File;
 use std::sync::Arc;
@@ -34,7 +33,6 @@ use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;
 use self::priority::Priority;
 pub(crate) use self::startup::start_runtime;
-use self::view_demand::ViewDemand;
 use crate::SetupError;
 
 /// Whether a node is running.
@@ -50,7 +48,6 @@ pub(crate) struct Shared {
     pub inbox: Inbox,
     pub clock: Clock,
     pub view: ViewHandle,
-    pub view_demand: Mutex<ViewDemand>,
     pub history: HistoryReader,
     /// Whether the replica allows reads of the published view.
     pub is_readable: AtomicBool,
@@ -70,12 +67,6 @@ impl Shared {
         self.inbox.close();
         self.view.wake_worker();
         self.changes.send_replace(());
-    }
-
-    /// Whether a client waits for the view, or is expected to read it.
-    pub fn has_readers(&self) -> bool {
-        let now = self.clock.read_monotonic();
-        self.view_demand.lock().is_read_expected(now) || self.changes.receiver_count() > 0
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -164,7 +164,6 @@ fn open_shared_state(
         inbox: Inbox::default(),
         clock: Clock::new(clock_offset_ms),
         view,
-        view_demand: Mutex::default(),
         history: storage.history().clone(),
         is_readable: false.into(),
         changes: watch::Sender::new(()),

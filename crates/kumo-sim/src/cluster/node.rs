@@ -187,7 +187,6 @@ impl Node {
         let time = self.get_time(now);
         let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
         replica.set_snapshot_config(config.snapshots);
-        replica.set_readers_present(id % 3 != 0);
         // Half of the processes treat nearly every batch and pack as large.
         if id % 2 == 1 {
             replica.set_min_job_entries(1);

@@ -46,7 +46,6 @@ pub(crate) struct History {
     durable_state_index: u64,
     has_unsynced_records: bool,
     has_unsynced_directory: bool,
-    pub unsynced_bytes: u64,
     /// Whether a job is writing a segment, possibly under the name of one that pruning would remove.
     is_backfilling: bool,
 }
@@ -103,7 +102,6 @@ impl History {
         let rows: Vec<_> = rows.collect::<Result<_, _>>()?;
         let byte_count = active.file.append(&frames)?;
         active.rows.write().extend(rows);
-        self.unsynced_bytes += byte_count - info.byte_count;
 
         let mut catalog = self.reader.catalog.lock();
         let info = catalog.segments.last_mut().expect("active segment");
@@ -233,7 +231,6 @@ impl History {
         if std::mem::take(&mut self.has_unsynced_directory) {
             targets.push(SyncTarget::Directory(DIRECTORY));
         }
-        self.unsynced_bytes = 0;
         let active = self.get_active();
         point.state_index = active.map_or(self.durable_state_index, |(info, _)| info.indexes.start);
         if let Some(chain) = &self.chain {

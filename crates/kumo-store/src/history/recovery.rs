@@ -63,7 +63,6 @@ impl History {
             chain,
             durable_state_index,
             has_unsynced_records: false,
-            unsynced_bytes: 0,
             has_unsynced_directory: false,
             is_backfilling: false,
         })

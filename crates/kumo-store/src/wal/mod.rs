@@ -46,7 +46,6 @@ pub(crate) struct Wal {
     /// The first segment with writes that no sync job covers.
     first_unsynced_segment: Option<u64>,
     has_unsynced_directory: bool,
-    pub unsynced_bytes: u64,
     /// Segments up to this one are compacted even if they are mostly live.
     last_damaged_segment: Option<u64>,
     compaction: Option<compaction::Compaction>,
@@ -173,7 +172,6 @@ impl Wal {
         if std::mem::take(&mut self.has_unsynced_directory) {
             targets.push(SyncTarget::Directory(DIRECTORY));
         }
-        self.unsynced_bytes = 0;
         point.first_wal_segment = self.watermark.first_segment;
     }
 
@@ -261,7 +259,6 @@ impl Wal {
         let segment = self.segments.get_mut(&segment).expect("prepared segment");
         let length = segment.file.append(frames)?;
         self.total_bytes += length - segment.length;
-        self.unsynced_bytes += length - segment.length;
         segment.length = length;
         Ok(())
     }

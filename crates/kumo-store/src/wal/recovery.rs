@@ -115,7 +115,6 @@ impl WalScan {
             checkpoint_count,
             watermark,
             first_unsynced_segment: None,
-            unsynced_bytes: 0,
             has_unsynced_directory: false,
             last_damaged_segment,
             compaction: None,

@@ -165,9 +165,8 @@ impl ViewWorker {
             self.shared.history_cache.lock().take();
         }
         let mut poll_time = None;
-        self.status.is_flush_blocked = self.is_flush_due(is_idle) && !self.is_history_durable();
         if self.can_start_job(now) {
-            if self.status.is_flush_blocked {
+            if self.is_flush_due(is_idle) && !self.is_history_durable() {
                 poll_time = Some(now + SYNC_POLL_INTERVAL);
             } else if self.start_write(now, is_idle)? {
                 return Ok(Step::Busy);
