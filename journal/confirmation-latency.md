@@ -34,14 +34,14 @@ Before and after alternated, with a new loss seed for each pair. "Before" alread
 | Case | p99 before | p99 after | Merge before | Merge after |
 | --- | --- | --- | --- | --- |
 | Idle, 2,660 writes | | 1.08 | | |
-| One truck on its uplink | 1.70 | 1.63, 1.77 | 28.0 | 27.3, 27.4 |
+| One truck on its uplink | 1.70, 1.86 | 1.63, 1.76, 1.77 | 28.0, 28.0 | 27.3, 27.4, 27.4 |
 | A truck of 15 devices at a hub | 4.0, 4.2, 4.2 | 2.5, 3.1, 3.2 | 7.9, 8.0, 8.6 | 7.9, 8.0, 8.4 |
-| Three trucks of 8 devices, 720,000 operations | 9.1, 10.9 | 2.5, 2.6, **11.2** | 36.8, 37.1 | 29.1, 29.4, **38.1** |
+| Three trucks of 8 devices, 720,000 operations | 2.8, 9.1, 10.9 | 2.5, 2.6, **11.2** | 29.7, 36.8, 37.1 | 29.1, 29.4, **38.1** |
 | A truck at a hub; camps at 5 Mbit/s and 300 ms, not tuned to | 5.5 | 5.4 | 9.6 | **10.6** |
 
 - With the truck at a hub, the median fell from 2.7 to 1.7 s, for 3% more bytes. The slowest writes met a gap of 0.7 to 1.4 s in their camp's checkpoints:
   a saturated link gets no parity.
-- Another benchmark shared the machine during both three-truck runs before, and the run of 11.2 s. In that one, two starved relays asked for packs repeatedly.
+- Another benchmark shared the machine during every three-truck run over 9 s, so those rank nothing. In the one of 11.2 s, two starved relays asked for packs repeatedly.
   Each request discards the coded checkpoints in flight.
 - In the last row, 3 or 4 camps were still on TCP. The median camp took 5.8 s before and 6.3 s after, since the limit rises slowly.
 
