@@ -75,6 +75,10 @@ impl Overlay {
         self.window.has_undone_records()
     }
 
+    pub fn count_undone_records(&self) -> u64 {
+        self.window.count_undone_records() as u64
+    }
+
     pub fn is_spilled(&self) -> bool {
         self.spill.get_end().is_some()
     }
@@ -128,6 +132,17 @@ impl Overlay {
     /// Whether the window exceeds `byte_count`, and has entries that a spill would remove.
     pub fn can_shrink_to(&self, byte_count: usize) -> bool {
         self.memory_bytes() > byte_count && self.window.entry_count() > 0
+    }
+
+    /// Compacts the window if garbage has brought it near `budget_bytes`, where the next reorder would spill
+    /// it. Returns whether it did. No entry may be left to redo.
+    pub fn compact_near_budget(&mut self, budget_bytes: usize) -> bool {
+        let is_due = self.memory_bytes() > budget_bytes / 4 * 3
+            && self.window.garbage_bytes() > budget_bytes / 16;
+        if is_due {
+            self.window = self.window.compact();
+        }
+        is_due
     }
 
     pub fn changes_mut(&mut self) -> &mut OutcomeChanges {

@@ -27,6 +27,15 @@ struct CheckpointBatch {
 }
 
 impl ViewWorker {
+    /// Tells the scheduler how many of the round's unconfirmed entries the published view lacks.
+    fn record_new_entries(&mut self) {
+        let target = &self.round.as_ref().expect("a round is in progress").target;
+        let (chain, published) = (target.chain(), self.shared.get_published());
+        let published_count = published.map_or(0, |view| view.tail.count_entries_after(chain));
+        let entry_count = target.count_entries() - chain.confirmed_length();
+        (self.scheduler).set_new_entry_count(entry_count.saturating_sub(published_count));
+    }
+
     /// Applies the next checkpoints of the round's target, or moves on to its tail.
     pub(super) fn advance_confirmed(&mut self, now: Duration) -> Result<Step, ViewError> {
         let chain = self.limit_target_to_supported_rules()?;
@@ -56,7 +65,10 @@ impl ViewWorker {
         }
         match batch {
             Some(batch) => self.apply_checkpoints(&batch, now).map(|()| Step::Busy),
-            None => self.start_tail(now),
+            None => {
+                self.record_new_entries();
+                self.start_tail(now)
+            }
         }
     }
 

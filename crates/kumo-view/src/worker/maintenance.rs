@@ -189,6 +189,10 @@ impl ViewWorker {
         } else if self.needs_early_spill() && !self.overlay.disk_mut().has_queued_writes() {
             self.spill_overlay(now)?;
             self.publish_again();
+        } else if self.round.is_none()
+            && self.overlay.compact_near_budget(self.config.overlay_bytes)
+        {
+            self.publish_again();
         } else if !self.maintenance.is_store_compacted {
             self.maintenance.is_store_compacted = true;
             let job = self.confirmed.create_compaction_job();
@@ -259,8 +263,15 @@ impl ViewWorker {
         }
     }
 
-    /// Moves the older part of the overlay's window to the queue of its disk.
+    /// Moves the older part of the overlay's window to the queue of its disk. That discards undone records, so a
+    /// reorder that reuses them for most of its remaining entries may first fill the whole budget.
     pub(super) fn spill_overlay(&mut self, now: Duration) -> Result<(), ViewError> {
+        if self.round.is_some()
+            && 2 * self.overlay.count_undone_records() > self.describe_tail_work().entry_count
+            && self.overlay.memory_bytes() <= self.config.overlay_bytes
+        {
+            return Ok(());
+        }
         if self.overlay.disk_mut().count_queued_segments() > 0 {
             // Backpressure: entries are executed faster than the disk takes their segments.
             let result = self.overlay.disk_mut().finish_writes();

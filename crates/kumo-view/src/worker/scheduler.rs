@@ -55,6 +55,8 @@ pub(super) struct ViewScheduler {
     unpublished_since: Option<Duration>,
     /// The end of the pause that earlier work requires.
     pause_end: Duration,
+    /// The unconfirmed entries of the current round that no published view has. They cause no pause.
+    new_entry_count: u64,
     measurement: Option<Measurement>,
     /// The last two costs of one entry, indexed by [`TailWork::has_records`].
     entry_costs: [[Duration; 2]; 2],
@@ -66,6 +68,7 @@ impl ViewScheduler {
             arrivals: VecDeque::new(),
             unpublished_since: None,
             pause_end: Duration::ZERO,
+            new_entry_count: 0,
             measurement: None,
             entry_costs: [[INITIAL_ENTRY_COST; 2]; 2],
         }
@@ -79,7 +82,10 @@ impl ViewScheduler {
         let cost = now.saturating_sub(finished.started_at);
         let costs = &mut self.entry_costs[usize::from(finished.work.has_records)];
         *costs = [costs[1], cost.div_f64(finished.work.entry_count as f64)];
-        let cost = self.estimate_cost(finished.work);
+        let cost = self.estimate_cost(TailWork {
+            entry_count: (finished.work.entry_count).saturating_sub(self.new_entry_count),
+            ..finished.work
+        });
         // Earlier idle time counts as a pause, so the few batches of one backlog do not wait for each other.
         let pause_start = self.pause_end.max(now.saturating_sub(PUBLICATION_TIMEOUT));
         self.pause_end = (pause_start + cost * PAUSE_PER_COST).min(now + compute_max_delay(cost));
@@ -104,6 +110,10 @@ impl ViewScheduler {
             has_records: false,
         };
         self.arrivals[0].time + compute_max_delay(self.estimate_cost(work))
+    }
+
+    pub fn set_new_entry_count(&mut self, entry_count: u64) {
+        self.new_entry_count = entry_count;
     }
 
     /// Records that the current round includes every entry that waited for its checkpoint.
@@ -206,6 +216,14 @@ mod tests {
         for now in (0..3).map(|index| 10 * SECOND + index * cost) {
             assert_eq!(run_reorder(&mut scheduler, now, cost, NoQuorum), now + cost);
         }
+    }
+
+    #[test]
+    fn the_first_execution_of_a_long_tail_causes_no_long_pause() {
+        let mut scheduler = ViewScheduler::new();
+        scheduler.set_new_entry_count(WORK.entry_count / 100 * 99);
+        let now = run_reorder(&mut scheduler, SECOND, 20 * SECOND, NoQuorum);
+        assert!(scheduler.schedule_reorder(now, WORK, NoQuorum) < now + SECOND);
     }
 
     #[test]

@@ -10,6 +10,10 @@ impl Window {
         self.garbage_bytes > MIN_GARBAGE_BYTES && 2 * self.garbage_bytes > self.memory_bytes()
     }
 
+    pub fn garbage_bytes(&self) -> usize {
+        self.garbage_bytes
+    }
+
     /// Returns a window with only the applied entries and their slots.
     pub fn compact(&self) -> Self {
         let mut next = self.clone_empty(self.start);

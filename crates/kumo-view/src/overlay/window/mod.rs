@@ -139,7 +139,11 @@ impl Window {
     }
 
     pub fn has_undone_records(&self) -> bool {
-        self.record_count > self.order.len()
+        self.count_undone_records() > 0
+    }
+
+    pub fn count_undone_records(&self) -> usize {
+        self.record_count - self.order.len()
     }
 
     pub fn order_hash(&self) -> AdditiveHash {
