@@ -38,8 +38,8 @@ pub struct FollowArgs {
     /// Writes per second of the writing camps together.
     #[arg(long, default_value_t = 28)]
     write_rate: u32,
-    /// Seconds of writing before the measurement. A node syncs every change for 60 s after the setup's reads.
-    #[arg(long, default_value_t = 60)]
+    /// Seconds of writing before the measurement.
+    #[arg(long, default_value_t = 3)]
     warmup_seconds: u32,
     /// Seconds to measure.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
