@@ -153,3 +153,23 @@ catch-up had up to two of those cores meanwhile. That device peaked at 188 MiB w
 Each anchor marked every log as grown on every link: 12,000 logs times 57 links each second. It now marks only the logs that it covers.
 A handshake still lists every log with unconfirmed entries, about 20 bytes each way per log. Omitting the past of an anchor that both
 ends hold would make it independent of the number of writers, and was not built.
+
+## Heads with no hub
+
+With 1,200 processes on one machine, heads per entry were 2.0 when it was idle, 5.7 under light load and 8.9 under heavy load. The head rule is not the cause. An entry is
+referenced from when it is visible until two references to it are, so the mean is about **2 + writes per second × delivery time**. At 28 per second, 5.7 means 130 ms. Two things make that delay:
+
+- **The machine.** With no hub, each device verifies every entry by itself, which takes 1.4 to 2.3% of a core. 1,200 of them need 17 to 28 cores. On 8 cores, the run
+  reached a load of 385 and was stopped.
+- **Gathered pushes.** A link's delay doubled while pushes followed within twice that delay. Once a burst had raised it to 25 ms, a write every 36 ms took it to 100 ms and kept it there.
+
+A fast link now gathers only while a stream has 100 entries per second. 240 devices in 40 camps on an idle 8-core guest, 20 s of writes; each cell has heads per entry and a device's share of a core:
+
+| | Before | After |
+| --- | --- | --- |
+| One pause of the load generator, 0.3 s | 2.04, 2.3% | 2.02, 2.3% |
+| 2 s of overload, first run | 2.40, 2.2% | 2.54, 2.5% |
+| Second run | 3.05, 1.4% | 2.43, 2.3% |
+
+The first guess, that any burst starts the gathering, was wrong. It seems to have stayed on in one run, and a unit test shows the mechanism. That run also shows the price of the change:
+gathering saves a third of the CPU time and 5% of the bytes. Slow links therefore still gather. By the formula, camps that reach each other only by satellite have about 20 heads per entry; that was not measured.

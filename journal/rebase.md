@@ -179,3 +179,26 @@ creation alone. The store now gets every written row.
 Entries are matched by id. Their 128-bit hash would not do: XXH3 collisions can be constructed, so a stolen key could fork
 with two entries of one hash. Instead the overlay is discarded whenever the graph withdraws a held entry, or a writer in it
 changes roles.
+
+## Regressions after 0.1.0
+
+The outage benchmarks had not run since that release. One run each on idle 8-core guests; the newer builds have no LTO.
+
+| | 0.1.0 | Found | After the fix |
+| --- | --- | --- | --- |
+| One late write before 200,000 entries, ms | 16 | 249 | 17 |
+| 8,000 late writes, ms | 30 | 228 | 89 |
+| Writing an anchored tail, µs per entry | 11 | 32 to 35 | 15 |
+| Truck merge into it, s | 0.5 | 7.7 to 8.2 | 0.9, with the truck on other cores |
+
+- **Rules version 2 enlarged the window.** Each inflow also writes its site's 66-byte counter row. That tail then passed the 40 MiB at which a round with over 131,072 entries left
+  spills, and a spill discards the undone records. A reorder that reuses its records may now fill the whole budget.
+- The third set of 8,000 still spilled (205 ms), because each reorder leaves garbage. An idle window near its budget is now compacted (94 ms).
+- **The counter row also chains a site's inflows.** One late inflow executes every later one of its site: 14,459 entries instead of at most 236, and 120,000 instead of 70,000 for 8,000 late writes.
+  That is not fixed. A row per bucket would shorten the chains, and changes the rules.
+- **The scheduler paused for twice the cost of a round, first executions included**, so a node that received a long tail worked a third of the time. Only repeated entries count now.
+- **The slow merge was the benchmark's.** The truck's 30 views now reorder at once, where 0.1.0 postponed that, and they took every core from the measured devices, whose own CPU time was
+  unchanged. `--late-cores` separates them. The first guesses, the store's deltas and the dialing, were wrong: the profile was flat, and the uplink came at once.
+
+Release 0.1.0's published figures came from a machine at a load of 40 to 500: 27 and 86 ms for the late writes, and 4.4 s for that merge. `kumo bench heal` overloads 8 cores. There 0.1.0 took 92 s, and
+its heaviest side lost its order, which it kept on 11 cores. Two newer builds kept it, in 109 and 128 s, but that side's devices executed 0.6 to 0.7 of their tail again.
