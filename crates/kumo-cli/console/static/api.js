@@ -60,6 +60,7 @@
  * @property {SiteMerge[]} merges
  * @property {string[]} problems
  * @property {string[]} notices
+ * @property {string[]} warnings
  */
 
 const TOKEN_KEY = "kumo.token";

@@ -44,6 +44,7 @@ export function showStatus(status) {
     wait ? `Writes are saved here, and their confirmation is waiting: ${wait}.` : "",
     ...status.problems,
     ...status.notices,
+    ...status.warnings.map((warning) => `Warning: ${warning}.`),
   ];
   updateNotice();
 }

@@ -60,6 +60,10 @@ async function checkLayouts(name) {
   assert.equal(await page.locator("img").count(), 0);
 }
 
+test("shows the status's warnings", async () => {
+  await page.locator("#notice", { hasText: 'Warning: "hub" is the only admin' }).waitFor();
+});
+
 test("pages and searches 1,200 members, and lists a lost device first", async () => {
   await page.getByText("2 of 1,200 in contact").waitFor();
   await findRow("device-0000", "Unknown").waitFor();

@@ -49,6 +49,11 @@ impl ConfirmerHost<'_> {
         state
     }
 
+    /// Whether a commit has failed, and no probe has found disk space since.
+    fn is_waiting_for_space(&mut self) -> bool {
+        self.driver.has_commit_failed && self.storage.download_backoff_mut().is_paused()
+    }
+
     fn store_body(&mut self, checkpoint: &HashedCheckpoint, pack: Bytes) -> Result<(), StoreError> {
         let key = RecordKind::Body.build_key(&checkpoint.hash().0);
         self.storage
@@ -224,6 +229,9 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn commit(&mut self, checkpoints: &[HashedCheckpoint], certificate: &Certificate) -> bool {
+        if self.is_waiting_for_space() {
+            return false;
+        }
         let build_record = |checkpoint: &HashedCheckpoint| {
             Some(HistoryRecord {
                 checkpoint: Checkpoint::clone(checkpoint),
@@ -237,6 +245,7 @@ impl Host for ConfirmerHost<'_> {
             return false;
         };
         let result = self.storage.commit_records(self.env, records);
+        self.driver.has_commit_failed = result.is_err();
         self.env.emit_event(Event::CommitAttempted);
         result
             .inspect_err(|error| tracing::warn!("cannot commit checkpoints: {error}"))

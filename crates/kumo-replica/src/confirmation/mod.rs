@@ -78,6 +78,8 @@ pub(crate) struct ConfirmationDriver {
     has_new_entries: bool,
     /// Whether storage refused a peer's entries, so that a leader must let another one confirm them.
     has_refused_entries: bool,
+    /// Whether the last commit failed, so that the next one waits for the download backoff's probe.
+    has_commit_failed: bool,
     /// When the chain last grew, or no entry last waited for confirmation.
     progress_at: Duration,
     was_idle: bool,
@@ -111,6 +113,7 @@ impl ConfirmationDriver {
             uncertified_state: None,
             has_new_entries: false,
             has_refused_entries: false,
+            has_commit_failed: false,
             progress_at: Duration::ZERO,
             was_idle: true,
             unsaved_vote: None,

@@ -151,6 +151,11 @@ impl Cluster {
         &self.statistics
     }
 
+    /// How many writes to the history of `node` have failed for lack of space.
+    pub fn count_refused_commits(&self, node: NodeId) -> u64 {
+        self.nodes[node].disk.count_refused_writes("history/")
+    }
+
     /// The key of `node`, with which a test can sign what no honest node would.
     pub fn get_keypair(&self, node: NodeId) -> &Keypair {
         &self.nodes[node].keypair

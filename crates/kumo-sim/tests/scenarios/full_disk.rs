@@ -46,6 +46,31 @@ fn a_full_disk_is_reported_and_pauses_downloads_until_there_is_space() -> TestRe
 }
 
 #[test]
+fn a_follower_retries_a_refused_commit_only_once_there_is_space() -> TestResult {
+    let mut max_refused_count = 0;
+    for free_bytes in (0..2000).step_by(100) {
+        let mut cluster = start_cluster(3, 0)?;
+        let leader = find_leader(&cluster);
+        let follower = (leader + 1) % 3;
+        cluster.set_free_bytes(follower, Some(free_bytes));
+        for _ in 0..3 {
+            confirm_write(&mut cluster, leader)?;
+            run_seconds(&mut cluster, 1)?;
+        }
+        max_refused_count = max_refused_count.max(cluster.count_refused_commits(follower));
+
+        cluster.set_free_bytes(follower, None);
+        run_seconds(&mut cluster, 5)?;
+        assert_eq!(
+            read_view(&cluster, follower).digest(),
+            read_view(&cluster, leader).digest()
+        );
+    }
+    assert_eq!(max_refused_count, 1);
+    Ok(())
+}
+
+#[test]
 fn a_full_disk_does_not_make_a_bundle_invalid() -> TestResult {
     let mut cluster = start_cluster(1, 1)?;
     let mut writer = LogWriter::new(

@@ -35,6 +35,7 @@ struct Inode {
     bytes: Vec<u8>,
     durable_bytes: Vec<u8>,
     unsynced_changes: Vec<ContentChange>,
+    refused_write_count: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -66,7 +67,7 @@ impl MemoryFileSystem {
             copy.inodes.push(Inode {
                 bytes: bytes.clone(),
                 durable_bytes: bytes.clone(),
-                unsynced_changes: Vec::new(),
+                ..Inode::default()
             });
         }
         copy.durable_names = copy.names.clone();
@@ -123,6 +124,18 @@ impl MemoryFileSystem {
     /// truncating a file frees its bytes.
     pub fn set_free_bytes(&self, free_bytes: Option<u64>) {
         self.disk.lock().free_bytes = free_bytes;
+    }
+
+    /// Returns how many writes to the files whose path starts with `prefix` have failed for lack of space.
+    pub fn count_refused_writes(&self, prefix: &str) -> u64 {
+        let disk = self.disk.lock();
+        let files = disk
+            .names
+            .iter()
+            .filter(|(path, _)| path.starts_with(prefix));
+        files
+            .map(|(_, inode)| disk.inodes[*inode].refused_write_count)
+            .sum()
     }
 
     /// Sets whether the next file sync fails without making anything durable.
@@ -374,6 +387,7 @@ impl File for MemoryFile {
             let capacity = (file_length + free_bytes).saturating_sub(offset) as usize;
             if written_length > capacity {
                 written_length = capacity;
+                disk.inodes[self.inode].refused_write_count += 1;
                 result = result.and(Err(io::ErrorKind::StorageFull.into()));
             }
         }
