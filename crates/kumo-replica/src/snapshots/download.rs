@@ -296,7 +296,7 @@ impl Downloader {
             && !self.row_receiver.has_pieces()
             && self
                 .downloads
-                .is_row_stream_expected(peers, checkpoint_count)
+                .is_row_stream_expected(peers, checkpoint_count, |key| storage.is_confirmer(key))
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_log::Hash;
+use kumo_log::{Hash, PublicKey};
 
 use super::{
     MAX_REQUESTED_CHUNKS, ROWS_PROTOCOL_VERSION, SharedSnapshot, SnapshotMessage, Supply,
@@ -177,9 +177,15 @@ impl Downloads {
 
     /// Whether a peer that could send a row stream recommends a snapshot past `checkpoint_count`. A new uplink
     /// counts until its first status, so that a base is built during that round trip.
-    pub fn is_row_stream_expected(&self, peers: &Peers, checkpoint_count: u64) -> bool {
+    pub fn is_row_stream_expected(
+        &self,
+        peers: &Peers,
+        checkpoint_count: u64,
+        is_confirmer: impl Fn(&PublicKey) -> bool,
+    ) -> bool {
         peers.iter().any(|(link, peer)| {
             let is_new_uplink = peer.kind == LinkKind::Upstream
+                && is_confirmer(&peer.key)
                 && peer.status.is_none()
                 && peer.estimate.round_trip().is_some();
             let is_recommended = self.offers.get(&link).is_some_and(|offer| {
