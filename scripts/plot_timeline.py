@@ -8,6 +8,7 @@ import argparse
 import csv
 
 import matplotlib.pyplot as plt
+from matplotlib.axes import Axes
 
 LABELS = {
     "uploaded_bytes": "Truck's upload",
@@ -18,7 +19,7 @@ LABELS = {
 }
 
 
-def plot_panel(axes: plt.Axes, title: str, path: str) -> None:
+def plot_panel(axes: Axes, title: str, path: str) -> None:
     """Draws each column of the file at `path` as a percentage of its last value."""
     with open(path, newline="") as file:
         rows = [{name: float(text) for name, text in row.items()} for row in csv.DictReader(file)]
