@@ -88,6 +88,9 @@ sum plus the other threads' 0.1 s.** It needs a digest over packs and rules that
 
 In that configuration the one device also serves all of the benchmark's 128 requests per second, which cost 0.1 to 0.3 s in either release.
 
+Before those fixes, on 32 cores in two alternating runs, the device merged in 1.09 and 1.29 s with 1.00 and 1.07 CPU seconds. On 0.1.0 it took
+0.75 and 0.85 s, with 0.66 and 0.67.
+
 **With those three fixed it is still slower.** 34 processes on 8 cores, alternately:
 
 | | Now | 0.1.0 |
