@@ -12,12 +12,17 @@ fn read_history(test: &TestCluster, node: usize, position: u64) -> Result<String
 
 /// One device is cut off until two more snapshots are certified, and replays. The other returns less often,
 /// and fast-forwards. A device that replays builds a snapshot per four rounds.
+///
+/// A hub sends changed rows instead of a large backlog over a link that it measures as slow, as it may on a
+/// loaded machine. The lagging device therefore gets a round's bytes first, and misses only small entries.
 #[test]
 fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
     const LAGGING: usize = 1;
     const FAST_FORWARDING: usize = 2;
     const ROUNDS_PER_PERIOD: usize = 4;
-    const VALUE_DIGITS: usize = 28;
+    const KEY_COUNT: u64 = WIDE_KEY_COUNT / 100;
+    const LARGE_PUT_COUNT: u64 = 8192;
+    const VALUE_DIGITS: usize = 448;
     let test = TestCluster::start(1, 2, 2);
     let emulator = test.cluster.get_emulator();
     test.write_wide_view();
@@ -29,10 +34,15 @@ fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
     let mut periods = Vec::new();
     for _ in 0..3 {
         let start = test.get_confirmed_digest(HUB).length;
+        emulator.set_partition(&[vec![FAST_FORWARDING]]);
+        emulator.disconnect_partitioned();
         for _ in 0..ROUNDS_PER_PERIOD {
+            let length = test.get_confirmed_digest(HUB).length;
+            test.write_puts(length..length + LARGE_PUT_COUNT, KEY_COUNT, VALUE_DIGITS);
+            test.wait_for_same_view(LAGGING);
             emulator.set_partition(&[vec![LAGGING], vec![FAST_FORWARDING]]);
             emulator.disconnect_partitioned();
-            test.write_until_snapshot(2, WIDE_KEY_COUNT / 100, VALUE_DIGITS);
+            test.write_until_snapshot(2, KEY_COUNT, 1);
             emulator.set_partition(&[vec![FAST_FORWARDING]]);
             test.wait_for_same_view(LAGGING);
         }
