@@ -127,3 +127,38 @@ impl From<BundleError> for ApiError {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::response::IntoResponse;
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    async fn render_error(error: NodeError) -> (StatusCode, Value) {
+        let (head, body) = ApiError::from(error).into_response().into_parts();
+        let bytes = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        let mut body: Value = serde_json::from_slice(&bytes).unwrap();
+        (head.status, body["error"].take())
+    }
+
+    #[tokio::test]
+    async fn only_an_interrupted_write_has_the_field_possibly_saved() {
+        let expected = json!({"code": "stopping", "message": "the node is stopping"});
+        assert_eq!(
+            render_error(NodeError::Stopped).await,
+            (StatusCode::SERVICE_UNAVAILABLE, expected)
+        );
+
+        let expected = json!({
+            "code": "stopping",
+            "message": "the node is stopping; the write may have been saved",
+            "possibly_saved": true,
+        });
+        let error = NodeError::PossiblySaved(NodeError::Stopped.into());
+        assert_eq!(
+            render_error(error).await,
+            (StatusCode::SERVICE_UNAVAILABLE, expected)
+        );
+    }
+}

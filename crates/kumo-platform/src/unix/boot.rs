@@ -70,3 +70,17 @@ pub fn record_marker_content(_path: &Path, _content: &[u8]) -> io::Result<()> {
 pub fn matches_marker_record(_path: &Path, _content: &[u8]) -> Option<bool> {
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use super::parse_boot_id;
+
+    #[test]
+    fn a_masked_boot_id_is_an_error() {
+        for text in ["", "\n", " \n"] {
+            let message = parse_boot_id(text).unwrap_err().to_string();
+            assert_eq!(message, "the kernel's boot id is empty");
+        }
+        assert_eq!(parse_boot_id("3f2a-77c1\n").unwrap(), "3f2a-77c1");
+    }
+}
