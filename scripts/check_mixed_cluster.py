@@ -5,14 +5,18 @@ import argparse
 import json
 import os
 import random
+import re
 import shlex
 import shutil
 import signal
+import socket
 import subprocess
 import tempfile
+import threading
 import time
 import urllib.error
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -90,6 +94,10 @@ class Node:
             return json.load(OPENER.open(request, timeout=TIMEOUT_SECONDS))
         except (urllib.error.URLError, ConnectionError):
             return {}
+
+    def count_uplinks(self) -> Counter[str]:
+        """Counts the uplinks in the log by their transport."""
+        return Counter(re.findall(r"uplink established.*(QUIC|TCP)", self.log_path.read_text()))
 
     def receive_stock(self, operation_count: int, *arguments: str) -> int:
         """Saves operations that add one unit each, and returns their number."""
@@ -203,6 +211,39 @@ def check_cluster(root: Path, nodes: list[Node], reboot_command: list[str] | Non
     print("  a restored hub recovers from the others", flush=True)
 
 
+def forward_datagrams(relay: socket.socket, hub_address: tuple[str, int]) -> None:
+    """Forwards between the hub and every other address that has sent to `relay`."""
+    device_addresses = set()
+    while True:
+        datagram, sender = relay.recvfrom(1 << 16)
+        if sender == hub_address:
+            for address in device_addresses:
+                relay.sendto(datagram, address)
+        else:
+            device_addresses.add(sender)
+            relay.sendto(datagram, hub_address)
+
+
+def check_quic_uplink(hub: Node, device: Node) -> None:
+    """TCP is faster on loopback, so `device` dials a relay whose TCP port never answers."""
+    with socket.create_server((HOST, 0)) as listener:
+        relay = socket.socket(type=socket.SOCK_DGRAM)
+        relay.bind(listener.getsockname())
+        hub_address = (HOST, int(hub.listen.split(":")[1]))
+        threading.Thread(target=forward_datagrams, args=(relay, hub_address), daemon=True).start()
+        device.stop_process()
+        previous_count = device.count_uplinks()["QUIC"]
+        settings_path = device.root / device.name / "kumo.toml"
+        settings = settings_path.read_text().replace(hub.listen, f"{HOST}:{relay.getsockname()[1]}")
+        settings_path.write_text(f"configured_peers_only = true\n{settings}")
+        device.start_process()
+        device.run_command("status", "--wait")
+        device.receive_stock(BACKLOG_OPERATION_COUNT, "--wait")
+        assert device.count_uplinks()["QUIC"] > previous_count, f"{device.name} has no QUIC uplink"
+        device.stop_process()
+    print(f"  writes of {device.name} are confirmed over QUIC", flush=True)
+
+
 def run_cluster(programs: list[list[str]], reboot_command: list[str] | None) -> None:
     with tempfile.TemporaryDirectory() as directory:
         root = Path(directory)
@@ -210,6 +251,9 @@ def run_cluster(programs: list[list[str]], reboot_command: list[str] | None) -> 
         nodes = [Node(root, index, program) for index, program in enumerate(programs)]
         try:
             check_cluster(root, nodes, reboot_command)
+            for device in nodes[HUB_COUNT:]:
+                print(f"  uplinks of {device.name}: {dict(device.count_uplinks())}", flush=True)
+                check_quic_uplink(nodes[0], device)
         except Exception:
             for path in sorted(root.glob("*.log")):
                 print(f"{path.name}:", *path.read_text().splitlines()[-15:], sep="\n")
