@@ -213,7 +213,7 @@ def check_cluster(root: Path, nodes: list[Node], reboot_command: list[str] | Non
 
 def forward_datagrams(relay: socket.socket, hub_address: tuple[str, int]) -> None:
     """Forwards between the hub and every other address that has sent to `relay`."""
-    device_addresses = set()
+    device_addresses: set[tuple[str, int]] = set()
     while True:
         datagram, sender = relay.recvfrom(1 << 16)
         if sender == hub_address:

@@ -12,24 +12,26 @@ import threading
 import time
 
 
-def find_ip(directory, site):
+def find_ip(directory: pathlib.Path, site: str) -> str:
     lines = (directory / "peers.txt").read_text().splitlines()
     return next(line for line in lines if line.startswith(site)).split("=")[1].split(":")[0]
 
 
-def create_socket(ip):
+def create_socket(ip: str) -> socket.socket:
     stream = socket.socket()
     stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"cubic")
     stream.bind((ip, 0))
     return stream
 
 
-def send_forever(stream):
+def send_forever(stream: socket.socket) -> None:
     while True:
         stream.sendall(bytes(1 << 16))
 
 
-def run_transfer(hub_ip, hub_dial_ip, truck_ip, direction, byte_counts):
+def run_transfer(
+    hub_ip: str, hub_dial_ip: str, truck_ip: str, direction: str, byte_counts: dict[str, int]
+) -> None:
     listener, truck = create_socket(hub_ip), create_socket(truck_ip)
     listener.listen()
     truck.connect((hub_dial_ip, listener.getsockname()[1]))
@@ -40,7 +42,7 @@ def run_transfer(hub_ip, hub_dial_ip, truck_ip, direction, byte_counts):
         byte_counts[direction] += len(chunk)
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=pathlib.Path, help="the benchmark's --directory")
     parser.add_argument("--downloads", type=int, default=1)
