@@ -103,7 +103,7 @@ fn request_low_latency(stream: &TcpStream) {
         WARNING.call_once(|| {
             tracing::warn!(
                 cause = %error.kind(),
-                "the kernel refuses BBR, so an uplink that cannot use QUIC may be twice as slow; \
+                "the kernel refuses BBR, so an uplink over TCP may be twice as slow; \
                  load tcp_bbr and add bbr to net.ipv4.tcp_allowed_congestion_control"
             );
         });
