@@ -202,3 +202,6 @@ The outage benchmarks had not run since that release. One run each on idle 8-cor
 
 Release 0.1.0's published figures came from a machine at a load of 40 to 500: 27 and 86 ms for the late writes, and 4.4 s for that merge. `kumo bench heal` overloads 8 cores. There 0.1.0 took 92 s, and
 its heaviest side lost its order, which it kept on 11 cores. Two newer builds kept it, in 109 and 128 s, but that side's devices executed 0.6 to 0.7 of their tail again.
+
+The final runs left two regressions open. One merge of three into the long tail took 32 s instead of 0.9, and its logs were not kept. Throughput on 8 cores fell from 111,000 to 133,000
+operations per second to 84,000: a hub's unnamed threads take 2.1 s instead of 0.5, and its disk has doubled. The hubs' new search index is the suspect.
