@@ -199,10 +199,11 @@ async fn apply_changes_with(
     let request = state.node.change_membership_with(changes, options);
     let result = tokio::time::timeout(MEMBERSHIP_TIMEOUT + DEFAULT_TIMEOUT, request).await;
     let message = "the change may be saved, but the view does not have it yet";
-    match result.map_err(|_| ApiError::catching_up(message.to_owned()))? {
+    match result.map_err(|_| ApiError::catching_up(message).mark_possibly_saved())? {
         Err(NodeError::Request(error @ RequestError::PromotionPending { enrolment, .. })) => {
             let reader = wait_for_saved_entry(&state.node, enrolment, None).await?;
-            let receipt = read_own_receipt(&reader, enrolment)?;
+            let receipt =
+                read_own_receipt(&reader, enrolment).map_err(ApiError::mark_possibly_saved)?;
             respond_as_pending(
                 receipt.into(),
                 Lengths::from(&reader),
@@ -232,7 +233,10 @@ pub async fn respond_when_confirmed(state: &ApiState, id: EntryId, query: &ReadQ
         MEMBERSHIP_TIMEOUT
     };
     let reader = wait_for_saved_entry(&state.node, id, Some(timeout)).await?;
-    let (receipt, lengths) = (read_own_receipt(&reader, id)?, Lengths::from(&reader));
+    let (receipt, lengths) = (
+        read_own_receipt(&reader, id).map_err(ApiError::mark_possibly_saved)?,
+        Lengths::from(&reader),
+    );
     if !receipt.is_confirmed {
         return respond_as_pending(receipt.into(), lengths, None);
     }
