@@ -88,21 +88,25 @@ impl RemovedUpload {
 /// The record changes that say who may receive the entries that this node appends now.
 pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange> {
     let stored = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
-    let stored_count = stored.map(|stored| stored.checkpoint_count);
     let chain = storage.chain();
-    if Some(chain.checkpoint_count()) <= stored_count {
-        return Vec::new();
-    }
     let last_effect_count = chain.last_effect_count();
-    let written = WrittenChain {
-        checkpoint_count: chain.checkpoint_count(),
-        last_effect_count,
-    };
-    let key = RecordKind::WrittenChain.build_key(&[]);
-    let mut changes = vec![RecordChange::put(&key, codec::encode(&written))];
-    if stored.is_none_or(|stored| stored.last_effect_count != last_effect_count)
-        || !RecordKind::Receivers.is_present(storage)
-    {
+    let mut changes = Vec::new();
+    let stored = stored.filter(|stored| stored.checkpoint_count >= chain.checkpoint_count());
+    if stored.is_none() {
+        let written = WrittenChain {
+            checkpoint_count: chain.checkpoint_count(),
+            last_effect_count,
+        };
+        let key = RecordKind::WrittenChain.build_key(&[]);
+        changes.push(RecordChange::put(&key, codec::encode(&written)));
+    }
+    // WAL damage may lose the newest `Receivers` and keep `WrittenChain`. Only the first field is decoded.
+    let key = RecordKind::Receivers.build_key(&[]);
+    let has_receivers = storage.get_record(&key).is_some_and(|value| {
+        codec::decode_prefix::<u64>("record", value)
+            .is_ok_and(|(count, _)| count == last_effect_count)
+    });
+    if !has_receivers && stored.is_none_or(|stored| stored.last_effect_count == last_effect_count) {
         let receivers = Receivers {
             last_effect_count,
             confirmers: chain.confirmers().keys.iter().copied().collect(),
@@ -110,7 +114,6 @@ pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange
                 .filter_map(|member| member.roles.is_empty().then_some(member.key))
                 .collect(),
         };
-        let key = RecordKind::Receivers.build_key(&[]);
         changes.push(RecordChange::put(&key, codec::encode(&receivers)));
     }
     changes
