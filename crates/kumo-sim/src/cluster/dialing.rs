@@ -105,6 +105,7 @@ impl Cluster {
             self.get_site(node),
             MemberSet::default(),
         );
+        topology.set_process_nonce(self.get_process(node).id.to_le_bytes());
         for other in 0..self.nodes.len() {
             let (site, is_hub) = (Some(self.get_site(other)), other < self.config.hub_count);
             topology.add_address(

@@ -5,10 +5,13 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    hash::{DefaultHasher, Hasher},
     time::Duration,
 };
 
 use kumo_log::PublicKey;
+
+use super::LinkId;
 
 /// The nonces that are remembered per key.
 const MAX_NONCE_COUNT: usize = 4;
@@ -16,6 +19,17 @@ const MAX_NONCE_COUNT: usize = 4;
 const MIN_RETURN_COUNT: u8 = 3;
 /// How long a key is reported after the last evidence.
 const REPORT_DURATION: Duration = Duration::from_secs(30);
+/// Processes with one key displace each other's uplink. This delay gives each several round trips.
+const MIN_REDIAL_DELAY_MS: u64 = 3000;
+
+/// The delay after a clone's uplink `link` has closed. Without jitter, copies that once dial at the same time would
+/// always do so, and the same one would be displaced at once.
+pub(super) fn compute_redial_delay(process_nonce: [u8; 8], link: LinkId) -> Duration {
+    let mut hasher = DefaultHasher::new();
+    hasher.write(&process_nonce);
+    hasher.write(&link.0.to_le_bytes());
+    Duration::from_millis(MIN_REDIAL_DELAY_MS + hasher.finish() % MIN_REDIAL_DELAY_MS)
+}
 
 /// The keys that two processes use at once.
 #[derive(Debug, Default)]

@@ -40,9 +40,6 @@ use route::{Hop, Route, abbreviate_key};
 use search::Search;
 use targets::{DialResult, Targets};
 
-/// Two processes with one key displace each other's uplink. This delay gives each several round trips.
-const CLONE_REDIAL_DELAY: Duration = Duration::from_secs(3);
-
 /// What the driver of a [`Topology`] must do, in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
@@ -81,6 +78,7 @@ pub struct Topology {
     node: Hop,
     configured_site: SiteId,
     is_cloned: bool,
+    process_nonce: [u8; 8],
     members: MemberSet,
     route: Route,
     upstream: Option<LinkId>,
@@ -112,6 +110,7 @@ impl Topology {
             node,
             configured_site: site,
             is_cloned: false,
+            process_nonce: [0; 8],
             members,
             upstream: None,
             last_uplink: None,
@@ -165,6 +164,11 @@ impl Topology {
             }
             self.schedule_update();
         }
+    }
+
+    /// Sets the random value that distinguishes this process from others with its key.
+    pub fn set_process_nonce(&mut self, process_nonce: [u8; 8]) {
+        self.process_nonce = process_nonce;
     }
 
     /// Reports whether another process uses this node's key. The two displace each other's links, so a device then
@@ -303,7 +307,8 @@ impl Topology {
             self.actions.push_back(Action::LinkDown(link));
         }
         if self.is_cloned && state.kind == Some(LinkKind::Upstream) {
-            self.dialer.pause_until(now + CLONE_REDIAL_DELAY);
+            let delay = clones::compute_redial_delay(self.process_nonce, link);
+            self.dialer.pause_until(now + delay);
         }
         if self.is_confirmer() && state.kind == Some(LinkKind::Lateral) && is_mutual {
             // The link may have been the only one to a better group.

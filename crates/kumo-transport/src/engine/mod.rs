@@ -116,6 +116,8 @@ impl Engine {
     ) -> Self {
         let site = SiteId::from_name(&config.site);
         let mut topology = Topology::new(config.keypair.public_key(), site, members);
+        let process_nonce = rand::random();
+        topology.set_process_nonce(process_nonce);
         for hint in std::mem::take(&mut config.peers) {
             let source = AddressSource::Configured {
                 site: hint.site.as_deref().map(SiteId::from_name),
@@ -132,7 +134,7 @@ impl Engine {
             gossip: Gossip::open(&config, &mut topology),
             topology,
             dials: Dials::default(),
-            process_nonce: rand::random(),
+            process_nonce,
             clones: CloneDetector::default(),
             reported_keys: ObservedKeys::default(),
             resources: Resources {
