@@ -133,6 +133,16 @@ a new range, from 10^12 on, in which half of the faults damage a node that has u
 
 An earlier run of the new range found one fault of the checker (1000000000558): it counted a restored node's staged writes only if the view had all of their log.
 
+## 79,200 seeds on d233e4b, and 106,000 on 0761318
+
+Only 706905705 failed in the first sweep, and only the other three in the second.
+
+| Seed | Cause | Change | Still open |
+| --- | --- | --- | --- |
+| 706905705 | Two copies of a device displaced each other's uplink, and one got 0.2 s turns for ever. | A displaced clone waits 3 s. | |
+| 717507869, 717605157 | With three or four copies, that fixed delay kept two of them dialing at the same time, and the same one was always displaced within 0.1 s. | The delay is 3 to 6 s, from a hash of the process nonce and the link id. | A long turn is probable, not guaranteed, and turns shorten with more copies. |
+| 1000717000070 | WAL damage lost the newest `Receivers` record and kept `WrittenChain`. Later writes at the same checkpoint count did not rewrite it. The node then lost 21 checkpoints and was removed, so it uploaded its saved writes to no peer. | Each write checks the record, and rewrites it if it is missing or stale. | A removed node that loses both the record and the checkpoints, with no write in between, still keeps those entries on its disk without uploading them. |
+
 ## Exemptions
 
 Removed: kills and power losses in P2 and P3; a restarted device's old view; a retry's view after a crash; a hub's 10 s of grace in

@@ -5,6 +5,7 @@ use crate::{
     Idempotency, Reply, RequestError,
     group_commit::GroupCommit,
     local_writer::{LocalWriter, Write},
+    records::RecordKind,
 };
 
 fn open_writer(seed: u8) -> (Fixture, LocalWriter) {
@@ -84,4 +85,23 @@ fn a_non_member_saves_nothing() {
         Err(RequestError::NotWriter)
     );
     assert_eq!(node.storage.sequence(), sequence);
+}
+
+#[test]
+fn a_write_restores_a_lost_or_stale_record_of_its_receivers() {
+    let (mut node, mut writer) = open_writer(DEVICE);
+    write_operation(&mut node, &mut writer, None).unwrap();
+    let key = RecordKind::Receivers.build_key(&[]);
+    let expected = node.storage.get_record(&key).unwrap().clone();
+    // The record starts with `last_effect_count`.
+    let mut stale_value = expected.to_vec();
+    stale_value[0] += 1;
+    for damaged_value in [None, Some(stale_value)] {
+        match damaged_value {
+            None => node.storage.delete_record(&key).unwrap(),
+            Some(value) => node.storage.put_record(&key, value).unwrap(),
+        }
+        write_operation(&mut node, &mut writer, None).unwrap();
+        assert_eq!(node.storage.get_record(&key), Some(&expected));
+    }
 }

@@ -131,3 +131,37 @@ fn no_device_blames_a_working_uplink_for_a_lost_majority() -> TestResult {
     assert_eq!(causes.iter().find(|cause| cause.contains("uplink")), None);
     Ok(())
 }
+
+#[test]
+fn copies_that_dial_at_the_same_time_each_get_the_uplink() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.camp_count = NonZeroUsize::new(1);
+    let mut cluster = start_cluster_with(config)?;
+    let clones = [(); 2].map(|()| cluster.clone_node(1));
+    for clone in clones {
+        cluster.start_node(clone)?;
+    }
+    run_seconds(&mut cluster, 20)?;
+    // The redial delays of both displaced copies end during the pause.
+    let copies = [1, clones[0], clones[1]];
+    for node in copies {
+        cluster.pause_node(node);
+    }
+    run_seconds(&mut cluster, 6)?;
+    for node in copies {
+        cluster.resume_node(node)?;
+    }
+    run_seconds(&mut cluster, 10)?;
+    for node in copies {
+        let mut samples = Vec::new();
+        for _ in 0..600 {
+            cluster.run_for(Duration::from_millis(100))?;
+            samples.push(!get_status(&cluster, node).peers.is_empty());
+        }
+        assert!(
+            samples.windows(10).any(|window| window == [true; 10]),
+            "node {node} never keeps the uplink for 1 s"
+        );
+    }
+    Ok(())
+}
