@@ -24,8 +24,9 @@ from typing import Any
 TIMEOUT_SECONDS = 180
 BACKLOG_OPERATION_COUNT = 500
 HUB_COUNT = 3
-FIRST_PORT = 17400
-# A loopback address of its own keeps concurrent runs apart.
+# Ports and a loopback address of its own keep concurrent runs apart.
+# Wine binds a UDP port on every address.
+FIRST_PORT = random.randrange(17400, 30000, 10)
 HOST = f"127.{random.randint(100, 200)}.{random.randint(1, 254)}.1"
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -216,7 +217,7 @@ def forward_datagrams(relay: socket.socket, hub_address: tuple[str, int]) -> Non
     device_addresses: set[tuple[str, int]] = set()
     while True:
         datagram, sender = relay.recvfrom(1 << 16)
-        if sender == hub_address:
+        if sender[1] == hub_address[1]:  # Under wine, the hub answers from another IP.
             for address in device_addresses:
                 relay.sendto(datagram, address)
         else:
