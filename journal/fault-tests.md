@@ -275,3 +275,10 @@ always replays the newest rules, so it cannot check a database with version 1.
 | 56023b5 lets an entry omit restated members | As strict, except for a hub's first change, which may be omitted whatever its roles. |
 | eec86e5 and 9d43839 allow a postponed receipt | The first had no time limit. The second needs the specific message, a fault within 60 s and an answer in the end; a postponed retry of a write is not repeated. |
 | Coded streams | The simulator's access check did not classify `CodedCheckpoint` or `CodedBatch`. With both added, as 7c75cfc then did, 2,000 seeds from 91,000,000 on passed, with 19,240 such messages. A coded batch was checked only against keys that were never members. |
+
+## Commits on a full disk
+
+A hub with a full disk retried a refused commit at every step, and logged about 350 warnings a second. It now waits for
+the download backoff's probe. In 5 simulated seconds, such a follower's refused writes fell from 407-506 to 44-202, and
+its refused commits to one. The remainder are small records that log no warning. Pausing the checkpoint bodies too only
+took one case from 202 to 160, and would stop a hub from voting while it still can, so that was dropped.

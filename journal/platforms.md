@@ -46,3 +46,13 @@ content. A process that is killed between the two writes leaves a marker that co
 - `lsm-tree` syncs no directory on Windows.
 - Nothing shows what a power loss leaves on NTFS or APFS, or that the access lists deny another user. Wine maps them to Unix modes.
 - The macOS code has passed only the type checker.
+
+## QUIC under the emulators
+
+TCP wins the dial on loopback: of the emulated devices' 8 uplinks, 2 used QUIC under qemu and none under wine. The check
+now ends with each device behind a relay that passes only UDP.
+
+Under wine, the hubs then could not bind their UDP port (error 10048). The first guess, that wine refuses the port number
+of a TCP listener, was wrong: a C program bound both. Wine 8 binds a UDP socket to 0.0.0.0 even when given a loopback
+address, so it collided with the concurrent qemu run, which had the same ports on another address. Each run now has
+its own ports, and the relay recognizes the hub by its port alone. QUIC then passed under both emulators.
