@@ -25,7 +25,7 @@ const HUB_BUNDLE_HASHES: [&str; 2] = [
     "60659083b9a600d6468d1d6a4b56470f",
 ];
 
-fn get_fixture_path(name: &str) -> PathBuf {
+pub fn get_fixture_path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
         .join("tests/fixtures/format-1")
         .join(name)
@@ -40,10 +40,25 @@ pub fn start_with_first_rules(name: &str, arguments: &[&str]) -> TestNode {
     start_copy(&get_fixture_path("../rules-1").join(name), arguments)
 }
 
-fn start_copy(source: &Path, arguments: &[&str]) -> TestNode {
+/// Replaces each file `NAME.zst` in `directory` and its subdirectories by `NAME`.
+fn decompress_files(directory: &Path) {
+    for entry in fs::read_dir(directory).unwrap() {
+        let path = entry.unwrap().path();
+        if path.is_dir() {
+            decompress_files(&path);
+        } else if path.extension().is_some_and(|extension| extension == "zst") {
+            let bytes = zstd::decode_all(fs::File::open(&path).unwrap()).unwrap();
+            fs::write(path.with_extension(""), bytes).unwrap();
+            fs::remove_file(path).unwrap();
+        }
+    }
+}
+
+pub fn copy_fixture(source: &Path) -> TestNode {
     let mut node = TestNode::create();
     let directory = node.data_directory();
     copy_directory(source, &directory);
+    decompress_files(&directory);
     for secret in ["identity.json", "api-token"] {
         fs::set_permissions(directory.join(secret), fs::Permissions::from_mode(0o600)).unwrap();
     }
@@ -51,13 +66,20 @@ fn start_copy(source: &Path, arguments: &[&str]) -> TestNode {
         .unwrap()
         .trim()
         .to_owned();
+    node.identity =
+        serde_json::from_slice(&fs::read(directory.join("identity.json")).unwrap()).unwrap();
+    node
+}
+
+fn start_copy(source: &Path, arguments: &[&str]) -> TestNode {
+    let mut node = copy_fixture(source);
     node.start(arguments);
     node.wait_until_ready();
     assert_eq!(node.get("/v1/status").expect_ok()["problems"], json!([]));
     node
 }
 
-fn get_hashes(node: &TestNode, view: &str) -> [Value; 2] {
+pub fn get_hashes(node: &TestNode, view: &str) -> [Value; 2] {
     let digest = node.get(&format!("/v1/digest?view={view}")).expect_ok();
     ["order_hash", "view_hash"].map(|name| digest[name].clone())
 }
@@ -116,4 +138,30 @@ fn a_bundle_with_every_operation_type_gives_the_view_of_its_writer() {
         tablet.get("/v1/status").expect_ok()["confirmed_length"] == 70_208
     });
     assert_eq!(get_hashes(&tablet, "confirmed"), HUB_BUNDLE_HASHES);
+}
+
+#[test]
+fn a_sealed_segment_wal_blocks_and_a_spilled_overlay_open_whole() {
+    let mut tablet = start_fixture("../spilled-1");
+    let assert_views = |tablet: &TestNode| {
+        let expected = [
+            "4aa83c247c5fbc0ce9e0ae5f11b37d92",
+            "20c5448270b562cec115cb7c06e01a98",
+        ];
+        assert_eq!(get_hashes(tablet, "confirmed"), expected);
+        let expected = [
+            "33126c07c4da28f18b810c5ea18ff0ae",
+            "977d0026a0fb347b83fbe93bb6b6d085",
+        ];
+        assert_eq!(get_hashes(tablet, "latest"), expected);
+        assert_eq!(tablet.get_quantities(""), json!({"north/rice/": 4918}));
+    };
+    assert_views(&tablet);
+
+    // Without its view store, the node replays the sealed segment.
+    tablet.kill();
+    fs::remove_dir_all(tablet.data_directory().join("data/view")).unwrap();
+    tablet.start(&[]);
+    tablet.wait_until_ready();
+    assert_views(&tablet);
 }

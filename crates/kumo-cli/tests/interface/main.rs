@@ -9,6 +9,7 @@ mod disasters;
 mod events;
 mod fleet;
 mod formats;
+mod formats_2;
 mod invitations;
 mod lost_disks;
 mod member_guards;
