@@ -35,6 +35,7 @@ impl Cluster {
     /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
+        self.expire_recent_writes(node);
         let state = &mut self.nodes[node];
         for (_, request) in state
             .process
@@ -54,7 +55,7 @@ impl Cluster {
                 state.view_disk.drop_unsynced_rows();
             }
             state.marker.clear_marker();
-            state.may_lack_sync_record = true;
+            state.has_lost_power = true;
             state.shown.is_marker_lost = true;
             if let Some(disks) = state.disks_at_start.take() {
                 (state.disk, state.view_disk) = disks;
@@ -72,6 +73,7 @@ impl Cluster {
     /// Suspends the process of `node`. Its clock keeps running.
     pub fn pause_node(&mut self, node: NodeId) {
         tracing::info!(now = ?self.now, "pause node {node}");
+        self.expire_recent_writes(node);
         if let Some(process) = &mut self.nodes[node].process {
             process.backlog.get_or_insert_default();
         }
@@ -81,6 +83,9 @@ impl Cluster {
     pub fn resume_node(&mut self, node: NodeId) -> Result<(), Violation> {
         let process = self.nodes[node].process.as_mut();
         let backlog = process.and_then(|process| process.backlog.take());
+        if backlog.is_some() {
+            (self.nodes[node].recent_writes.values_mut()).for_each(|time| *time = self.now);
+        }
         backlog
             .into_iter()
             .flatten()
@@ -243,6 +248,11 @@ impl Cluster {
                     self.check_losses_are_reported(node)?;
                     let state = &mut self.nodes[node];
                     (state.latent_damage, state.may_lack_sync_record) = (None, false);
+                    state.has_lost_power = false;
+                    state
+                        .recent_writes
+                        .values_mut()
+                        .for_each(|time| *time = self.now);
                 }
             }
             Err(_) if state.disk.has_crashed() => {}
