@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use kumo_ledger::audit::StockCard;
+use kumo_ledger::audit::{Movement, StockCard};
 use kumo_ledger::query::{
     self, ConflictGroupItem, ConflictItem, GroupAction, HandoffItem, StockItem,
 };
@@ -227,25 +227,39 @@ impl Device {
             .items
     }
 
-    /// Returns the sum of the changes on the stock card.
+    /// Returns the sum of the changes on the stock card. Checks that the card has the same lines after each of
+    /// up to 16 confirmed prefixes.
     pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
-        let (mut card, mut balance) = (StockCard::new(site, item), 0);
-        for (entry, rules_version, outcome) in &self.order {
+        let expected = self.list_movements(StockCard::new(site, item), 0);
+        let mut confirmed = Replay::new(&Ledger);
+        for (position, (entry, rules_version, _)) in self.order.iter().enumerate() {
+            if position % (1 + self.order.len() / 16) == 0 {
+                let card = StockCard::resume(site, item, &confirmed).unwrap();
+                let actual = self.list_movements(card, position);
+                for (actual, expected) in actual.iter().zip(&expected[position..]) {
+                    assert_eq!(actual, expected, "{site} {item} from {position}");
+                }
+            }
+            let (id, writer) = (entry.id, &build_writer(entry.writer, *rules_version));
+            confirmed.apply_operation(&Context { id, writer }, &entry.bytes, true);
+        }
+        expected.concat().iter().map(|line| line.change).sum()
+    }
+
+    /// Returns the movements of each entry from the position `start` on.
+    fn list_movements(&self, mut card: StockCard<'_>, start: usize) -> Vec<Vec<Movement>> {
+        let mut movements = vec![Vec::new(); self.order.len() - start];
+        for (index, (entry, rules_version, outcome)) in self.order[start..].iter().enumerate() {
             let (id, writer) = (entry.id, &build_writer(entry.writer, *rules_version));
             let context = Context { id, writer };
             match outcome.reason() {
                 _ if !card.is_relevant(&entry.bytes) => {}
                 Some(reason) => card.record_rejection(&context, &entry.bytes, reason),
-                None => {
-                    let movements = card.record_operation(&context, &entry.bytes);
-                    balance += movements
-                        .iter()
-                        .map(|movement| movement.change)
-                        .sum::<i64>();
-                }
+                None => movements[index] = card.record_operation(&context, &entry.bytes),
             }
         }
-        balance
+        card.finish().unwrap();
+        movements
     }
 }
 
