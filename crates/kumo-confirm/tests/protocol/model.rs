@@ -53,6 +53,8 @@ struct Growth {
     detects_wipes: bool,
     /// Whether a lost disk may be replaced by one with any prefix of its history, and not only be wiped.
     restores_backups: bool,
+    /// Whether the only loss is a restore of node 0 to a backup without history.
+    restores_only_founder: bool,
     /// Whether a leader may write an entry other than a role change, given the remaining budget.
     allows_write: fn(Budget) -> bool,
 }
@@ -61,6 +63,7 @@ const GROWTH: Growth = Growth {
     planned_confirmer_count: 3,
     detects_wipes: true,
     restores_backups: true,
+    restores_only_founder: false,
     allows_write: |_| true,
 };
 /// Each node whose role changes, in order, and whether it becomes a confirmer.
@@ -89,7 +92,11 @@ impl Growth {
                     history: history[..length].to_vec(),
                     ..Disk::new_unused()
                 });
-            let disks = backups.chain([Disk::default()]);
+            let max_count = match self.restores_only_founder {
+                true => usize::from(index == 0),
+                false => usize::MAX,
+            };
+            let disks = backups.chain([Disk::default()]).take(max_count);
             actions
                 .extend(disks.map(|disk| Action::Restart(Restart::RestoreAndReboot(disk.into()))));
         }
@@ -245,6 +252,9 @@ impl Protocol {
                 .map(Action::CopyHistory),
         );
         if budget.restart_count > 0
+            && !self
+                .growth
+                .is_some_and(|growth| growth.restores_only_founder)
             && node.host.disk != Disk::default()
             && node.host.disk != Disk::new_unused()
         {
@@ -489,6 +499,23 @@ fn two_elections_and_a_restore_are_safe_with_a_write_after_the_restore() {
         ..GROWTH
     };
     assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_elections_with_a_write_during_the_growth_are_safe_only_with_the_planned_count() {
+    for planned_confirmer_count in [1, 3] {
+        let growth = Growth {
+            planned_confirmer_count,
+            restores_only_founder: true,
+            allows_write: |budget| budget.write_count == 2,
+            ..GROWTH
+        };
+        assert_eq!(
+            find_growth_conflict(growth, 2),
+            planned_confirmer_count == 1
+        );
+    }
 }
 
 #[test]
