@@ -51,7 +51,8 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
     // One message of each type and size.
     let messages =
         (network.sent_messages.iter()).map(|bytes| ((bytes[1], bytes.len() / 16), bytes.to_vec()));
-    let messages: Vec<_> = messages.collect::<BTreeMap<_, _>>().into_values().collect();
+    let mut messages: Vec<_> = messages.collect::<BTreeMap<_, _>>().into_values().collect();
+    messages.extend(read_fixture_messages());
     let edits = || (0..48).map(|index| encode_step(index, &[index / 2, index * 5, 0, 1]));
     let frames = [
         &[5, 0, 3, 4, 2, 0, 1, 2][..],
@@ -134,6 +135,18 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
         ("snapshot_chunk", generate_chunks(&operations)),
         ("transport", generate_transport_steps(&frames)),
     ])
+}
+
+/// Returns a message of each kind that link protocol 2 adds. The sample network sends only some of them.
+fn read_fixture_messages() -> Vec<Vec<u8>> {
+    let directory = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/../crates/kumo-cli/tests/fixtures/format-2/messages"
+    );
+    let entries = std::fs::read_dir(directory).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    Vec::from_iter(paths.iter().map(|path| std::fs::read(path).unwrap()))
 }
 
 /// Returns nodes with history, a snapshot, and an anchored tail that is not confirmed.
@@ -342,6 +355,8 @@ fn generate_requests() -> Vec<Vec<u8>> {
         "kv?prefix=k&min_confirmed_length=1",
         "kv/a%2Fb/c",
         "history?from=1&limit=5&after=3",
+        "history?writer=hub&limit=2&after=1",
+        "fleet?site=north&connected=true&search=h&after=68",
         "checkpoints?from=0&after=0",
         "events?after=1",
         "bundle?from_checkpoint=1",
