@@ -74,3 +74,25 @@ durability.
 | File syncs | A snapshot chunk needs no sync of the parent directory. | The commit syncs the parent, each chunk, the directory and then the manifest. |
 | | A removed file may be closed on another thread. | The unlink keeps its position among the syncs. Only the freeing of blocks is later. |
 | | A device may sync checkpoints up to 60 s late. | A write, a vote, a snapshot and a flush of the view still wait for a sync that covers all earlier changes. |
+
+## Changes after 0.1.0
+
+Read by a model that wrote none of the code. There was one mismatch: **`lsm-tree` syncs no directory on Windows**, where its `fsync_directory`
+returns at once, so a commit of the view store was not known to be durable there. `ViewStore::sync` now syncs both directories on Windows.
+That branch is compiled on every system, and was not run.
+
+| Library | Assumption | In the source |
+| --- | --- | --- |
+| `lsm-tree` 3.1.14 | `drop_range` removes only replaced generations. | It drops the tables that lie wholly inside the bounds, and honours an excluded end. It writes the new version before it marks them deleted. |
+| | Of 0.1.0's overlapping tables, the newest comes first. | `optimize_runs` puts a table behind every run that overlaps it. |
+| | A tree that is never compacted stays valid. | A level's run count is stored in one byte. Generations have disjoint keys, so they join one run, whose table count has four. |
+| | A failed commit leaves its generation number unused. | After the version is replaced, `finish` returns no error. |
+| | `expect_point_read_hits` omits filters. | An ingestion then uses 0 bits per key. |
+| `zstd` 0.14.6 | A bucket of the card index is read alone, and checked. | `single_frame` ends the reader only when the decoder reports the frame's end, which follows the checksum. |
+| | A hub's answer is bounded. | `bulk::decompress` fails above the given capacity, 16 MiB. |
+| `rustix` 1.1.7 | `nice` returns the new niceness. | It does, clamped to -20 to 19. |
+| `tokio` 1.55.1 | A node has time to stop when its Windows console closes. | The handler parks its thread after such an event, so the process runs until it exits or Windows ends it. |
+
+The direct Windows and macOS calls were read for buffer sizes, lifetimes and error paths only, without those systems or their documentation.
+The parity layer was read for indexes that a peer controls: `is_valid` bounds the row, the columns and the range, and data rows (below 128)
+and parity rows (from 128) never give a zero coefficient. `noq`, `hyper`, `icu_properties` and `simdutf8` were not read.

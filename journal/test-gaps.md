@@ -154,6 +154,48 @@ cause of a postponed outcome; staged membership changes, entries that a fork wit
 | --- | --- |
 | An own outcome may be postponed until 60 s after a fault of its node. | A snapshot skips outcomes. The 503 is no wrong answer, and the end of the run requires the receipt. |
 | A wiped, restored or damaged node may show less than before; a hub only after a reboot. | It has no record of what it showed. |
-| A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. The record is synced within 1 s of an unconfirmed write. |
+| A lost write need not be reported if a power loss or further damage also took the record of its sync. | The disk then equals one whose sync never completed. Closing this takes a second sync before each reply. The record is synced within 1 s of an unconfirmed write, and a power loss excuses no older write. |
 | After damage or a fork, a node's staged writes in its own tentative view need not follow entries that the view lacks. | They follow every held entry. The confirmed order is checked in full. |
 | Until the waiver, such writes may stay in that view, unconfirmed. | Their dependency is lost everywhere. Views and receipts are checked again after each waiver. |
+
+## Review of the changed tests before 0.2.0
+
+A model that wrote none of them read each change to an existing test or checker from 36b7eff to 916082a, and two earlier ones.
+[The fault tests' journal](fault-tests.md) has the verdict on eec86e5 and 9d43839. Renames, and tests that were only added, are not listed.
+
+| Change | Verdict |
+| --- | --- |
+| d83c23c damages one of three confirmers in the storage fuzz target, not one of two | As strict. One of two is beyond the fault model, and convergence still needs no command. |
+| da1f2c0 gives the bad-chunk test's resident no history | Stricter. Both nodes must fast-forward, and the resident must commit its repair. |
+| A node's own view may have a staged write without its dependencies after a fork | Wider in when it applies, narrower in what it covers: staged entries, not all own ones. The write must still follow all that the view has, and the confirmed order has no allowance. The model takes the staged set and its ranks from the view under test; convergence bounds the set by what storage has staged. |
+| Two fork scenarios wait until the write is staged, not until it vanishes | As strict. Only the wait changed. |
+| `seen_lengths` is not capped after a fork; staged changes count as shown; a removed, damaged node's writes must be confirmed; `may_be_lost` needs a listed loss | Each is stricter. |
+| Convergence counts the staged writes of a log that the view has in part | Slightly weaker: the expected length takes that part from the view. It is bounded by the stored length, and every saved write must still be confirmed. |
+| `a_former_confirmer_prunes_only_once_a_majority_has_all_history` | Stricter. It now asserts that the only copy is kept for 30 s while the new confirmers lack it. The first request's refusal is asserted too. |
+| The WAL-loss scenario forces a compaction | As strict. It establishes what the test assumed. |
+| The restore of three hubs waits for their growth records | As strict: the old case deletes them, and a new case needs them. |
+| A correction with a concurrent resolve expects recount flags | Right. The quantities are the same, and new tests show the double count that the flags reveal. |
+| `kumo check` replays with the recorded rules version, and asks a 0.1.0 admin for no offline confirmer | As strict for this release's nodes. |
+| The model check of two elections across epochs became two bounded ones | **Weaker.** The old search never finished, and neither new one fails without the planned count. Added: the write between the role changes, with only the founder restored to its first state. It finds a conflict without the plan, and none in 17,948,718 states with it. |
+
+Two older rules of the simulator were weaker than the product's promise:
+
+| Rule | Now |
+| --- | --- |
+| Any listed problem counted as the report of a lost write. | It must be the report of lost writes or, if storage has the write behind lost confirmed entries, the report of that. |
+| Any power loss before the damage excused an unreported loss. | Only if each lost write had been saved for less than 1 s of the process's running time, plus two syncs. |
+
+3,000 damage seeds from 1,000,000,700,000 on and 600 others from 7,100,000 on passed. With the product's 1 s changed to an hour, 1,500 damage seeds
+passed too, so the random runs do not test that bound. A scenario in `own_writes.rs` does.
+
+A third restriction, to damage in the WAL, failed on seed 1000000700039 and was withdrawn. Power failed 0.2 s after a write, and a bit of the history
+was flipped. The start took that for a torn sync, and dropped the write with no report, although the WAL was intact. Keeping such a write as a
+staged one would close this, and is not built. The guarantees had said that damage to the history is always reported, and were corrected.
+
+| Fault found by reading | Why no test had found it |
+| --- | --- |
+| A failed spill job repeated its finished commits. If it failed again, the store had an earlier commit's list of segments over a later commit's rows, and a restart would execute entries twice. | It takes two failures at different writes, and then a restart. |
+| After a kill within 1 s of a write, nothing synced the record of its sync until the next write. | The exemption above |
+| A growth record counted as absent once its inode had changed, as after `chown`. | No test touched the file. |
+
+The ledger's tests now compare each stock card, resumed after up to 16 prefixes, with the card of the whole history. One run with every prefix found no difference.
