@@ -176,6 +176,7 @@ A model that wrote none of them read each change to an existing test or checker 
 | The restore of three hubs waits for their growth records | As strict: the old case deletes them, and a new case needs them. |
 | A correction with a concurrent resolve expects recount flags | Right. The quantities are the same, and new tests show the double count that the flags reveal. |
 | `kumo check` replays with the recorded rules version, and asks a 0.1.0 admin for no offline confirmer | As strict for this release's nodes. |
+| 7378460 sends the pruning test's large values before the device is cut off | As strict: the assertions and the bytes per round are the same. It no longer replays a large backlog. |
 | The model check of two elections across epochs became two bounded ones | **Weaker.** The old search never finished, and neither new one fails without the planned count. Added: the write between the role changes, with only the founder restored to its first state. It finds a conflict without the plan, and none in 17,948,718 states with it. |
 
 Two older rules of the simulator were weaker than the product's promise:
@@ -186,7 +187,10 @@ Two older rules of the simulator were weaker than the product's promise:
 | Any power loss before the damage excused an unreported loss. | Only if each lost write had been saved for less than 1 s of the process's running time, plus two syncs. |
 
 3,000 damage seeds from 1,000,000,700,000 on and 600 others from 7,100,000 on passed. With the product's 1 s changed to an hour, 1,500 damage seeds
-passed too, so the random runs do not test that bound. A scenario in `own_writes.rs` does.
+passed too, so the random runs do not test that bound. A scenario that aims at it found a fault, which is **open**: `integrity/synced-end` is overwritten
+in place right after its own sync, and a power loss that tears that write leaves no record, whatever the age of the lost write.
+`experiments/synced-end-slots.patch` has the scenario, and a second slot with which it passes. It came after the release's last product change.
+The checker does not excuse this case, so a random seed may fail on it.
 
 A third restriction, to damage in the WAL, failed on seed 1000000700039 and was withdrawn. Power failed 0.2 s after a write, and a bit of the history
 was flipped. The start took that for a torn sync, and dropped the write with no report, although the WAL was intact. Keeping such a write as a
