@@ -395,7 +395,7 @@ impl Storage {
         self.history.begin_sync(&mut targets, &mut point);
         self.wal.begin_sync(&mut targets, &mut point);
         if std::mem::take(&mut self.must_sync_synced_end) {
-            targets.extend(self.synced_end.get_sync_target());
+            targets.extend(self.synced_end.take_sync_target());
         }
         self.syncing_sequence = self.sequence;
         SyncJob {

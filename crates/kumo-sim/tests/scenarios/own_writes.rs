@@ -57,7 +57,7 @@ fn a_staged_write_follows_an_entry_that_it_saw_through_a_lost_anchor() -> TestRe
 
 #[test]
 fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() -> TestResult {
-    let mut config = kumo_sim::ClusterConfig::new(1, 1);
+    let mut config = ClusterConfig::new(1, 1);
     config.storage.wal_segment_bytes = 600;
     config.storage.history_segment_checkpoints = 2;
     let (mut cluster, device) = (start_cluster_with(config)?, 1);
@@ -88,4 +88,27 @@ fn a_write_follows_the_detached_writes_of_a_log_that_began_after_a_wal_loss() ->
     save_operations(&mut cluster, device, &[PUT])?;
     assert_eq!(get_status(&cluster, device).staged_entry_count, 1);
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_truncation_after_a_power_loss_is_reported_once_the_write_is_a_second_old() -> TestResult {
+    let (device, mut loss_count) = (1, 0);
+    for seed in 0..16 {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            seed,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        cluster.isolate_nodes(&[device]);
+        save_operations(&mut cluster, device, &[PUT])?;
+        if seed % 2 == 1 {
+            restart_node(&mut cluster, device, false)?;
+        }
+        run_seconds(&mut cluster, 2)?;
+        cluster.stop_node(device, true);
+        cluster.truncate_file(device, "wal/");
+        cluster.start_node(device)?;
+        loss_count += cluster.get_storage(device).unwrap().list_losses().len();
+    }
+    assert!(loss_count > 0);
+    Ok(())
 }
