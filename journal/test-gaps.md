@@ -187,10 +187,9 @@ Two older rules of the simulator were weaker than the product's promise:
 | Any power loss before the damage excused an unreported loss. | Only if each lost write had been saved for less than 1 s of the process's running time, plus two syncs. |
 
 3,000 damage seeds from 1,000,000,700,000 on and 600 others from 7,100,000 on passed. With the product's 1 s changed to an hour, 1,500 damage seeds
-passed too, so the random runs do not test that bound. A scenario that aims at it found a fault, which is **open**: `integrity/synced-end` is overwritten
+passed too, so the random runs do not test that bound. A scenario that aims at it found a fault: `integrity/synced-end` was overwritten
 in place right after its own sync, and a power loss that tears that write leaves no record, whatever the age of the lost write.
-`experiments/synced-end-slots.patch` has the scenario, and a second slot with which it passes. It came after the release's last product change.
-The checker does not excuse this case, so a random seed may fail on it.
+The record now has two slots, and `own_writes.rs` has the scenario.
 
 A third restriction, to damage in the WAL, failed on seed 1000000700039 and was withdrawn. Power failed 0.2 s after a write, and a bit of the history
 was flipped. The start took that for a torn sync, and dropped the write with no report, although the WAL was intact. Keeping such a write as a
@@ -203,3 +202,15 @@ staged one would close this, and is not built. The guarantees had said that dama
 | A growth record counted as absent once its inode had changed, as after `chown`. | No test touched the file. |
 
 The ledger's tests now compare each stock card, resumed after up to 16 prefixes, with the card of the whole history. One run with every prefix found no difference.
+
+## 204,300 seeds on 20c544c
+
+172,300 ordinary, 16,000 fork and 16,000 damage seeds. Two fail, and are **not fixed**:
+
+| Seed | Report | What the log shows |
+| --- | --- | --- |
+| 722803784 | A saved write is lost, and no problem is reported | A power loss 1 ms after the write, a truncated WAL, and a crash in the first write of the next start. The start after that reports nothing. |
+| 731060033 | Liveness | Two copies of a device fork one log. The copy with the losing branch has the proof, but the hub reports only missing entries and asks for a waiver, so its two later writes stay unconfirmed. |
+
+One of four local runs of `kumo check` on that build (seed 83704, an upgrade) reported a P5 violation, which is also **not fixed**: a history read got 503 for a
+segment that had been truncated 41 s earlier, and the node had logged that it could not use refetched checkpoints. No answer was wrong.

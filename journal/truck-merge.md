@@ -207,3 +207,20 @@ device that stayed, 0.52, 0.57 and 0.47 s against 0.88, 0.62 and 0.56, which ove
 - The first confirmation came no earlier than in 0.1.0. It probably waits for a signed run of every log of a sync group.
 - The idle wait now ends by its timeout. Idle hubs use about 1.5% of a core, and QUIC heartbeats cost about twice those of TCP. A reading of 3 to 7% was probably
   the verification's history reads, and was wrongly taken for a timer loop.
+
+## 0.2.0 at full size
+
+92db9d0 against 0.1.0 on 163 machines, in the order of the runs. All verified.
+
+| Round | Standard, 0.1.0 | Standard | Rich, 0.1.0 | Rich |
+| --- | --- | --- | --- | --- |
+| 1 | did not start | 28.85 | did not start | 42.70 |
+| 2 | 53.16 | 29.56 | 105.75 | 41.81 |
+| 3 | 52.83 | 29.25 | 104.40 | 42.06 |
+
+- In round 1 the hosts of 0.1.0 lacked `--rules-version 1`.
+- Standard data misses 28 s in the camps: the hubs finish at 27.5 to 28.3 s, and the last camp 1.3 to 1.6 s later.
+- With the same processes packed on 24 machines, 36b7eff took 29.2 s. On 14 machines with no rate limit for camps, 1f49144 took 27.65 s. A rich run
+  there filled a disk with 112 devices in its setup.
+- On six machines, a first round of the failover cases was stopped before its verification (no fault 27.0, leader 27.0, hub 30.1, relay 33.6 s), and in one
+  later run no hub lost power (26.8 s). The runs without BBR did not start, because the benchmark took the warning about BBR for a failure; that is fixed.
