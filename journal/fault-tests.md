@@ -239,7 +239,7 @@ While a majority was connected, confirmation paused for at most 5 s, or for abou
 ## Runs before release 0.2.0
 
 All ran on one shared 32-core machine with a load average of 70 to 380, with data on tmpfs. The scripts for field links, row streams and
-upgrades are not in the repository; [the guarantees](../docs/guarantees.md#results) describe them and give the runs on the final build.
+upgrades are not in the repository.
 
 | Build | Run | Entries | Result |
 | --- | --- | --- | --- |
@@ -282,3 +282,78 @@ A hub with a full disk retried a refused commit at every step, and logged about 
 the download backoff's probe. In 5 simulated seconds, such a follower's refused writes fell from 407-506 to 44-202, and
 its refused commits to one. The remainder are small records that log no warning. Pausing the checkpoint bodies too only
 took one case from 202 to 160, and would stop a hub from voting while it still can, so that was dropped.
+
+## Ten more runs on one machine
+
+These checked a release build from after those fixes, with data on tmpfs, 3 to 15 hubs, 9 devices and at most 330 s of faults.
+
+| Runs | Acknowledged operations | Receipts lost with a disk | Result |
+| --- | --- | --- | --- |
+| Local seeds 941 to 943 | 683,059 | 22 | No violation. |
+| Field links, seeds 944 to 946 and 915 | 637,391 | 23 | No violation. |
+| Upgrades under the checker of 0.1.0, seeds 948 and 949 | 147,184 | 0 | One report, for an entry that omits a restated member, which is intended. A device that returned on 0.1.0 after the rules upgrade had its backlog confirmed, and refused writes until its upgrade. |
+| Row streams under 12 kills, pauses and partitions | | | All digests and rows were equal after each of four merges. |
+
+## Release 0.2.0 on separate machines
+
+[The guarantees](../docs/guarantees.md#results) have the method. Each machine ran its part of one seeded schedule by its monotonic
+clock, and logged when each fault began and ended; the declarations were built from those logs. A partition routes packets into an
+unconnected veth pair, since a blackhole route gives the sender an error. The scripts are not in the repository.
+
+| Build | Run | Entries | Result |
+| --- | --- | --- | --- |
+| 1f49144, `fast` profile | 28 machines, seed 1001: hubs upgraded one at a time, then 2 rounds (920 s) | 1,438,009 | **81 violations of diagnosis** (bugs 6 and 7), and 3 from a wrong rule. No entry was lost. |
+| 92db9d0, release | One machine, `--upgrade-from`, seed 1002, 15 hubs, 24 devices, rich data, 240 s | 227,227 | No violation. One receipt was lost with a disk. |
+| 92db9d0, release | 28 machines, the same seed and load: 4 rounds (1,840 s), of which the first two repeat the first run | 2,701,220 | **One report**: the 30 devices of a lost machine did not converge. No other violation, and no entry was lost. |
+
+| | Symptom | Cause | Fix |
+| --- | --- | --- | --- |
+| 6 | Five camps' writes stalled for more than 20 s, one for 34 s, with no cause in the status (80 reports). Their outgoing UDP had been blocked, or the link to the hubs cut in that direction. | Any received byte counted as liveness, and the hub kept sending checkpoints over QUIC. | 8964eea |
+| 7 | After 8 hubs lost power, a device said "check the site's uplink" for 11 s, while its relay had one (1 report). | The text was chosen without knowing the relay's links. | 0761318 |
+| 8 | A hub with a full disk retried a commit, and logged a warning, about 350 times per second. It broke no promise. | The retry did not wait for free space. | b9c581f |
+
+The last run differed from its plan in four ways:
+
+- The schedule started 80 s late, so all 15 hubs were upgraded at once, after some devices, and the truck's first absence was skipped.
+- The hosting service lost one camp's machine in the first round, about 20 s after a power loss, with its keys and logs. The cause is unknown; the other
+  camps used 1.2 of 16 GB. It is declared as a replacement that never ends, and its earlier faults from the schedule and a neighbour's log.
+- The first check of the record also reported **179 failed connections** to that machine. The power loss that was copied from the neighbour's log still named the
+  neighbour. That one declaration was corrected, and the same record was checked again.
+- The power loss that was aimed at the leader hit the hub that had led 20 s earlier. The losses of 8 hubs and of everything also hit leaders.
+
+Only one of the five replaced hubs got a new machine; the others lost their data, boot marker and growth record. The truck's 45 s between absences often overlapped a
+fault, so its backlog reached 190,000 operations and a merge then took several returns. During merges, hubs and devices list entries that "cannot be confirmed", and
+offer a waiver, although the missing entries are only still on the truck. That is true but alarming, and was left.
+
+Confirmation paused for more than 15 s only in three-way partitions, and where the hubs reported fewer than 8 of 14 confirmers in reach, one being demoted. It resumed
+within 14 s of a power loss of a majority. All 345 remaining nodes had one length 81 s after the load, when they were first inspected. A separate script recomputed the
+367, 112 and 8 records that a lost disk excuses, and found such a loss before each. The 8 are 7 writes, first sent at most 3 s after a restart, and one retry.
+
+### What is promised, and what was checked
+
+| Promises | In these runs |
+| --- | --- |
+| P1 to P5, convergence, idempotency, atomicity, reservations, a hub's catch-up, gapless events, `min_confirmed_length`, a cause for each stall, no data for a removed member, data of 0.1.0 unchanged | Checked |
+| Stolen keys and their quotas, non-members and tokens, the planned hub count, `trust-disk`, waivers, bundles, `kumo recover`, the 7 days of a key, the 1 s of a view | Not checked |
+
+### Changes to the check
+
+| Change | Effect |
+| --- | --- |
+| A 503 `stopping` is accepted during a declared kill of its node, with no margin. | **The one relaxed rule.** The API documents that answer, and the local schedule only sends SIGKILL, so the rule had never met it. Three nodes of 0.1.0 gave it during the SIGTERM of their upgrade. A failed connection was already accepted there. |
+| `--data rich`, `--stop-file`, and the kinds `bridge_partition`, `dropping_link` and `blocked_udp` | More coverage. Blocked UDP excuses nothing, and is no true cause of a stall. The draws for standard data are unchanged. |
+| The report counts each exemption. | The same verdicts. |
+| Postponed receipts are read concurrently. | The same deadline. One at a time, they took 96 s over a round trip of 600 ms. |
+
+### Where the product differs from the promises as worded
+
+- **P4 and staged writes.** A damaged node shows its own writes that lack a dependency, after all other entries. A peer that holds the same
+  entries does not show them, so P4 as worded does not hold for that node's latest view; hiding them would break P1's receipts and P3
+  instead. The checker allows the missing dependency, on a corrupted node only, but was not taught the product's position for those writes.
+  The API does not say which entries are staged, so such a rule would also accept a wrong order. Such a tail is therefore reported if its order differs.
+- **P3 after a restore.** A restored device accepts writes before it has caught up, and they can precede entries that it showed before the restore.
+  P3 holds only if "its writer" means the disk and not the key. Refusing those writes would break P5.
+- **P1 after a disk loss.** A retry whose idempotency key was lost with the disk is a second entry. Each entry appears once, but the client's write twice.
+- **The postponed receipt of eec86e5 and 9d43839** fails no saved write, and P5 does not cover a retry. But any fault of the node within 60 s satisfies it, which
+  is nearly always true in this schedule, so the answer at the end is its only real test. A named cause of a stall is likewise almost always accepted;
+  the diagnosis rule mainly finds stalls with no message.
