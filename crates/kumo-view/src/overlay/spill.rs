@@ -126,7 +126,9 @@ impl Spill {
         let snapshot = self.disk.get_snapshot();
         let Some(metadata) = snapshot.get(METADATA_KEY)? else {
             let files = self.disk.file_system.list_directory(SEGMENT_DIRECTORY);
-            self.has_stale_data = !files.map_err(ViewStoreError::Io)?.is_empty();
+            // An undo deletes the metadata, and leaves the other rows.
+            self.has_stale_data = !files.map_err(ViewStoreError::Io)?.is_empty()
+                || snapshot.range(&[], None).next_row()?.is_some();
             return Ok(None);
         };
         if metadata.first() != Some(&FORMAT_VERSION) {
@@ -260,5 +262,28 @@ impl Spill {
             return Err(DecodeError::Invalid("segment entry count").into());
         }
         Ok(segment)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_store::{
+        MemoryFileSystem,
+        view_store::{IngestionMode, MemoryViewStore},
+    };
+
+    use super::*;
+
+    #[test]
+    fn rows_without_metadata_or_segment_files_are_deleted() {
+        let mut store = MemoryViewStore::default();
+        let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
+        ingestion.write(&[1], Some(&[1, 7])).unwrap();
+        ingestion.commit().unwrap();
+        let mut spill = Spill::new(Box::new(store), Arc::new(MemoryFileSystem::new()));
+        assert!(spill.restore(|_| true).unwrap().is_none());
+        spill.delete_stale_data();
+        spill.disk.finish_writes().unwrap();
+        assert_eq!(spill.disk.get_snapshot().get(&[1]).unwrap(), None);
     }
 }
