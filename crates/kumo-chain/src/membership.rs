@@ -35,6 +35,26 @@ pub enum Change {
     SetRulesVersion(u32),
 }
 
+impl Change {
+    /// The name of the member that this changes.
+    pub fn member_name(&self) -> Option<&str> {
+        match self {
+            Self::Put(Member { name, .. }) | Self::Remove(name) => Some(name),
+            Self::SetRulesVersion(_) => None,
+        }
+    }
+}
+
+/// Omits each `Put` that the next change removes. It only states the key that the removal is for: the
+/// entry is rejected if another key has the name.
+pub fn iter_effective_changes(changes: &[Change]) -> impl Iterator<Item = &Change> {
+    changes.iter().enumerate().filter_map(|(index, change)| {
+        let is_precondition = matches!(&changes[index..],
+            [Change::Put(member), Change::Remove(name), ..] if member.name == *name);
+        (!is_precondition).then_some(change)
+    })
+}
+
 /// Decodes the body of a membership entry.
 pub fn decode_changes(body: &[u8]) -> Result<Vec<Change>, DecodeError> {
     let (change_count, _) = codec::decode_prefix("change_count", body)?;
@@ -154,6 +174,27 @@ impl Membership {
             .get(key)
             .and_then(|record| record.history.last());
         last.is_some_and(|(first_count, roles)| roles.is_empty() && *first_count > checkpoint_count)
+    }
+
+    /// The names of the members with a change that a view with `checkpoint_count` checkpoints lacks.
+    pub fn iter_names_changed_after(&self, checkpoint_count: u64) -> impl Iterator<Item = &str> {
+        self.records.values().filter_map(move |record| {
+            let (first_count, _) = record.history.last()?;
+            (*first_count > checkpoint_count).then_some(record.member.name.as_str())
+        })
+    }
+
+    /// The number of changes that have named `key`, including those that kept its roles.
+    pub fn count_changes(&self, key: &PublicKey) -> usize {
+        self.records
+            .get(key)
+            .map_or(0, |record| record.history.len())
+    }
+
+    /// The number of current and removed keys named `name`.
+    pub fn count_keys_named(&self, name: &str) -> u64 {
+        let members = self.all_members();
+        members.filter(|member| member.name == name).count() as u64
     }
 
     /// Whether `key` has `role`, or had it at any checkpoint count.

@@ -1,6 +1,6 @@
 //! The genesis record, and the state that a chain of checkpoints leads to.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use imbl::OrdMap;
 use kumo_log::{
@@ -295,7 +295,7 @@ impl ChainState {
                     let Ok(changes) = decode_changes(body) else {
                         continue;
                     };
-                    if self.reverts_unseen_removal(&membership, &changes, checkpoint_count) {
+                    if self.has_unseen_change(&membership, &changes, checkpoint_count) {
                         continue;
                     }
                     (changes, None)
@@ -325,19 +325,39 @@ impl ChainState {
         effects
     }
 
-    /// Whether `changes`, written at `checkpoint_count`, give roles to a key that has been removed since.
-    /// Release 0.1.0 applies such changes, so they are rejected only once its nodes have been upgraded,
-    /// which raising the rules' version declares.
-    fn reverts_unseen_removal(
+    /// Whether `changes`, written at `checkpoint_count`, name a member that has been changed since.
+    /// Confirmers of every release must derive the same effects, so rules version 1 checks nothing, and
+    /// version 2 only that no removed key returns.
+    fn has_unseen_change(
         &self,
         membership: &Membership,
         changes: &[Change],
         checkpoint_count: u64,
     ) -> bool {
-        self.rules_version() >= 2
-            && changes.iter().any(|change| {
+        match self.rules_version() {
+            ..=1 => false,
+            2 => changes.iter().any(|change| {
                 matches!(change, Change::Put(member) if membership.is_removed_after(&member.key, checkpoint_count))
-            })
+            }),
+            _ => {
+                let changed = BTreeSet::from_iter(membership.iter_names_changed_after(checkpoint_count));
+                (changes.iter().filter_map(Change::member_name)).any(|name| changed.contains(name))
+                    || self.has_unseen_epoch(membership, changes, checkpoint_count)
+            }
+        }
+    }
+
+    /// Whether `changes` alter a confirmer set other than the one that their admin checked them against.
+    fn has_unseen_epoch(
+        &self,
+        membership: &Membership,
+        changes: &[Change],
+        checkpoint_count: u64,
+    ) -> bool {
+        let keys = membership.get_keys_with_role(Role::Confirmer);
+        (self.confirmers.first_index > checkpoint_count || keys != self.confirmers.keys)
+            && (membership.apply(changes, self.checkpoint_count + 1))
+                .is_ok_and(|next| next.get_keys_with_role(Role::Confirmer) != keys)
     }
 
     fn get_newly_forked_log(&self, proof: &[u8], effects: &[Effect]) -> Option<LogHeader> {

@@ -9,8 +9,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
-use kumo_chain::{Change, Member, Membership, Role, Roles};
+use kumo_chain::{Change, ChangeError, Member, Role, Roles};
 use kumo_log::{DatabaseId, Hash, Keypair, PublicKey, codec};
+use kumo_replica::Request;
 use kumo_transport::{Address, request_enrolment};
 use kumo_view::ViewKind;
 use serde::{Deserialize, Serialize};
@@ -107,17 +108,10 @@ impl Terms {
         std::array::from_fn(|index| hash.0[index])
     }
 
-    fn build_change(&self, key: PublicKey) -> Change {
+    fn build_member(&self, key: PublicKey) -> Member {
         let (name, roles) = (self.name.clone(), self.roles);
-        Change::Put(Member { name, key, roles })
+        Member { name, key, roles }
     }
-}
-
-fn count_keys_named(membership: &Membership, name: &str) -> u64 {
-    membership
-        .all_members()
-        .filter(|member| member.name == name)
-        .count() as u64
 }
 
 impl Invitation {
@@ -255,10 +249,10 @@ impl Node {
             expires_at_ms: self
                 .read_wall_clock_ms()
                 .saturating_add(lifetime.as_millis() as i64),
-            earlier_key_count: count_keys_named(membership, name),
+            earlier_key_count: membership.count_keys_named(name),
         };
         // A trial with a new key reports an invalid or taken name now, and not on the device.
-        let change = terms.build_change(crate::generate_keypair().public_key());
+        let change = Change::Put(terms.build_member(crate::generate_keypair().public_key()));
         membership
             .apply(&[change], reader.chain().checkpoint_count() + 1)
             .map_err(|error| NodeError::from(RequestError::from(error)))?;
@@ -313,7 +307,7 @@ impl Node {
             return Ok(());
         }
         let used_error = format!("the token for {name:?} has already been used");
-        if count_keys_named(membership, name) != terms.earlier_key_count {
+        if membership.count_keys_named(name) != terms.earlier_key_count {
             return Err(used_error);
         }
         // Enrolling a removed key again would leave the count, and so the token, unchanged.
@@ -325,8 +319,18 @@ impl Node {
         }
         drop(reader);
 
-        let change = self.change_membership(vec![terms.build_change(key)]);
-        let id = change.await.map_err(describe_failure)?;
+        // This view may be stale, so the replica compares the count again once it has caught up.
+        let request = Request::EnrolMember {
+            member: terms.build_member(key),
+            earlier_key_count: terms.earlier_key_count,
+        };
+        let id = match self.save_entries(request).await {
+            Ok(saved) => saved.first,
+            Err(NodeError::Request(
+                RequestError::Superseded | RequestError::Change(ChangeError::NameTaken(_)),
+            )) => return Err(used_error),
+            Err(error) => return Err(describe_failure(error)),
+        };
         let receipt = self.wait_for_confirmation(id, CONFIRMATION_TIMEOUT).await;
         match receipt.map_err(describe_failure)? {
             receipt if !receipt.is_confirmed => Err(

@@ -381,7 +381,7 @@ impl Node {
         Err(error)
     }
 
-    async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {
+    pub(crate) async fn save_entries(&self, request: Request) -> Result<SavedEntries, NodeError> {
         match self.send_request(request).await? {
             Reply::Written {
                 first,

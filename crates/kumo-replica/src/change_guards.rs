@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use kumo_chain::{Change, Membership, Role};
+use kumo_chain::{ChainState, Change, Membership, Role};
+use kumo_log::PublicKey;
 
 use crate::RequestError;
 
@@ -49,10 +50,44 @@ impl ChangeOptions {
     }
 }
 
-/// Returns `changes` without those that restate a member of `membership`. Such a change would readmit
-/// the member if a removal that this node does not have yet is confirmed first. A request that
+/// Returns the body of the entry for the requested `changes`, which are valid in `chain`.
+pub(crate) fn build_entry_changes(chain: &ChainState, changes: &[Change]) -> Vec<Change> {
+    let changes = match chain.rules_version() {
+        ..=1 => omit_redundant_changes(chain.membership(), changes),
+        _ => changes.to_vec(),
+    };
+    let (mut seen_names, mut body) = (BTreeSet::new(), Vec::new());
+    for change in &changes {
+        // A removal has only a name. Restating the member first fails if another key has taken that name.
+        if seen_names.insert(change.member_name())
+            && let Change::Remove(name) = change
+        {
+            body.extend(
+                chain
+                    .membership()
+                    .find_member(name)
+                    .cloned()
+                    .map(Change::Put),
+            );
+        }
+        body.push(change.clone());
+    }
+    body
+}
+
+/// The key in `membership` of each name that `changes` remove.
+pub(crate) fn list_removed_keys(membership: &Membership, changes: &[Change]) -> Vec<PublicKey> {
+    let find_key = |change: &Change| match change {
+        Change::Remove(name) => Some(membership.find_member(name)?.key),
+        _ => None,
+    };
+    changes.iter().filter_map(find_key).collect()
+}
+
+/// Returns `changes` without those that restate a member of `membership`. Under rules version 1, such a change
+/// would readmit the member if a removal that this node does not have yet is confirmed first. A request that
 /// changes the confirmers stays whole, so that two concurrent ones never merge into a set that neither named.
-pub(crate) fn omit_redundant_changes(membership: &Membership, changes: &[Change]) -> Vec<Change> {
+fn omit_redundant_changes(membership: &Membership, changes: &[Change]) -> Vec<Change> {
     let changes_confirmers = |change: &Change| {
         matches!(change, Change::Put(member) if member.roles.contains(Role::Confirmer)
             != membership.get_roles(&member.key).contains(Role::Confirmer))

@@ -174,6 +174,14 @@ pub enum Request {
     /// Saves one membership entry after a round trip through a confirmer majority. Answered with
     /// [`Reply::Written`] once durable; the changes take effect when the entry is confirmed.
     ChangeMembership(Vec<Change>, ChangeOptions),
+    /// Adds the holder of an invitation, as [`Self::ChangeMembership`] does. An empty entry is confirmed
+    /// first, so that `earlier_key_count` is compared with every change that was confirmed before the request.
+    EnrolMember {
+        /// The new member.
+        member: kumo_chain::Member,
+        /// The number of keys that had the member's name when the invitation was created.
+        earlier_key_count: u64,
+    },
     /// Saves a waiver, whose checkpoint confirms the entries that wait for lost entries of these logs.
     /// Answered with [`Reply::Written`] once durable.
     WaiveLogs(BTreeSet<LogId>),
@@ -316,9 +324,12 @@ pub enum RequestError {
         /// The entry that added the readers.
         enrolment: EntryId,
     },
-    /// Another request changed the same members while new confirmers caught up.
-    #[error("another request changed these members while the new confirmers caught up as readers")]
+    /// Another request changed the same members while this node or new confirmers caught up.
+    #[error("another request changed these members while this node or a new confirmer caught up")]
     Superseded,
+    /// This node's earlier entry, which may change the same members, is not confirmed yet.
+    #[error("the change must follow this node's entry {0}, which is not confirmed yet; retry")]
+    EarlierEntryPending(EntryId),
     /// The change would readmit a removed key, which its options do not allow.
     #[error("the key of {name:?} was removed, and returns only with the option readmit")]
     RemovedKey {

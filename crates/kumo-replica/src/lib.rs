@@ -31,6 +31,7 @@ mod marker;
 mod member_updates;
 mod membership;
 mod missing_logs;
+mod own_changes;
 mod own_ends;
 mod quorum_report;
 mod readiness;

@@ -1,6 +1,6 @@
 //! Membership changes, which are appended only after a fresh round trip through a majority.
 //!
-//! A refused request has appended nothing. A new confirmer that is no member must be one to catch up, so
+//! A refused request has changed no member. A new confirmer that is no member must be one to catch up, so
 //! it is added as a reader once it is known to be connected. From then on the request is not refused: it
 //! is answered as pending, and continues.
 
@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use kumo_chain::{Change, MAX_CHANGES, Member, Membership, Role, Roles};
+use kumo_chain::{ChainState, Change, MAX_CHANGES, Member, Membership, Role, Roles};
 use kumo_log::{EntryId, Payload, PublicKey, codec};
 use kumo_sync::{
     replication::{Peers, Probe, ProbeReply, ProbeRouter},
@@ -21,11 +21,12 @@ use rand::RngExt;
 
 use crate::{
     ChangeOptions, Reply, RequestError, RequestId,
-    change_guards::omit_redundant_changes,
+    change_guards::{build_entry_changes, list_removed_keys},
     environment::Environment,
     event::Event,
     group_commit::Waiter,
     local_writer::{LocalWriter, OwnLog},
+    own_changes::OwnChanges,
     readiness::Readiness,
     storage::ChainStorage,
 };
@@ -43,13 +44,15 @@ pub(crate) struct ChangeRequest {
     pub id: RequestId,
     pub changes: Vec<Change>,
     pub options: ChangeOptions,
+    /// For an invitation, the number of keys that must have had the new member's name.
+    pub earlier_key_count: Option<u64>,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct MembershipChanges {
     probes: ProbeRouter,
     requests: BTreeMap<RequestId, PendingChange>,
-
+    own_changes: OwnChanges,
     appended_changes: Vec<AppendedChange>,
 }
 
@@ -66,6 +69,17 @@ struct AppendedChange {
 struct PendingChange {
     changes: Vec<Change>,
     options: ChangeOptions,
+    earlier_key_count: Option<u64>,
+    /// Whether an empty entry must still be appended, whose confirmation shows that this node has caught up.
+    needs_barrier: bool,
+    /// The keys that had the removed names when the request arrived.
+    removed_keys: Vec<PublicKey>,
+    /// Whether the request adds a confirmer, and so waits for that node.
+    is_promotion: bool,
+    /// Whether this node has appended another request's change of the same members.
+    is_cancelled: bool,
+    /// Whether the request has waited for an own entry since its round trip through the majority.
+    has_waited: bool,
     expires_at: Duration,
     probe_at: Duration,
     /// The probes whose replies still count.
@@ -93,25 +107,38 @@ struct Enrolment {
 }
 
 impl Enrolment {
-    /// Whether a member that `changes` name has since been changed by another request, which then prevails.
-    fn is_superseded(&self, membership: &Membership, changes: &[Change]) -> bool {
-        let is_changed = |change: &Change, earlier: &Membership| match change {
-            Change::Put(Member { key, .. }) => {
-                earlier.get_member(key) != membership.get_member(key)
-            }
-            Change::Remove(name) => earlier.find_member(name) != membership.find_member(name),
-            _ => false,
-        };
-        let mut changes = changes.iter();
-        changes.any(|change| {
-            self.memberships
-                .iter()
-                .all(|earlier| is_changed(change, earlier))
+    /// Whether a member that `changes` name has since been named by another request, which then prevails.
+    fn is_superseded(&self, chain: &ChainState, changes: &[Change]) -> bool {
+        let is_confirmed = chain.get_log_length(&self.entry.log) > self.entry.index;
+        let expected = &self.memberships[usize::from(is_confirmed)];
+        changes.iter().any(|change| {
+            let [expected, actual] = [expected, chain.membership()].map(|membership| {
+                let member = match change {
+                    Change::Put(member) => membership.get_member(&member.key),
+                    Change::Remove(name) => membership.find_member(name),
+                    Change::SetRulesVersion(_) => None,
+                };
+                member.map(|member| (member, membership.count_changes(&member.key)))
+            });
+            expected != actual
         })
     }
 }
 
 impl PendingChange {
+    /// Whether the names still have the keys that the request was made for.
+    fn has_expected_keys(&self, membership: &Membership) -> bool {
+        let is_invitation_valid = match (self.earlier_key_count, &self.changes[..]) {
+            // A repeated request may find the member that its first attempt added.
+            (Some(count), [Change::Put(member)]) => {
+                membership.count_keys_named(&member.name) == count
+                    || membership.find_member(&member.name) == Some(member)
+            }
+            _ => true,
+        };
+        is_invitation_valid && list_removed_keys(membership, &self.changes) == self.removed_keys
+    }
+
     /// Discards the round trip through the majority, which must be the last step before an append.
     fn discard_majority(&mut self) {
         self.has_majority = false;
@@ -146,6 +173,7 @@ impl MembershipChanges {
             id,
             changes,
             options,
+            earlier_key_count,
         } = request;
         if !(1..=MAX_CHANGES).contains(&changes.len()) {
             return Err(RequestError::ItemCount(changes.len()));
@@ -156,15 +184,22 @@ impl MembershipChanges {
         if !readiness.has_view() {
             return Err(RequestError::CatchingUp);
         }
-        find_new_confirmers(storage, env, &changes, options)?;
+        let (_, new_confirmers) = find_new_confirmers(storage, env, &changes, options)?;
+        self.own_changes.restore_entries(storage, env.key())?;
         // The retry of a pending request replaces it, and is pending too.
         let requests = &mut self.requests;
         let mut earlier = requests.values().filter(|other| other.changes == changes);
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
         let request = PendingChange {
+            removed_keys: list_removed_keys(storage.chain().membership(), &changes),
             changes,
             options,
+            earlier_key_count,
+            needs_barrier: earlier_key_count.is_some(),
+            is_promotion: !new_confirmers.is_empty(),
+            is_cancelled: false,
+            has_waited: false,
             expires_at: env.now() + REQUEST_TIMEOUT,
             probe_at: env.now(),
             probes: Vec::new(),
@@ -192,7 +227,12 @@ impl MembershipChanges {
                 continue;
             };
             let probed_count = request.probes.len();
-            match advance_request(storage, writer, env, &mut request) {
+            let result = advance_request(storage, writer, env, &mut self.own_changes, &mut request);
+            if let Ok(Some(entry)) = result {
+                (self.own_changes).record_entry(storage, entry, &request.changes);
+                self.cancel_promotions(env, &request.changes);
+            }
+            match result {
                 Ok(None) => {
                     let new_probes = request
                         .probes
@@ -217,6 +257,21 @@ impl MembershipChanges {
             }
         }
         self.answer_appended_changes(storage, view, env);
+    }
+
+    /// Ends the pending promotions that name a member of the appended `changes`.
+    fn cancel_promotions(&mut self, env: &mut Environment, changes: &[Change]) {
+        let names = BTreeSet::from_iter(changes.iter().filter_map(Change::member_name));
+        for request in self.requests.values_mut() {
+            let mut other_names = request.changes.iter().filter_map(Change::member_name);
+            if request.is_promotion
+                && request.changes != changes
+                && other_names.any(|name| names.contains(name))
+            {
+                request.is_cancelled = true;
+                env.wake_now();
+            }
+        }
     }
 
     /// Answers each appended change once the view has it, since a later write follows only that view.
@@ -256,7 +311,10 @@ impl MembershipChanges {
     ) {
         let is_transient = matches!(
             error,
-            RequestError::NoQuorum | RequestError::NotCaughtUp { .. } | RequestError::CatchingUp
+            RequestError::NoQuorum
+                | RequestError::NotCaughtUp { .. }
+                | RequestError::CatchingUp
+                | RequestError::EarlierEntryPending(_)
         );
         let was_answered = std::mem::replace(&mut request.is_answered, true);
         let answer = match request.enrolment.clone().filter(|_| is_transient) {
@@ -305,7 +363,9 @@ impl MembershipChanges {
         let is_from_confirmer = storage.is_confirmer(&reply.signer);
         let sources = (peers.iter())
             .filter(|(link, peer)| peers.is_upward(*link) || storage.is_confirmer(&peer.key));
-        let reported_count = sources.map(|(_, peer)| peer.checkpoint_count()).max();
+        let reported_count = sources
+            .map(|(_, peer)| peer.get_known_checkpoint_count())
+            .max();
         let checkpoint_count = storage.checkpoint_count();
         let mut requests = self.requests.values_mut();
         let Some(request) = requests.find(|request| request.probes.contains(&reply.probe)) else {
@@ -352,19 +412,38 @@ fn advance_request(
     storage: &mut ChainStorage,
     writer: &mut LocalWriter,
     env: &mut Environment,
+    own_changes: &mut OwnChanges,
     request: &mut PendingChange,
 ) -> Result<Option<EntryId>, RequestError> {
-    if let Some(enrolment) = &request.enrolment
-        && enrolment.is_superseded(storage.chain().membership(), &request.changes)
-    {
+    let is_superseded =
+        |enrolment: &Enrolment| enrolment.is_superseded(storage.chain(), &request.changes);
+    if request.is_cancelled || request.enrolment.as_ref().is_some_and(is_superseded) {
         return Err(RequestError::Superseded);
     }
     let is_expired = env.is_due(request.expires_at);
     if !is_expired && !env.is_due(request.probe_at) {
         return Ok(None);
     }
+    if request.has_majority {
+        if std::mem::take(&mut request.needs_barrier) {
+            let entry = writer.write_control_entry(storage, env, &[], Payload::Empty)?;
+            own_changes.record_entry(storage, entry, &request.changes);
+        }
+        match own_changes.find_unconfirmed_entry(storage, &request.changes) {
+            Some(entry) if is_expired => return Err(RequestError::EarlierEntryPending(entry)),
+            Some(_) => {
+                request.has_waited = true;
+                return Ok(None);
+            }
+            None if std::mem::take(&mut request.has_waited) => request.discard_majority(),
+            None => {}
+        }
+    }
     let (membership, mut awaited) =
         find_new_confirmers(storage, env, &request.changes, request.options)?;
+    if !request.has_expected_keys(&membership) {
+        return Err(RequestError::Superseded);
+    }
     awaited.retain(|member| !request.ready_confirmers.contains(&member.key));
     let is_enrolled = |member: &Member| {
         request.enrolment.is_some() || !membership.get_roles(&member.key).is_empty()
@@ -382,7 +461,7 @@ fn advance_request(
         (false, _) if is_expired => return Err(RequestError::NoQuorum),
         (false, _) => vec![None],
         (true, None) if awaited.is_empty() => {
-            let changes = omit_redundant_changes(&membership, &request.changes);
+            let changes = build_entry_changes(storage.chain(), &request.changes);
             return write_membership_entry(storage, writer, env, &changes).map(Some);
         }
         (true, Some(member)) if is_expired => {
@@ -394,9 +473,9 @@ fn advance_request(
         }
         (true, _) => {
             if blocking.is_none() {
-                request.enrolment = Some(enrol_candidates(
-                    storage, writer, env, membership, &awaited,
-                )?);
+                let enrolment = enrol_candidates(storage, writer, env, membership, &awaited)?;
+                own_changes.record_entry(storage, enrolment.entry, &request.changes);
+                request.enrolment = Some(enrolment);
             }
             awaited.iter().map(|member| Some(member.key)).collect()
         }
@@ -467,6 +546,9 @@ fn write_membership_entry(
     env: &mut Environment,
     changes: &[Change],
 ) -> Result<EntryId, RequestError> {
+    if changes.len() > MAX_CHANGES {
+        return Err(RequestError::ItemCount(changes.len()));
+    }
     let own_log = writer
         .get_appendable_writer(storage, env, OwnLog::Control)
         .head()

@@ -770,8 +770,25 @@ impl Replica {
                         id,
                         changes,
                         options,
+                        earlier_key_count: None,
                     },
                 )?;
+                return Ok(None);
+            }
+            (
+                Request::EnrolMember {
+                    member,
+                    earlier_key_count,
+                },
+                Running(storage),
+            ) => {
+                let request = ChangeRequest {
+                    id,
+                    changes: vec![kumo_chain::Change::Put(member)],
+                    options: Default::default(),
+                    earlier_key_count: Some(earlier_key_count),
+                };
+                (self.membership).start_request(storage, &self.readiness, env, request)?;
                 return Ok(None);
             }
             (Request::WaiveLogs(logs), Running(storage)) => {

@@ -51,6 +51,7 @@ impl From<RequestError> for ApiError {
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
             RequestError::NotCaughtUp { .. }
             | RequestError::NotConnected { .. }
+            | RequestError::EarlierEntryPending(_)
             | RequestError::PromotionPending { .. } => (StatusCode::CONFLICT, "not_caught_up"),
             RequestError::Superseded => (StatusCode::UNPROCESSABLE_ENTITY, "superseded"),
             RequestError::RemovedKey { .. } => (StatusCode::BAD_REQUEST, "removed_key"),

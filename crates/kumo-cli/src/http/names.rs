@@ -2,6 +2,7 @@
 
 use kumo_ledger::names::{NameError, clean_name, clean_operation, has_unclean_name};
 use kumo_ledger::query::Page;
+use kumo_log::PublicKey;
 use kumo_node::{Node, RequestError};
 use kumo_view::ViewKind;
 use unicode_normalization::UnicodeNormalization;
@@ -33,6 +34,13 @@ pub fn resolve_member_name(node: &Node, name: &str) -> String {
         cleaned if cleaned != name && !is_member() => cleaned.into_owned(),
         _ => name,
     }
+}
+
+/// Returns the stored name of the present or removed member with `key`, if `name` is a spelling of it.
+pub fn find_stored_name(node: &Node, key: &PublicKey, name: &str) -> Option<String> {
+    let reader = node.read_stored_view(ViewKind::Latest)?;
+    let stored = &reader.chain().membership().get_member(key)?.name;
+    (clean_name(stored) == clean_name(&name.nfc().collect::<String>())).then(|| stored.clone())
 }
 
 /// Returns the page of `list` for the `filters` as they are spelled, or for their clean names if that is

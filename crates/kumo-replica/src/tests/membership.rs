@@ -22,6 +22,7 @@ impl Admin {
             id: RequestId(1),
             changes: vec![Change::Remove(DEVICE.to_string())],
             options: ChangeOptions::default(),
+            earlier_key_count: None,
         };
         membership
             .start_request(

@@ -160,7 +160,7 @@ impl Cluster {
     }
 
     /// Sends a request that is not a write, and runs until its reply or the end of the process.
-    pub(super) fn run_command(
+    pub fn run_command(
         &mut self,
         node: NodeId,
         request: Request,

@@ -5,6 +5,7 @@
 mod camps;
 mod causal_order;
 mod coded_streams;
+mod concurrent_changes;
 mod confirmation;
 mod diagnosis;
 mod fast_forward;
@@ -24,6 +25,7 @@ mod restart;
 mod slow_leader;
 mod snapshot_rows;
 mod snapshots;
+mod stale_changes;
 mod support;
 mod syncing;
 mod waivers;

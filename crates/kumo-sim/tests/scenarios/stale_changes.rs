@@ -1,0 +1,172 @@
+//! Membership changes by an admin that lacks other changes of the same members.
+
+use kumo_chain::{Change, Member, Role, Roles};
+use kumo_log::Keypair;
+use kumo_replica::{Request, RequestError};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
+use kumo_view::Outcome;
+
+use crate::support::*;
+
+const HUB: NodeId = 0;
+const LAPTOP: NodeId = 1;
+const TABLET: NodeId = 2;
+const SPARE: NodeId = 3;
+
+fn start_with_laptop() -> Result<Cluster, Violation> {
+    start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        spare_count: 1,
+        ..ClusterConfig::new(2, 1)
+    })
+}
+
+fn build_guest(key_seed: u8) -> Member {
+    Member {
+        name: "guest".to_owned(),
+        key: Keypair::from_seed([key_seed; 32]).public_key(),
+        roles: [Role::Admin].into(),
+    }
+}
+
+fn get_roles(cluster: &Cluster, node: NodeId) -> Roles {
+    (cluster.chain().membership()).get_roles(&cluster.get_keypair(node).public_key())
+}
+
+fn confirm_change(cluster: &mut Cluster, change: Change) -> TestResult {
+    let write = cluster.change_membership(HUB, vec![change])?;
+    wait_until_confirmed(cluster, write)
+}
+
+/// Saves `change` on the laptop, which loses its uplink before it sends the entry.
+fn save_delayed_change(cluster: &mut Cluster, change: Change) -> Result<WriteId, Violation> {
+    run_seconds(cluster, 2)?;
+    let write = cluster.change_membership(LAPTOP, vec![change])?;
+    cluster.set_sync_delay(LAPTOP, std::time::Duration::from_secs(1));
+    cluster.run_for(std::time::Duration::from_millis(500))?;
+    cluster.isolate_nodes(&[LAPTOP]);
+    let state = wait_for_reply(cluster, write)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    assert!(!cluster.is_confirmed(write));
+    cluster.set_sync_delay(LAPTOP, std::time::Duration::ZERO);
+    Ok(write)
+}
+
+#[test]
+fn an_inviter_that_lacks_a_revocation_enrols_nobody() -> TestResult {
+    for is_download_stalled in [false, true] {
+        let mut cluster = start_with_laptop()?;
+        cluster.isolate_nodes(&[LAPTOP]);
+        confirm_change(&mut cluster, Change::Put(build_guest(1)))?;
+        confirm_change(&mut cluster, Change::Remove("guest".to_owned()))?;
+        cluster.heal_network();
+        if is_download_stalled {
+            cluster.stall_bulk_lane(HUB);
+            cluster.stall_bulk_lane(TABLET);
+        }
+        let request = Request::EnrolMember {
+            member: build_guest(2),
+            earlier_key_count: 0,
+        };
+        let error = cluster.run_command(LAPTOP, request)?.unwrap_err();
+        assert!(
+            is_download_stalled || error == RequestError::Superseded,
+            "{error}"
+        );
+        finish_scenario(&mut cluster)?;
+        assert_eq!(cluster.chain().membership().count_keys_named("guest"), 1);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_removal_keeps_a_replacement_that_its_admin_had_not_seen() -> TestResult {
+    for is_saved_first in [true, false] {
+        let (mut cluster, removal) = (start_with_laptop()?, Change::Remove("guest".to_owned()));
+        confirm_change(&mut cluster, Change::Put(build_guest(1)))?;
+        run_seconds(&mut cluster, 2)?;
+        match is_saved_first {
+            true => drop(save_delayed_change(&mut cluster, removal.clone())?),
+            false => cluster.isolate_nodes(&[LAPTOP]),
+        }
+        confirm_change(&mut cluster, removal.clone())?;
+        confirm_change(&mut cluster, Change::Put(build_guest(2)))?;
+        if !is_saved_first {
+            cluster.change_membership(LAPTOP, vec![removal])?;
+        }
+        finish_scenario(&mut cluster)?;
+        let membership = cluster.chain().membership();
+        assert_eq!(membership.find_member("guest"), Some(&build_guest(2)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_change_follows_the_unconfirmed_change_of_its_own_node() -> TestResult {
+    for is_restarted in [false, true] {
+        let mut cluster = start_with_laptop()?;
+        let grant = cluster.build_change(TABLET, ADMIN_ROLES);
+        save_delayed_change(&mut cluster, grant)?;
+        if is_restarted {
+            restart_node(&mut cluster, LAPTOP, false)?;
+        }
+        let changes = build_changes(&cluster, &[(TABLET, &[Role::Writer])]);
+        let revocation = cluster.change_membership(LAPTOP, changes)?;
+        finish_scenario(&mut cluster)?;
+        let receipt = find_receipt(&cluster, HUB, revocation).unwrap();
+        assert_eq!(receipt.outcome, Outcome::Applied);
+        assert_eq!(get_roles(&cluster, TABLET), [Role::Writer].into());
+    }
+    Ok(())
+}
+
+#[test]
+fn an_applied_change_that_restates_the_seen_roles_sets_them() -> TestResult {
+    let mut cluster = start_with_laptop()?;
+    let change = cluster.build_change(TABLET, &[Role::Writer]);
+    let write = save_delayed_change(&mut cluster, change)?;
+    confirm_roles(&mut cluster, HUB, &[(TABLET, ADMIN_ROLES)])?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(
+        find_receipt(&cluster, HUB, write).unwrap().outcome == Outcome::Applied,
+        get_roles(&cluster, TABLET) == [Role::Writer].into()
+    );
+    Ok(())
+}
+
+#[test]
+fn a_request_for_the_reader_role_ends_a_pending_promotion() -> TestResult {
+    for admin in [HUB, LAPTOP] {
+        let mut cluster = start_with_laptop()?;
+        let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES)]);
+        let promotion = cluster.change_membership(HUB, changes)?;
+        cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))?;
+        cluster.pause_node(SPARE);
+        assert_eq!(
+            wait_for_reply(&mut cluster, promotion)?,
+            WriteState::Unknown
+        );
+        confirm_roles(&mut cluster, admin, &[(SPARE, &[Role::Reader])])?;
+        cluster.resume_node(SPARE)?;
+        run_seconds(&mut cluster, 30)?;
+        finish_scenario(&mut cluster)?;
+        assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a delayed change reverted a promotion")]
+fn known_issue_a_delayed_change_demotes_a_confirmer() {
+    let mut cluster = start_with_laptop().unwrap();
+    let change = cluster.build_change(SPARE, &[Role::Writer]);
+    save_delayed_change(&mut cluster, change).unwrap();
+    for roles in [&[Role::Writer], CONFIRMER_ROLES] {
+        confirm_roles(&mut cluster, HUB, &[(SPARE, roles)]).unwrap();
+    }
+    finish_scenario(&mut cluster).unwrap();
+    assert!(
+        get_roles(&cluster, SPARE).contains(Role::Confirmer),
+        "a delayed change reverted a promotion"
+    );
+}
