@@ -3,6 +3,7 @@
 pub(crate) mod datagram;
 mod parity;
 mod path;
+mod peer_parameters;
 pub(crate) mod rate;
 pub(crate) mod reassembly;
 mod receiver;
@@ -39,6 +40,7 @@ use crate::{
     tls::{LINK_PROTOCOL, Tls, find_protocol_version, identify_peer},
 };
 use path::SharedPath;
+use peer_parameters::ParameterCheck;
 
 /// The round trip that is assumed until it is measured. The first packet is repeated after three.
 const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(500);
@@ -81,8 +83,8 @@ impl Quic {
         endpoint.cid_generator(Arc::new(|| {
             Box::new(RandomConnectionIdGenerator::new(CONNECTION_ID_BYTES))
         }));
-        let client = QuicClientConfig::try_from(tls.connector.config().clone());
-        let server = QuicServerConfig::try_from(tls.acceptor.config().clone());
+        let client = QuicClientConfig::try_from(tls.connector.config().clone()).map(ParameterCheck);
+        let server = QuicServerConfig::try_from(tls.acceptor.config().clone()).map(ParameterCheck);
         let mut server = ServerConfig::with_crypto(Arc::new(server.expect(SUITE_ERROR)));
         server.max_incoming(256).incoming_buffer_size(8 << 10);
         Self {

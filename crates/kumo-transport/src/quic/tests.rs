@@ -1,5 +1,7 @@
 //! Whole links over QUIC on a simulated network. All times are virtual.
 
+mod ack_delay;
+
 use bytes::Bytes;
 use kumo_log::DatabaseId;
 use kumo_sync::topology::{
@@ -99,15 +101,17 @@ impl End {
     }
 }
 
+fn create_quic(index: u8) -> (Quic, Tls) {
+    let keypair = Keypair::from_seed([index; 32]);
+    let tls = Tls::new(&keypair, &DatabaseId([0; 32]), &[LINK_PROTOCOL]);
+    let mut quic = Quic::new(&tls, &keypair, Arc::default());
+    quic.endpoint.rng_seed(Some([index; 32]));
+    (quic, tls)
+}
+
 /// Returns the network, and the device's and the hub's end of each of `link_count` links.
 async fn connect_links(shape: Shape, seed: u64, link_count: usize) -> (Network, Vec<[End; 2]>) {
-    let [device, hub] = [1, 2].map(|index| {
-        let keypair = Keypair::from_seed([index; 32]);
-        let tls = Tls::new(&keypair, &DatabaseId([0; 32]), &[LINK_PROTOCOL]);
-        let mut quic = Quic::new(&tls, &keypair, Arc::default());
-        quic.endpoint.rng_seed(Some([index; 32]));
-        quic
-    });
+    let [device, hub] = [1, 2].map(|index| create_quic(index).0);
     let (network, mut links) = (Network::new(shape, seed), Vec::new());
     let server = hub
         .create_endpoint(network.bind_socket(), Side::Server)
