@@ -295,3 +295,37 @@ fn the_largest_message_of_a_non_member_is_refused_within_bounded_memory() {
     assert!(growth_bytes < 256 << 20, "growth_bytes is {growth_bytes}");
     hub.write_confirmed(&[build_receive("north", "rice", 1)]);
 }
+
+#[test]
+fn a_value_with_a_reserved_member_name_is_listed_as_bytes() {
+    const VALUE: &str = r#"[{"$serde_json::private::RawValue":1}]"#;
+    let json = format!(r#"{{"type":"kv.put","key":"k","value":{VALUE}}}"#).replace('$', "#");
+    let mut operation = kumo_ledger::parse_operation(json.as_bytes()).unwrap();
+    *operation.iter_mut().rfind(|byte| **byte == b'#').unwrap() = b'$';
+    let hub = TestNode::start_founder();
+    let stolen = StolenKey::enrol(&hub);
+    // The second entry follows the removal of its writer, and is a conflict.
+    let mut log = stolen.open_log(0);
+    for entry_count in 1..=2 {
+        let peer = MockPeer::connect(&stolen.identity, &hub);
+        peer.send_message(stolen.sign_operation(&mut log, &[], &operation));
+        wait_until("the entry is confirmed", || {
+            list_stolen_entries(&hub).len() == entry_count
+        });
+        if entry_count == 1 {
+            hub.run_text(&["member", "remove", STOLEN_NAME], b"");
+        }
+    }
+    let format_bytes = |bytes: &[u8]| json!({"type": "malformed", "bytes": hex::encode(bytes)});
+    assert_eq!(
+        hub.get_items("/v1/kv")[0]["value"],
+        format_bytes(VALUE.as_bytes())
+    );
+    for path in ["/v1/conflicts", "/v1/history?writer=stolen"] {
+        assert_eq!(
+            hub.get_items(path)[0]["operation"],
+            format_bytes(&operation)
+        );
+    }
+    assert_eq!(list_items(&hub, "/v1/conflict-groups").len(), 1);
+}

@@ -11,19 +11,32 @@ type Reader<'a> = FieldReader<'a, false>;
 
 /// Appends an operation as it was written, to `output`.
 ///
-/// Bytes that are not an operation become `{"type": "malformed", "bytes": HEX}`.
+/// Bytes that are not an operation become `{"type": "malformed", "bytes": HEX}`. So does an operation with a value
+/// that `serde_json` refuses, which no client of the API can write.
 pub fn write_operation_json(operation: &[u8], output: &mut Vec<u8>) {
     let start = output.len();
     let result = visit_operations::<true, Malformed>(operation, |_, _| Ok(()))
         .and_then(|()| write_operation(&mut Reader { input: operation }, output));
     if result.is_err() {
         output.truncate(start);
-        let json = format!(
-            r#"{{"type":"malformed","bytes":"{}"}}"#,
-            hex::encode(operation)
-        );
-        output.extend_from_slice(json.as_bytes());
+        output.extend_from_slice(format_malformed(operation).as_bytes());
     }
+}
+
+/// Returns a stored value as JSON, in the form of a malformed operation if `serde_json` refuses it.
+pub(crate) fn format_value(value: &[u8]) -> Box<RawValue> {
+    serde_json::from_slice(value).unwrap_or_else(|_| {
+        RawValue::from_string(format_malformed(value)).expect("hexadecimal digits need no escapes")
+    })
+}
+
+fn format_malformed(bytes: &[u8]) -> String {
+    format!(r#"{{"type":"malformed","bytes":"{}"}}"#, hex::encode(bytes))
+}
+
+/// Whether `serde_json` reads a valid value. It reserves the member name `$serde_json::private::RawValue`.
+fn is_embeddable(value: &[u8]) -> bool {
+    !value.contains(&b'$') || serde_json::from_slice::<&RawValue>(value).is_ok()
 }
 
 /// Returns what [`write_operation_json`] writes, as a value that serde embeds unchanged.
@@ -97,9 +110,11 @@ fn write_field(
         }
         Kind::Amount { .. } => write_json(output, reader.read_integer(field.tag, 0, u64::MAX)?),
         Kind::Delta { .. } => write_json(output, reader.read_delta()?),
-        Kind::Value => reader
-            .read_string(field.tag)
-            .map(|value| output.extend_from_slice(value)),
+        Kind::Value => {
+            let value = reader.read_string(field.tag)?;
+            output.extend_from_slice(value);
+            is_embeddable(value).then_some(()).ok_or(Malformed)
+        }
         Kind::Observations => Err(Malformed),
         Kind::Flag => write_json(output, reader.read_flag(field.tag)?),
         Kind::EntryId => write_json(output, reader.read_entry_id()?.to_string()),

@@ -10,6 +10,7 @@ use std::borrow::Cow;
 
 use unicode_normalization::{IsNormalized, UnicodeNormalization, is_nfc_quick};
 
+pub(crate) use format::format_value;
 pub use format::{format_operation, write_operation_json};
 pub use openapi::build_operation_schema;
 pub use parse::{ParseError, parse_operation, parse_operation_into, parse_recorded_operation};

@@ -336,6 +336,6 @@ fn decode_text(bytes: &[u8]) -> Result<String, DecodeError> {
 
 fn decode_value_item(key: &[u8], value: &[u8]) -> Result<ValueItem, DecodeError> {
     let [key] = decode_key(key)?;
-    let value = serde_json::from_slice(value).map_err(|_| DecodeError::Invalid("ledger value"))?;
+    let value = crate::json::format_value(value);
     Ok(ValueItem { key, value })
 }
