@@ -45,6 +45,7 @@ struct Selector<'a> {
     cursors: BTreeMap<LogId, Cursor<'a>>,
     remaining_bytes: usize,
     remaining_run_count: usize,
+    entry_count: u64,
     log_count: usize,
     spilled_batches: BTreeSet<BatchId>,
 }
@@ -77,6 +78,7 @@ impl Graph {
             cursors: requests.iter().map(create_cursor).collect(),
             remaining_bytes: max_bytes.max(1),
             remaining_run_count: kumo_log::batch::MAX_BATCH_RUNS - MAX_LOGS,
+            entry_count: 0,
             log_count: 0,
             spilled_batches: BTreeSet::new(),
         };
@@ -206,6 +208,11 @@ impl Selector<'_> {
             && slice.entries.byte_count() <= MAX_SPLIT_RUN_BYTES
             && start + 1 < cursor.indexes.end;
         let end = if is_split { start + 1 } else { slice.end() };
+        self.entry_count += end - start;
+        if self.entry_count > kumo_log::batch::MAX_BATCH_ENTRIES as u64 {
+            self.remaining_bytes = 0;
+            return;
+        }
         let count_bytes = |index| {
             slice
                 .entries

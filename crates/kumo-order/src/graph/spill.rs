@@ -25,8 +25,9 @@ use crate::{
 const MAX_BLOCK_ENTRIES: u64 = 65_536;
 /// The most entry bytes in a block that is merged from several batches.
 const MAX_BLOCK_BYTES: usize = 6 << 20;
-/// The most logs in such a block. The rest of the run limit is for logs that have several runs.
-const MAX_BLOCK_LOGS: usize = MAX_BATCH_RUNS - 1000;
+/// The most [groups](SpillPlan::group_count) in such a block. The rest of the run limit is for the at most 640
+/// runs that end at [`STORED_RUN_LIMITS`].
+const MAX_BLOCK_GROUPS: usize = MAX_BATCH_RUNS - 1000;
 /// The fewest entries per run and per batch for which a batch is a block by itself.
 const MIN_UNMERGED_RUN_ENTRIES: u64 = 32;
 const MIN_UNMERGED_BATCH_ENTRIES: u64 = 16_384;
@@ -41,6 +42,8 @@ pub struct SpillPlan {
     /// The first unconfirmed index of each log in these batches, and the batch and run index of each
     /// run from there on.
     logs: BTreeMap<LogId, (u64, Vec<(u32, u32)>)>,
+    /// The number of groups: consecutive runs of one log with one checkpoint count. No merged run spans two.
+    group_count: usize,
     /// The anchors, each after its causal past, if every entry is held and no cut is extended.
     held_anchors: Option<Vec<EntryId>>,
 }
@@ -115,6 +118,7 @@ impl Graph {
         let mut plan = SpillPlan {
             batches: Vec::new(),
             logs: BTreeMap::new(),
+            group_count: 0,
             held_anchors: None,
         };
         let (mut entry_count, mut byte_count) = (0, 0);
@@ -130,7 +134,7 @@ impl Graph {
                 .sum::<usize>();
             let is_full = entry_count > MAX_BLOCK_ENTRIES
                 || byte_count > MAX_BLOCK_BYTES
-                || plan.logs.len() + runs.len() > MAX_BLOCK_LOGS;
+                || plan.group_count + runs.len() > MAX_BLOCK_GROUPS;
             let min_entry_count = MIN_UNMERGED_RUN_ENTRIES * runs.len() as u64;
             let is_block =
                 record.batch.entry_count >= min_entry_count.max(MIN_UNMERGED_BATCH_ENTRIES);
@@ -201,11 +205,29 @@ impl Graph {
             let is_this_run =
                 |stored: &RunRef| (stored.batch.id, stored.run_index) == (id, run_index);
             if tail.runs.get(end).is_some_and(is_this_run) {
-                let (_, locations) = plan.logs.entry(tail.id).or_insert_with(|| {
+                let (start, locations) = plan.logs.entry(tail.id).or_insert_with(|| {
                     let previous_end = tail.runs.find_previous_end(end);
                     (previous_end.unwrap_or(tail.lengths.confirmed), Vec::new())
                 });
                 locations.push((batch_index, run_index));
+                // The checkpoint count of the first entry that the run at `offset` adds to the log.
+                let get_first_count = |offset: usize| {
+                    let get_slice = |offset: usize| {
+                        let (batch_index, run_index) = locations[offset];
+                        &plan.batches[batch_index as usize].1.runs()[run_index as usize].slice
+                    };
+                    let index = offset
+                        .checked_sub(1)
+                        .map_or(*start, |previous| get_slice(previous).end());
+                    let slice = get_slice(offset);
+                    slice
+                        .entries
+                        .get(index.saturating_sub(slice.start) as usize)
+                        .checkpoint_count
+                };
+                let last = locations.len() - 1;
+                plan.group_count +=
+                    usize::from(last == 0 || get_first_count(last - 1) != get_first_count(last));
             }
         }
     }

@@ -121,7 +121,7 @@ impl Graph {
         };
         let mut queue = self.build_request_queue(pending);
         let mut selection = Selection::new();
-        let (mut byte_count, mut entry_count) = (0, 0);
+        let (mut byte_count, mut entry_count, mut run_count) = (0, 0, 0);
         let mut has_spilled_batch = false;
         while let Some((batch, mut runs)) = self.pop_requested_batch(&mut queue) {
             // A run keeps its decoded block in memory, and a sparse log has one in every block.
@@ -143,13 +143,14 @@ impl Graph {
                 runs = sort_by_time(&batch, runs)?;
             }
             for run in runs {
-                // Merging leaves one run per log, and two more per full merged run.
+                // Runs with different checkpoint counts may stay unmerged.
                 let is_full = byte_count >= max_bytes
                     || entry_count + count_entries(&run) > MAX_BATCH_ENTRIES as u64
-                    || selection.len() >= MAX_BATCH_RUNS * 3 / 4;
+                    || run_count == MAX_BATCH_RUNS;
                 if is_full && !is_reused {
                     return Ok((selection, None));
                 }
+                run_count += 1;
                 byte_count += run.byte_count;
                 entry_count += count_entries(&run);
                 let selected = selection.entry(run.log);

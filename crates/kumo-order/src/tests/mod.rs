@@ -8,3 +8,4 @@ mod fleet;
 mod graph;
 mod many_logs;
 mod random_histories;
+mod run_limits;

@@ -1,0 +1,76 @@
+//! Backlogs just past the limits of one batch.
+
+use std::collections::BTreeMap;
+
+use kumo_log::{
+    EntriesBuilder, EntryFields, Payload,
+    batch::{Batch, MAX_BATCH_ENTRIES, MAX_BATCH_RUNS, split_runs},
+};
+
+use super::fleet::{Fleet, OPERATION};
+
+const WRITER_COUNT: usize = 100;
+const RUNS_PER_WRITER: usize = MAX_BATCH_RUNS / WRITER_COUNT + 1;
+const ENTRY_COUNT: u64 = (WRITER_COUNT * RUNS_PER_WRITER) as u64;
+const RELAY: usize = 1;
+
+/// The relay stores more runs than a batch has, and those of each log have different checkpoint counts.
+fn create_backlog() -> Fleet {
+    let mut fleet = Fleet::new(WRITER_COUNT + 2, 1);
+    for _ in 0..RUNS_PER_WRITER {
+        fleet.write(0, &[0]);
+        fleet.confirm_all(0);
+        fleet.deliver_checkpoints(RELAY, usize::MAX);
+        let mut builder = EntriesBuilder::default();
+        builder.push(&EntryFields {
+            timestamp_ms: 0,
+            checkpoint_count: fleet.chain.checkpoint_count(),
+            heads: &[],
+            payload: OPERATION,
+        });
+        let entries = builder.finish();
+        let runs = (fleet.nodes[2..].iter_mut()).flat_map(|node| node.writer.append(&entries));
+        let batch = Batch::encode(runs.collect());
+        fleet.nodes[RELAY].insert(batch);
+    }
+    fleet
+}
+
+#[test]
+fn runs_with_distinct_checkpoint_counts_are_spilled() {
+    let relay = &mut create_backlog().nodes[RELAY];
+    while relay.graph.plan_spill(0).is_some() {
+        relay.spill(|_| {});
+    }
+    relay.restart();
+    assert_eq!(
+        (relay.disk.len(), relay.graph.counts().held),
+        (2, ENTRY_COUNT)
+    );
+}
+
+#[test]
+fn runs_from_before_a_membership_change_are_sent() {
+    let mut fleet = create_backlog();
+    fleet.set_confirmer(2, true);
+    fleet.confirm_all(0);
+    fleet.deliver_checkpoints(RELAY, usize::MAX);
+    fleet.send_all(RELAY, 0);
+    assert_eq!(fleet.nodes[0].graph.counts().held, ENTRY_COUNT);
+}
+
+#[test]
+fn the_runs_of_a_coded_batch_have_no_more_entries_than_a_batch() {
+    let mut fleet = Fleet::new(2, 1);
+    fleet.write(1, &[0]);
+    let node = &mut fleet.nodes[1];
+    let runs = node.sign(&vec![0; MAX_BATCH_ENTRIES], &[], Payload::Empty);
+    node.insert(Batch::encode(runs));
+    let mut pending = BTreeMap::from([(node.log(), 0..node.writer.head().length)]);
+    while !pending.is_empty() {
+        let runs = (node.graph)
+            .take_causal_runs(&mut pending, 1000, &[], |_| true)
+            .unwrap();
+        assert_eq!(split_runs(&runs).count(), 1);
+    }
+}
