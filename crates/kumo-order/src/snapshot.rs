@@ -88,6 +88,14 @@ impl TailSnapshot {
         self.get_lengths(log).held
     }
 
+    /// The entry bytes of the runs that have the unconfirmed `indexes` of the log in `slot`. It loads nothing.
+    pub fn count_run_bytes(&self, slot: LogSlot, indexes: Range<u64>) -> u64 {
+        let mut start = indexes.start;
+        let runs = self.get_tail(slot).iter_runs_from(start);
+        let runs = runs.take_while(|(end, _)| std::mem::replace(&mut start, *end) < indexes.end);
+        runs.map(|(_, run)| u64::from(run.byte_count)).sum()
+    }
+
     /// Loads the entries of `log` at `indexes`, if all are unconfirmed, and held or staged.
     pub fn load_slice(&self, log: &LogId, indexes: Range<u64>) -> Result<Option<Slice>, LoadError> {
         let tail = self.find_tail(log).filter(|tail| {

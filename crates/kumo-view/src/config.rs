@@ -21,6 +21,8 @@ pub struct ViewConfig {
     pub cache_bytes: usize,
     /// One step of the worker applies about this many entries at most, or one checkpoint.
     pub step_entry_count: usize,
+    /// The budgets are checked at the latest after entries of this size, or that read or write this much.
+    pub execution_bytes: usize,
     /// Work on fewer unconfirmed entries than this never waits for later input.
     pub min_deferred_entry_count: u64,
     /// How entries after a reordered position are applied again.
@@ -35,6 +37,7 @@ impl Default for ViewConfig {
             replay_entry_count: 300_000,
             cache_bytes: 16 << 20,
             step_entry_count: 65_536,
+            execution_bytes: 16 << 20,
             min_deferred_entry_count: 1024,
             rebase_strategy: RebaseStrategy::default(),
         }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Application, ConfirmedCapture, Digest, OutcomeCode, ViewError,
-    execution::{BatchExecutor, Executor, OrderedBatch, RowChanges},
+    execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch, RowChanges},
     receipt_index,
     rows::{Layer, LayerList, METADATA_KEY, RowStack},
     snapshot::ChangedRanges,
@@ -174,10 +174,12 @@ impl ConfirmedView {
     }
 
     /// Executes the entries of `batch` from offset `outcomes.len()` on, and appends their outcomes. The
-    /// caller passes the result to [`push_changes`](Self::push_changes).
+    /// caller passes the result to [`push_changes`](Self::push_changes), and drops the cache if `limit` has left
+    /// entries unexecuted.
     pub fn execute_batch(
         &mut self,
         batch: &OrderedBatch,
+        limit: ExecutionLimit,
         outcomes: &mut Vec<OutcomeCode>,
     ) -> Result<RowChanges, ViewError> {
         let base = self
@@ -185,7 +187,7 @@ impl ConfirmedView {
             .take()
             .unwrap_or_else(|| self.build_stack());
         let base = &*self.uncached_rows.insert(base);
-        (self.executor).execute_batch(batch, base, &mut self.point.digest, outcomes)
+        (self.executor).execute_batch(batch, base, limit, &mut self.point.digest, outcomes)
     }
 
     /// Appends the entries of `batch` at `items`, whose `changes` the overlay computed.

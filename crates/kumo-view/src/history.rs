@@ -99,9 +99,13 @@ impl OrderedBatch {
 
 impl OrderedBatch<PublicKey> {
     /// Reads up to `max_count` unconfirmed entries from `reader`, which must not be at its end.
-    pub fn read_tail(reader: &mut OrderReader, max_count: usize) -> Result<Self, ViewError> {
+    pub fn read_tail(
+        reader: &mut OrderReader,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<Self, ViewError> {
         let start = reader.position();
-        let entries = reader.read_entries(max_count)?;
+        let entries = reader.read_entries_within(max_count, max_bytes)?;
         Ok(Self {
             start,
             writers: entries.writers,

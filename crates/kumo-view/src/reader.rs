@@ -284,7 +284,7 @@ impl ViewReader {
         let base = &self.published.base;
         let count = (positions.end - positions.start) as usize;
         let mut reader = base.order.open_reader(positions.start);
-        let batch = OrderedBatch::read_tail(&mut reader, count)?;
+        let batch = OrderedBatch::read_tail(&mut reader, count, MAX_PAGE_BYTES)?;
         for (position, &item) in positions.zip(&batch.order) {
             let outcome = base.outcomes.get(position).unwrap_or_default();
             let writer = batch.writers[item.slice as usize];

@@ -14,6 +14,9 @@ use crate::{
     rows::RowStack,
 };
 
+/// A write continues with an empty table once the values that it has read and replaced exceed this size.
+const MAX_TABLE_VALUE_BYTES: usize = 32 << 20;
+
 /// What the published view does with one new operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Evaluation {
@@ -100,8 +103,15 @@ impl<'a> WriteGuard<'a> {
             operations.into_iter().map(wrap_operation),
             &mut self.declared,
         );
-        let result = self.executor.table.load_new_slots(&self.rows).map(drop);
-        self.shared.report_damage(&self.published, result)
+        let result = (self.executor.table).load_new_slots(&self.rows, MAX_TABLE_VALUE_BYTES);
+        if self
+            .shared
+            .report_damage(&self.published, result)?
+            .is_none()
+        {
+            self.clear_table();
+        }
+        Ok(())
     }
 
     /// Prepares and applies the operation of the next entry. That entry's `writer_applied` must be whether
@@ -120,23 +130,17 @@ impl<'a> WriteGuard<'a> {
             (slice.get_id(0), slice.entries.len()),
             (self.first, self.outcomes.len())
         );
-        let table = &self.executor.table;
-        let changes = self
-            .tracker
-            .take_changes(table, Vec::new(), |slot| table.get_value(slot));
-        let mut next = Published::clone(&self.published);
+        let mut next = self.take_changes();
         let start = next.digest.length;
         for (offset, bytes) in slice.entries.iter_bytes().enumerate() {
             next.digest
                 .push_entry(EntryHash::new(slice.get_id(offset), bytes));
         }
-        next.digest.view_hash += changes.hash_change;
         next.escrow_rejections.extend(
             self.escrow_rejections
                 .iter()
                 .map(|offset| (start + offset, self.header.writer)),
         );
-        next.local_layers.push(changes.layer);
         next.tail = next.tail.with_local(self.header, &slice);
         let write = LocalWrite {
             header: self.header,
@@ -155,7 +159,26 @@ impl<'a> WriteGuard<'a> {
         start
     }
 
+    /// Returns the guard's view with the rows that have changed in the table.
+    fn take_changes(&mut self) -> Published {
+        let table = &self.executor.table;
+        let changes = (self.tracker).take_changes(table, Vec::new(), |slot| table.get_value(slot));
+        let mut next = Published::clone(&self.published);
+        next.digest.view_hash += changes.hash_change;
+        next.local_layers.push(changes.layer);
+        next
+    }
+
+    fn clear_table(&mut self) {
+        self.published = Arc::new(self.take_changes());
+        self.rows = self.published.build_latest_stack();
+        self.executor = self.executor.clone_empty();
+    }
+
     fn execute_operation(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {
+        if self.executor.table.value_bytes() > MAX_TABLE_VALUE_BYTES {
+            self.clear_table();
+        }
         self.load_slots(operation)?;
         let id = EntryId {
             index: self.first.index + self.outcomes.len() as u64,
@@ -189,7 +212,9 @@ impl<'a> WriteGuard<'a> {
         self.declared.clear();
         self.executor
             .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
-        self.executor.table.load_new_slots(&self.rows).map(drop)
+        (self.executor.table)
+            .load_new_slots(&self.rows, usize::MAX)
+            .map(drop)
     }
 }
 

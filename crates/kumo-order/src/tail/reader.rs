@@ -87,14 +87,23 @@ impl OrderReader {
         self.read_items(max_count, |item, _| {
             let (slot, index) = (LogSlot(item.key), item.index);
             ids.push(OrderedId { slot, index });
-            Ok(())
+            Ok(true)
         })?;
         Ok(ids)
     }
 
     /// The next `max_count` entries, or all that remain.
     pub fn read_entries(&mut self, max_count: usize) -> Result<OrderedEntries, LoadError> {
-        let mut entries = OrderedEntries::default();
+        self.read_entries_within(max_count, usize::MAX)
+    }
+
+    /// Like [`read_entries`](Self::read_entries), but adds no entry once those read exceed `max_bytes`.
+    pub fn read_entries_within(
+        &mut self,
+        max_count: usize,
+        max_bytes: usize,
+    ) -> Result<OrderedEntries, LoadError> {
+        let (mut entries, mut byte_count) = (OrderedEntries::default(), 0);
         entries.order.reserve(self.count_remaining(max_count));
         let mut slice_indexes = HashMap::<u32, u32>::new();
         self.read_items(max_count, |item, loader| {
@@ -105,11 +114,14 @@ impl OrderReader {
                 slices.push(loader.load_window(LogSlot(item.key), item.index)?.clone());
                 entries.slots.push(LogSlot(item.key));
             }
+            let slice = &slices[*slice_index as usize];
+            let offset = (item.index - slice.start) as u32;
+            byte_count += slice.entries.get_bytes(offset as usize).len();
             entries.order.push(EntryLocation {
                 slice: *slice_index,
-                offset: (item.index - slices[*slice_index as usize].start) as u32,
+                offset,
             });
-            Ok(())
+            Ok(byte_count <= max_bytes)
         })?;
         let get_writer = |slot: &LogSlot| self.order.snapshot.get_tail(*slot).header.writer;
         entries.writers = entries.slots.iter().map(get_writer).collect();
@@ -120,11 +132,11 @@ impl OrderReader {
         (self.order.length() - self.position).min(max_count as u64) as usize
     }
 
-    /// Passes the next items to `consume`. After an error, the reader must be opened again.
+    /// Passes the next items to `consume` until it returns `false`. After an error, the reader must be opened again.
     fn read_items(
         &mut self,
         max_count: usize,
-        mut consume: impl FnMut(Item, &mut WindowLoader) -> Result<(), LoadError>,
+        mut consume: impl FnMut(Item, &mut WindowLoader) -> Result<bool, LoadError>,
     ) -> Result<(), LoadError> {
         let end = self.position + self.count_remaining(max_count) as u64;
         while self.position < end {
@@ -136,8 +148,12 @@ impl OrderReader {
             }
             let count = end.min(segment_end) - self.position;
             let items = self.segment.iter_from(self.position - self.segment_start);
-            (items.take(count as usize)).try_for_each(|item| consume(item, &mut self.loader))?;
-            self.position += count;
+            for item in items.take(count as usize) {
+                self.position += 1;
+                if !consume(item, &mut self.loader)? {
+                    return Ok(());
+                }
+            }
         }
         Ok(())
     }

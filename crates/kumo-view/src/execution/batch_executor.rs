@@ -1,8 +1,8 @@
 //! Executes whole batches, and keeps only the resulting rows.
 
 use super::{
-    CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, Executor, OrderedBatch, PREFETCH_DISTANCE,
-    RowChanges, SlotTable,
+    CHUNK_ENTRY_COUNT, ChangeTracker, DeclaredSlots, ExecutionLimit, Executor, OrderedBatch,
+    PREFETCH_DISTANCE, RowChanges, SlotTable,
 };
 use crate::{Application, Digest, OutcomeCode, ViewError, rows::RowStack};
 
@@ -36,14 +36,18 @@ impl BatchExecutor {
 
     /// Executes the entries of `batch` from offset `outcomes.len()` on, appends their outcomes, and appends them
     /// to the order of `digest`. Keys that the table lacks are read from `base`.
+    ///
+    /// If `limit` leaves entries of `batch` unexecuted, the table must be cleared.
     pub fn execute_batch(
         &mut self,
         batch: &OrderedBatch,
         base: &RowStack,
+        limit: ExecutionLimit,
         digest: &mut Digest,
         outcomes: &mut Vec<OutcomeCode>,
     ) -> Result<RowChanges, ViewError> {
         let (executor, items) = (&mut self.executor, &batch.order[outcomes.len()..]);
+        let (items, first_digest) = (&items[..items.len().min(limit.entry_count)], *digest);
         let mut declared = DeclaredSlots::with_capacity(items.len());
         executor.table.reserve_slots(items.len() * 2 / 3);
         for chunk in items.chunks(CHUNK_ENTRY_COUNT) {
@@ -53,8 +57,21 @@ impl BatchExecutor {
             });
             executor.declare_slots(payloads, &mut declared);
         }
-        let sorted = executor.table.load_new_slots(base)?;
+        let Some(sorted) =
+            (executor.table).load_new_slots(base, limit.get_load_bytes(items.len()))?
+        else {
+            *digest = first_digest;
+            return Ok(RowChanges::default());
+        };
+        let loaded_bytes = executor.table.value_bytes();
         for (offset, &item) in items.iter().enumerate() {
+            if executor.table.value_bytes().saturating_sub(loaded_bytes) > limit.byte_count {
+                *digest = first_digest;
+                for &item in &items[..offset] {
+                    digest.push_entry(batch.compute_hash(item));
+                }
+                break;
+            }
             if offset % PREFETCH_DISTANCE == 0 {
                 let get_group = |number| {
                     let start = offset + number * PREFETCH_DISTANCE;

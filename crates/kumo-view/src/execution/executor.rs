@@ -10,6 +10,9 @@ use crate::{
     Transaction, ViewError, rows::RowStack,
 };
 
+/// A transaction frees the values that it has replaced once it has written this much.
+const MIN_COMPACTION_BYTES: usize = 64 << 10;
+
 /// A slot that an entry used, and its value before the entry.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Access {
@@ -226,6 +229,9 @@ struct SlotTransaction<'a> {
     table: &'a mut SlotTable,
     accesses: &'a mut Vec<Access>,
     base: &'a RowStack,
+    /// The table's value bytes before the transaction, and those at which it is compacted next.
+    start_bytes: usize,
+    compaction_bytes: usize,
     failure: Option<Box<ViewError>>,
     is_malformed: bool,
     is_escrowed: bool,
@@ -235,6 +241,8 @@ impl<'a> SlotTransaction<'a> {
     #[inline]
     fn new(table: &'a mut SlotTable, accesses: &'a mut Vec<Access>, base: &'a RowStack) -> Self {
         Self {
+            start_bytes: table.value_bytes(),
+            compaction_bytes: table.value_bytes() + MIN_COMPACTION_BYTES,
             table,
             accesses,
             base,
@@ -295,6 +303,13 @@ impl Transaction for SlotTransaction<'_> {
         if let Some(slot) = self.check_slot(slot, is_permitted) {
             let value = self.table.store_value(Some(value));
             self.table.set_value(slot, value);
+            if self.table.value_bytes() > self.compaction_bytes {
+                self.table.compact_values(self.start_bytes, self.accesses);
+                let live_bytes =
+                    self.table.value_bytes() - self.start_bytes + size_of_val(&self.accesses[..]);
+                self.compaction_bytes =
+                    self.table.value_bytes() + live_bytes.max(MIN_COMPACTION_BYTES);
+            }
         }
     }
 

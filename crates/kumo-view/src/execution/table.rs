@@ -1,13 +1,14 @@
 //! Interns keys as slots, each with one current value.
 
 use std::{
+    collections::BTreeMap,
     hash::{BuildHasher, Hasher},
     ops::Range,
 };
 
 use prefetch_index::prefetch_index;
 
-use super::{PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes};
+use super::{Access, PREFETCH_DISTANCE, index::SlotIndex, sort::sort_by_key_bytes};
 use crate::{
     AdditiveHash, Conflict, KeyList, Rows, ViewError, application::is_application_key,
     rows::RowStack,
@@ -254,7 +255,14 @@ impl SlotTable {
     }
 
     /// Reads the values of all new slots from `base`, in key order. Returns the slots in that order.
-    pub fn load_new_slots(&mut self, base: &RowStack) -> Result<Vec<SlotId>, ViewError> {
+    ///
+    /// Returns `None` if the values exceed `max_bytes`. The table must then be discarded.
+    pub fn load_new_slots(
+        &mut self,
+        base: &RowStack,
+        max_bytes: usize,
+    ) -> Result<Option<Vec<SlotId>>, ViewError> {
+        let max_length = self.values.len().saturating_add(max_bytes);
         let mut sorted: Vec<_> =
             (self.loaded_count as SlotId..self.slots.len() as SlotId).collect();
         sorted.retain(|&slot| self.get_key_kind(slot) != KeyKind::Invalid);
@@ -273,11 +281,16 @@ impl SlotTable {
                 .collect();
             let (slots, values) = (&mut self.slots, &mut self.values);
             base.get_sorted(&keys, |index, bytes| {
-                slots[chunk[index] as usize].value = Value::new(bytes, values);
+                if values.len() <= max_length {
+                    slots[chunk[index] as usize].value = Value::new(bytes, values);
+                }
             })?;
+            if values.len() > max_length {
+                return Ok(None);
+            }
         }
         self.loaded_count = self.slots.len();
-        Ok(sorted)
+        Ok(Some(sorted))
     }
 
     /// Sorts `slots` by key.
@@ -338,6 +351,31 @@ impl SlotTable {
             self.values.copy_within(source.clone(), destination.start);
             self.values.truncate(source.start);
             self.set_value(slot, Value::from_range(destination.start, source.len()));
+        }
+    }
+
+    /// Frees the replaced values from offset `start` of the buffer on. Only `accesses` and their slots may refer
+    /// to that part.
+    #[cold]
+    pub fn compact_values(&mut self, start: usize, accesses: &mut [Access]) {
+        let old_values = self.values.split_off(start);
+        let mut moved_values = BTreeMap::new();
+        let mut move_value = |value: Value| {
+            let range = value.get_range();
+            if !value.is_buffered() || range.start < start {
+                return value;
+            }
+            let bytes = &old_values[range.start - start..range.end - start];
+            *(moved_values.entry(range.start))
+                .or_insert_with(|| Value::new(bytes, &mut self.values))
+        };
+        // A slot may have several accesses, so every value is read before any is replaced.
+        let values: Vec<_> = (accesses.iter())
+            .map(|access| self.slots[access.slot as usize].value)
+            .collect();
+        for (access, value) in accesses.iter_mut().zip(values) {
+            access.before = move_value(access.before);
+            self.slots[access.slot as usize].value = move_value(value);
         }
     }
 

@@ -31,7 +31,7 @@ use self::{
 use crate::{
     Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
     confirmed::ConfirmedView,
-    execution::{BatchExecutor, Executor, OrderedBatch},
+    execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch},
     rows::RowStack,
 };
 
@@ -211,6 +211,7 @@ impl Overlay {
         batch: &OrderedBatch,
         confirmed: &mut ConfirmedView,
         frees_records: bool,
+        mut limit: ExecutionLimit,
     ) -> Result<(Vec<OutcomeCode>, u64), ViewError> {
         let has_other_roles = |writer: &Writer| {
             self.writers
@@ -228,9 +229,14 @@ impl Overlay {
             self.discard_from(batch.start, batch.start)?;
         }
         let (mut outcomes, end) = (Vec::with_capacity(batch.order.len()), self.end());
+        let max_cache_bytes = confirmed.cache_bytes().saturating_add(limit.byte_count);
         while outcomes.len() < batch.order.len()
             && self.adopt_prefix(batch, confirmed, &mut outcomes)?
-        {}
+        {
+            if confirmed.cache_bytes() > max_cache_bytes {
+                confirmed.drop_cache();
+            }
+        }
         let position = batch.start + outcomes.len() as u64;
         let executed_count = (batch.order.len() - outcomes.len()) as u64;
         if end > batch.start {
@@ -244,7 +250,19 @@ impl Overlay {
         if frees_records {
             self.free_records(position);
         }
-        let changes = confirmed.execute_batch(batch, &mut outcomes)?;
+        let changes = loop {
+            let start = outcomes.len();
+            let changes = confirmed.execute_batch(batch, limit, &mut outcomes)?;
+            if outcomes.len() == batch.order.len() {
+                break changes;
+            }
+            let attempted_count = limit.entry_count.min(batch.order.len() - start);
+            limit.record_attempt(attempted_count, outcomes.len() - start);
+            // Records would keep base values from before these changes.
+            self.free_records(position);
+            confirmed.push_changes(changes);
+            confirmed.drop_cache();
+        };
         if self.changes.has_released_outcomes() {
             for (&item, &outcome) in batch.order.iter().zip(&outcomes) {
                 self.changes
@@ -301,13 +319,15 @@ impl Overlay {
         self.window = self.window.clone_empty(position);
     }
 
-    /// Applies up to `max_count` entries of `order` from `reader`, which is at the overlay's end. Returns how
-    /// many were executed rather than reused.
+    /// Applies entries of `order` from `reader`, which is at the overlay's end, as far as `limit` allows. Returns
+    /// how many were executed rather than reused.
+    ///
+    /// The reader may end up after the overlay's end. Any unrecorded prefix must then be discarded.
     pub fn append_entries(
         &mut self,
         order: &TailOrder,
         reader: &mut OrderReader,
-        max_count: usize,
+        limit: ExecutionLimit,
         confirmed: &ConfirmedView,
         strategy: RebaseStrategy,
     ) -> Result<u64, ViewError> {
@@ -317,7 +337,7 @@ impl Overlay {
             "the reader is not at the overlay's end"
         );
         let chain = order.snapshot().chain();
-        let get_writer = |key| {
+        let mut get_writer = |key| {
             let describe =
                 || Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
             self.writers.entry(key).or_insert_with(describe).clone()
@@ -326,25 +346,44 @@ impl Overlay {
         let output = if let Some(prefix) = &mut self.unrecorded
             && let remaining_count @ 1.. = prefix.count_remaining_entries()
         {
-            let batch = OrderedBatch::read_tail(reader, max_count.min(remaining_count as usize))?;
-            self.window = self.window.clone_empty(batch.end());
-            prefix.append_batch(&batch.map_writers(get_writer), &base, &mut self.changes)?
+            let max_count = limit.entry_count.min(remaining_count as usize);
+            let batch = OrderedBatch::read_tail(reader, max_count, limit.byte_count)?;
+            let batch = batch.map_writers(get_writer);
+            let output = prefix.append_batch(&batch, &base, limit, &mut self.changes)?;
+            self.window = self.window.clone_empty(prefix.end.length);
+            output
         } else {
             // Ordering anchored entries loads them anyway. Loose ones are ordered without their bytes.
-            let logs = if self.window.has_undone_records()
-                && reader.position() >= order.anchored_length()
-            {
-                self.window.find_records(
-                    &reader.read_ids(max_count)?,
+            let (start, had_undone_records) = (reader.position(), self.window.has_undone_records());
+            let mut logs = None;
+            if had_undone_records && start >= order.anchored_length() {
+                let ids = reader.read_ids(limit.entry_count)?;
+                logs = (self.window).find_records(
+                    &ids,
                     order.snapshot(),
-                    get_writer,
-                )?
-            } else {
-                self.window
-                    .create_records(&OrderedBatch::read_tail(reader, max_count)?, get_writer)
+                    limit.byte_count,
+                    &mut get_writer,
+                )?;
+                if logs.is_none() {
+                    *reader = order.open_reader(start);
+                }
+            }
+            let logs = match logs {
+                Some(logs) => logs,
+                None => {
+                    let batch =
+                        OrderedBatch::read_tail(reader, limit.entry_count, limit.byte_count)?;
+                    self.window.create_records(&batch, get_writer)
+                }
             };
             let base = self.stack_unrecorded_rows(base);
-            (self.window).apply_records(&logs, &base, strategy, &mut self.changes)?
+            let output =
+                (self.window).apply_records(&logs, &base, strategy, limit, &mut self.changes)?;
+            if output.outcomes.is_empty() {
+                self.changes.is_incomplete |= had_undone_records;
+                self.window = self.window.compact();
+            }
+            output
         };
         self.outcomes.extend(&output.outcomes);
         self.outcomes

@@ -9,7 +9,7 @@ use kumo_log::{EntryId, LogId, Payload};
 use super::{OutcomeChanges, OutcomeList, window::ApplyOutput};
 use crate::{
     Digest, ViewError,
-    execution::{BatchExecutor, OrderedBatch},
+    execution::{BatchExecutor, ExecutionLimit, OrderedBatch},
     rows::{LayerList, RowStack},
 };
 
@@ -60,18 +60,20 @@ impl UnrecordedPrefix {
     }
 
     /// Executes `batch`, which follows the last entry. `confirmed` has the rows before the first.
+    ///
+    /// If `limit` leaves entries of `batch` unexecuted, the prefix must be discarded.
     pub fn append_batch(
         &mut self,
         batch: &OrderedBatch,
         confirmed: &RowStack,
+        limit: ExecutionLimit,
         changes: &mut OutcomeChanges,
     ) -> Result<ApplyOutput, ViewError> {
         let (_, executor) = self.execution.as_mut().expect("entries remain");
-        let mut output = ApplyOutput {
-            executed_count: batch.order.len() as u64,
-            ..ApplyOutput::default()
-        };
-        let rows = executor.execute_batch(batch, confirmed, &mut self.end, &mut output.outcomes)?;
+        let mut output = ApplyOutput::default();
+        let rows =
+            executor.execute_batch(batch, confirmed, limit, &mut self.end, &mut output.outcomes)?;
+        output.executed_count = output.outcomes.len() as u64;
         self.end.view_hash += rows.hash_change;
         self.layers.push(rows.layer);
         let mut slice_logs = vec![None; batch.slices.len()];

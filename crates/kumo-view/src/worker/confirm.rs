@@ -7,7 +7,10 @@ use kumo_log::{EntryId, Hash};
 use kumo_order::TailSnapshot;
 
 use super::{Step, ViewWorker};
-use crate::{OutcomeCode, Reason, ViewError, execution::OrderedBatch};
+use crate::{
+    OutcomeCode, Reason, ViewError,
+    execution::{ExecutionLimit, OrderedBatch},
+};
 
 /// No further checkpoint is added to a batch whose entries have this size.
 const MAX_BATCH_BYTES: usize = 12 << 20;
@@ -147,9 +150,10 @@ impl ViewWorker {
         let tail_count = self.overlay.end().saturating_sub(entries.start);
         let frees_records =
             self.is_work_obsolete(tail_count) || self.is_displacement_expected(tail_count);
+        let limit = ExecutionLimit::new(self.config.execution_bytes);
         let (mut outcomes, executed_count) =
             self.overlay
-                .confirm_batch(entries, &mut self.confirmed, frees_records)?;
+                .confirm_batch(entries, &mut self.confirmed, frees_records, limit)?;
         self.needs_reload = false;
         for (outcome, &item) in outcomes.iter_mut().zip(&entries.order) {
             if *outcome == OutcomeCode::PENDING_CHANGE {

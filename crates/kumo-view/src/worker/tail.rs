@@ -7,6 +7,7 @@ use kumo_order::{OrderTracker, TailOrder};
 use super::{Phase, ReplicationState, Round, Step, ViewWorker, scheduler::TailWork};
 use crate::{
     Event, ViewError,
+    execution::ExecutionLimit,
     overlay::OutcomeChanges,
     published::{LocalWrite, Published, WorkerView},
 };
@@ -17,6 +18,8 @@ const MAX_BATCH_ENTRIES: usize = 65_536;
 const MAX_UNLOCKED_ATTEMPTS: usize = 3;
 /// An idle tail is spilled once its window exceeds the budget divided by this.
 const EARLY_SPILL_DIVISOR: usize = 8;
+/// While the disk accepts no spill, the view stops at this size of its overlay, whose offsets have 32 bits.
+const MAX_UNSPILLED_BYTES: usize = 2 << 30;
 
 impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
@@ -148,18 +151,26 @@ impl ViewWorker {
             return Ok(true);
         }
         let mut reader = order.open_reader(start);
+        let mut limit = ExecutionLimit::new(self.config.execution_bytes);
         while self.overlay.end() < end {
             let position = self.overlay.end();
-            let count = MAX_BATCH_ENTRIES.min((end - position) as usize);
+            if reader.position() != position {
+                reader = order.open_reader(position);
+            }
+            limit.entry_count =
+                (limit.entry_count.min(MAX_BATCH_ENTRIES)).min((end - position) as usize);
             let strategy = self.config.rebase_strategy;
             let executed_count = self.overlay.append_entries(
                 &order,
                 &mut reader,
-                count,
+                limit,
                 &self.confirmed,
                 strategy,
             )?;
-            let reused_count = self.overlay.end() - position - executed_count;
+            let (attempted_count, applied_count) =
+                (reader.position() - position, self.overlay.end() - position);
+            limit.record_attempt(attempted_count as usize, applied_count as usize);
+            let reused_count = applied_count - executed_count;
             self.status.entries_applied += executed_count;
             self.status.entries_reused += reused_count;
             // A spill copies much of the window, so the whole budget is only for the end of a round.
@@ -168,14 +179,21 @@ impl ViewWorker {
                 false => self.config.overlay_bytes,
             };
             if self.overlay.has_unrecorded_prefix() {
-                if self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill {
+                if applied_count < attempted_count
+                    || (self.overlay.memory_bytes() > self.config.overlay_bytes && may_spill)
+                {
                     // Only entries with records can be spilled, so all are executed again.
-                    self.max_unrecorded_count = self.overlay.end() - order.confirmed_length();
+                    self.max_unrecorded_count = reader.position() - order.confirmed_length();
                     self.overlay.reset(&self.confirmed);
-                    reader = order.open_reader(self.overlay.end());
                 }
             } else if self.overlay.memory_bytes() > budget && may_spill {
                 self.spill_overlay(now)?;
+            }
+            let byte_count = self.overlay.memory_bytes();
+            if byte_count > MAX_UNSPILLED_BYTES && !self.maintenance.can_write(now) {
+                return Err(ViewError::Load(format!(
+                    "unconfirmed entries take {byte_count} bytes of memory, and the disk accepts no writes"
+                )));
             }
         }
         self.maintenance.record_entries((end - start) as usize);

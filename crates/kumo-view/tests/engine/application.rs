@@ -29,6 +29,10 @@ pub const WRITE_RESERVED: u8 = 7;
 pub const OBSERVE: u8 = 8;
 /// `[DRAW, account, amount]` is a `TAKE` from escrow.
 pub const DRAW: u8 = 9;
+/// `[GROW, row, row, count, padding..]` writes a row of 64 KiB or more `count` times, one byte longer each time.
+pub const GROW: u8 = 10;
+/// `[ERASE, row, row]` deletes such a row.
+pub const ERASE: u8 = 11;
 
 pub struct Accounts;
 
@@ -86,6 +90,15 @@ fn execute_operation(
             transaction.get(first).ok_or(NOT_FOUND)?;
             transaction.delete(first);
         }
+        [GROW, _, _, count, ..] => {
+            for _ in 0..count {
+                let length = transaction.get(first).map_or(64 << 10, <[u8]>::len);
+                transaction.put(first, &vec![length as u8; length + 1]);
+                let slot = transaction.resolve_key(b"last-length");
+                transaction.put(slot, &(length as u128).to_le_bytes());
+            }
+        }
+        [ERASE, _, _] => transaction.delete(first),
         [WRITE_RESERVED] => transaction.put(first, b"value"),
         [OBSERVE, _, observed] if read_balance(transaction, first) as u8 == observed => {}
         [OBSERVE, _, _] => return Err(NOT_FOUND),
@@ -121,6 +134,7 @@ impl Application for Accounts {
                 log: LogId(id[..16].try_into().unwrap()),
                 index: u64::from_le_bytes(id[16..].try_into().unwrap()),
             })),
+            [GROW | ERASE, high, low, ..] => keys.push(&[b'g', high, low]),
             [WRITE_RESERVED] => keys.push(&[0xff]),
             _ => {}
         }

@@ -3,6 +3,7 @@
 mod application;
 mod check;
 mod flushing;
+mod memory;
 mod random;
 mod rebase;
 mod receipts;

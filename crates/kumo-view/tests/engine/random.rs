@@ -77,6 +77,7 @@ impl Run {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut pick_size = |small: usize| [0, small, 1 << 24][random.random_range(0..3)];
         let mut config = ViewConfig {
+            execution_bytes: ViewConfig::default().execution_bytes,
             overlay_bytes: pick_size(4000).max(1500),
             unflushed_bytes: pick_size(1000),
             replay_entry_count: [0, 50, 300_000][seed as usize % 3],
@@ -331,4 +332,23 @@ fn every_published_view_equals_a_plain_replay() {
         );
     }
     assert!(spilled_count > 0 && reused_count > 0);
+}
+
+#[test]
+fn batches_that_end_at_the_byte_limit_equal_a_plain_replay() {
+    for seed in list_seeds(36) {
+        println!("seed {seed}");
+        let mut run = Run::new(seed, |config| {
+            config.execution_bytes = [0, 60, 400][seed as usize % 3];
+            config.step_entry_count = [6, 1000][seed as usize % 2];
+        });
+        for _ in 0..ACTION_COUNT {
+            run.world.set_quorum(seed % 4 < 2);
+            run.world.now += Duration::from_millis(300);
+            run.run_action(5);
+        }
+        check_converged(&mut run.world);
+        run.world.confirm_everything();
+        check_converged(&mut run.world);
+    }
 }

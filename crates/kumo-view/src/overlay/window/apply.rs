@@ -7,7 +7,7 @@ use prefetch_index::prefetch_index;
 use super::{Record, Version, Window};
 use crate::{
     Context, OutcomeCode, RebaseStrategy, ViewError, Writer,
-    execution::{CHUNK_ENTRY_COUNT, DeclaredSlots, OrderedBatch, SlotId, Value},
+    execution::{CHUNK_ENTRY_COUNT, DeclaredSlots, ExecutionLimit, OrderedBatch, SlotId, Value},
     overlay::OutcomeChanges,
     rows::RowStack,
 };
@@ -52,12 +52,14 @@ impl Window {
     }
 
     /// Like [`create_records`](Self::create_records), but loads only the entries that have no record.
+    /// Returns `None` if their runs exceed `max_bytes`.
     pub fn find_records(
         &mut self,
         ids: &[OrderedId],
         snapshot: &TailSnapshot,
+        max_bytes: usize,
         mut get_writer: impl FnMut(PublicKey) -> Writer,
-    ) -> Result<Vec<u32>, ViewError> {
+    ) -> Result<Option<Vec<u32>>, ViewError> {
         // By slot: the log's index in `logs`, and the index in `ranges` of its missing entries.
         let mut slot_logs: Vec<Option<(u32, Option<u32>)>> = Vec::new();
         let mut ranges: Vec<(LogSlot, std::ops::Range<u64>)> = Vec::new();
@@ -88,6 +90,11 @@ impl Window {
                 });
             }
         }
+        let run_bytes =
+            (ranges.iter()).map(|(slot, indexes)| snapshot.count_run_bytes(*slot, indexes.clone()));
+        if run_bytes.sum::<u64>() > max_bytes as u64 {
+            return Ok(None);
+        }
         for (slot, indexes) in ranges {
             let (log, header) = snapshot.get_log(slot);
             let slice = snapshot.load_slice(&log, indexes)?;
@@ -98,25 +105,44 @@ impl Window {
             missing.writers.push(header.writer);
         }
         self.create_records(&missing, get_writer);
-        Ok(order)
+        Ok(Some(order))
     }
 
-    /// Applies the next record of each log in `order`, on the rows of `base`.
+    /// Applies the next record of each log in `order`, on the rows of `base`, as far as `limit` allows. If that is
+    /// no record, the window must be compacted.
     pub fn apply_records(
         &mut self,
         order: &[u32],
         base: &RowStack,
         strategy: RebaseStrategy,
+        limit: ExecutionLimit,
         changes: &mut OutcomeChanges,
     ) -> Result<ApplyOutput, ViewError> {
-        self.executor.table.load_new_slots(base)?;
-        self.slots.add_loaded_slots(&self.executor.table);
         let mut output = ApplyOutput::default();
+        let load_bytes = limit.get_load_bytes(order.len());
+        if self
+            .executor
+            .table
+            .load_new_slots(base, load_bytes)?
+            .is_none()
+        {
+            return Ok(output);
+        }
+        self.slots.add_loaded_slots(&self.executor.table);
+        let max_value_bytes = self
+            .executor
+            .table
+            .value_bytes()
+            .saturating_add(limit.byte_count);
         output.outcomes.reserve(order.len());
         let (mut records, mut position) = (Vec::with_capacity(CHUNK_ENTRY_COUNT), self.end());
         for chunk in order.chunks(CHUNK_ENTRY_COUNT) {
             self.take_next_records(chunk, &mut records);
             for (&log_index, (offset, record)) in chunk.iter().zip(&mut records) {
+                if self.executor.table.value_bytes() > max_value_bytes {
+                    self.logs[log_index as usize].applied_count -= 1;
+                    continue;
+                }
                 let is_reusable = strategy == RebaseStrategy::ChangedInputs;
                 let outcome = match record
                     .outcome
@@ -141,7 +167,7 @@ impl Window {
                 position += 1;
             }
         }
-        self.order.extend(order);
+        self.order.extend(&order[..output.outcomes.len()]);
         Ok(output)
     }
 

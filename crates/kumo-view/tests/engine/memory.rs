@@ -1,0 +1,104 @@
+//! The view's memory stays near its budgets, whatever its entries read and write.
+
+use kumo_view::{ViewConfig, ViewKind};
+
+use crate::{
+    application::{ERASE, GROW},
+    check::check_converged,
+    world::{NEAR, World},
+};
+
+const MAX_PEAK_BYTES: u64 = 24 << 20;
+
+fn create_world() -> World {
+    World::new(ViewConfig {
+        overlay_bytes: 2 << 20,
+        unflushed_bytes: 1 << 20,
+        cache_bytes: 1 << 20,
+        execution_bytes: 1 << 20,
+        ..ViewConfig::default()
+    })
+}
+
+fn publish_in_bounded_memory(world: &mut World) {
+    // Spilled segments stay allocated, since the world's file system is in memory.
+    let allocations = allocation_counter::measure(|| world.run_until_published());
+    let peak_bytes = allocations.bytes_max - allocations.bytes_current.max(0) as u64
+        + world.handle.get_status().overlay_bytes as u64;
+    assert!(
+        peak_bytes < MAX_PEAK_BYTES,
+        "the view allocated {peak_bytes} bytes"
+    );
+    check_converged(world);
+}
+
+#[test]
+fn entries_that_rewrite_a_large_row_take_bounded_memory() {
+    for (entry_count, write_count) in [(4, 250), (1000, 1)] {
+        for is_confirmed in [false, true] {
+            let mut world = create_world();
+            world.append_operations(2, 0, &vec![[GROW, 0, 0, write_count]; entry_count]);
+            if !is_confirmed {
+                publish_in_bounded_memory(&mut world);
+            }
+            world.confirm_everything();
+            publish_in_bounded_memory(&mut world);
+        }
+    }
+}
+
+#[test]
+fn an_entry_keeps_none_of_the_values_that_it_replaces() {
+    let mut world = World::new(ViewConfig::default());
+    world.append_operations(2, 0, &[[GROW, 0, 0, 250]]);
+    check_converged(&mut world);
+    assert!(world.handle.get_status().overlay_bytes < 1 << 20);
+}
+
+#[test]
+fn large_unconfirmed_entries_take_bounded_memory() {
+    let mut world = create_world();
+    for _ in 0..64 {
+        world.append_operations(2, 0, &[[&[GROW][..], &[0; 512 << 10]].concat()]);
+    }
+    publish_in_bounded_memory(&mut world);
+}
+
+#[test]
+fn small_entries_that_read_large_rows_take_bounded_memory() {
+    for is_confirmed in [false, true] {
+        let mut world = create_world();
+        let rows = (0..768_u16).map(u16::to_be_bytes);
+        world.append_operations(
+            2,
+            0,
+            &Vec::from_iter(rows.clone().map(|[high, low]| [GROW, high, low, 1])),
+        );
+        while world.confirm_entries(NEAR, 64) {}
+        world.run_until_published();
+        world.append_operations(
+            2,
+            0,
+            &Vec::from_iter(rows.map(|[high, low]| [ERASE, high, low])),
+        );
+        if is_confirmed {
+            world.confirm_everything();
+        }
+        publish_in_bounded_memory(&mut world);
+    }
+}
+
+#[test]
+fn a_local_write_that_rewrites_a_large_row_takes_bounded_memory() {
+    let mut world = create_world();
+    let write = || drop(world.write_locally(0, &[[GROW, 0, 0, 1]; 2500]).unwrap());
+    let peak_bytes = allocation_counter::measure(write).bytes_max;
+    assert!(
+        peak_bytes < 128 << 20,
+        "the write allocated {peak_bytes} bytes"
+    );
+    let digest = world.read(ViewKind::Latest).digest();
+    world.confirm_everything();
+    check_converged(&mut world);
+    assert_eq!(world.read(ViewKind::Confirmed).digest(), digest);
+}
