@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use kumo_node::{DataDirectory, is_valid_token};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
-use reqwest::{Method, RequestBuilder, Response};
+use reqwest::{Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -69,11 +69,23 @@ fn create_client_builder(uses_tls: bool) -> reqwest::ClientBuilder {
         reason = "peer links use ring, and the binary links one provider"
     )]
     let _ = rustls::crypto::ring::default_provider().install_default();
-    let builder = reqwest::Client::builder().no_proxy();
+    let builder = reqwest::Client::builder()
+        .no_proxy()
+        .redirect(redirect::Policy::custom(follow_redirect));
     if uses_tls {
         builder
     } else {
         builder.tls_certs_only([])
+    }
+}
+
+/// Follows only the redirects that keep the method. Others would turn a write into a read that succeeds.
+fn follow_redirect(attempt: redirect::Attempt) -> redirect::Action {
+    match attempt.status() {
+        StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT => {
+            redirect::Policy::default().redirect(attempt)
+        }
+        _ => attempt.stop(),
     }
 }
 
@@ -146,6 +158,13 @@ impl Client {
         let response = (send_when_listening(request).await)
             .map_err(|error| describe_failure(&self.api_url, error))?;
         let status = response.status();
+        let media_type = response.headers().get(header::CONTENT_TYPE);
+        let is_page = media_type.is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
+        ensure!(
+            !(status.is_redirection() || status.is_success() && is_page),
+            "{} answered {status} with a redirect or a web page, which no node does; sign in to the gateway, or correct --api-url",
+            self.api_url
+        );
         if status.is_success() {
             return Ok(response);
         }

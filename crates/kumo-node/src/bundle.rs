@@ -93,6 +93,17 @@ impl Node {
         }
     }
 
+    /// Checks that `input` is a whole bundle: its header, the checksum of each record, and its end.
+    pub async fn verify_bundle(mut input: impl AsyncRead + Unpin) -> Result<(), BundleError> {
+        read_header(&mut input).await?;
+        let mut bundle = BundleReader {
+            input,
+            record_count: 0,
+        };
+        while bundle.read_record().await?.is_some() {}
+        Ok(())
+    }
+
     /// Verifies and saves a bundle's records, and returns their number. What the node already has is
     /// skipped, so a repeated or interrupted import is harmless.
     pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
@@ -125,16 +136,7 @@ pub(crate) struct BundleReader<R> {
 impl<R: AsyncRead + Unpin> BundleReader<R> {
     /// Reads the header, which must name `database`.
     pub async fn open(mut input: R, database: DatabaseId) -> Result<Self, BundleError> {
-        let mut magic = [0; MAGIC.len()];
-        if input.read_exact(&mut magic).await.is_err() || magic != MAGIC {
-            return Err(BundleError::NotABundle);
-        }
-        match input.read_u8().await? {
-            FORMAT_VERSION => {}
-            version => return Err(BundleError::Version(version)),
-        }
-        let mut actual = DatabaseId::default();
-        input.read_exact(&mut actual.0).await?;
+        let actual = read_header(&mut input).await?;
         if actual != database {
             return Err(BundleError::Database {
                 expected: database,
@@ -163,6 +165,21 @@ pub async fn encode_bundle(database: DatabaseId, batch: &Batch) -> Vec<u8> {
         result.expect("a vector accepts every write");
     }
     output
+}
+
+/// Returns the database that the header names.
+async fn read_header(input: &mut (impl AsyncRead + Unpin)) -> Result<DatabaseId, BundleError> {
+    let mut magic = [0; MAGIC.len()];
+    if input.read_exact(&mut magic).await.is_err() || magic != MAGIC {
+        return Err(BundleError::NotABundle);
+    }
+    match input.read_u8().await? {
+        FORMAT_VERSION => {}
+        version => return Err(BundleError::Version(version)),
+    }
+    let mut database = DatabaseId::default();
+    input.read_exact(&mut database.0).await?;
+    Ok(database)
 }
 
 fn encode_header(database: DatabaseId) -> Vec<u8> {

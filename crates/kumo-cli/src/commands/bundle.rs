@@ -3,11 +3,13 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use futures_util::TryStreamExt;
 use indicatif::HumanBytes;
+use kumo_node::BundleError;
 use reqwest::{Body, Method};
-use serde_json::{Value, json};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::json;
 use tempfile::NamedTempFile;
 use tokio_util::io::ReaderStream;
 
@@ -52,9 +54,16 @@ pub async fn run_bundle_command(
             )
         }
         BundleCommand::Import { file } => {
-            let import = upload_bundle(client, "/v1/bundle", &file).await;
+            #[derive(Deserialize, Serialize)]
+            struct ImportSummary {
+                record_count: u64,
+            }
+            let import = upload_bundle::<ImportSummary>(client, "/v1/bundle", &file).await;
             (
-                import.with_context(|| format!("cannot import the bundle {}", file.display()))?,
+                json!(
+                    import
+                        .with_context(|| format!("cannot import the bundle {}", file.display()))?
+                ),
                 format!("Verified and imported {}.", file.display()),
             )
         }
@@ -82,13 +91,28 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
         progress.inc(chunk.len() as u64);
     }
     file.as_file().sync_all()?;
+    // A proxy can end a response early, or replace it, without an error.
+    let content = tokio::fs::File::from_std(file.reopen()?);
+    kumo_node::Node::verify_bundle(content)
+        .await
+        .map_err(|error| match error {
+            BundleError::Truncated | BundleError::Damaged(_) => {
+                anyhow!("the response is truncated or damaged")
+            }
+            BundleError::NotABundle => anyhow!("the response is not a kumo bundle"),
+            error => error.into(),
+        })?;
     file.persist(&path)?;
     kumo_platform::sync_directory(directory)?;
     Ok(progress.position())
 }
 
 /// Posts the file at `path` to `route`, and returns the response.
-pub async fn upload_bundle(client: &Client, route: &str, path: &Path) -> Result<Value> {
+pub async fn upload_bundle<T: DeserializeOwned>(
+    client: &Client,
+    route: &str,
+    path: &Path,
+) -> Result<T> {
     let file = tokio::fs::File::open(path).await?;
     let metadata = file.metadata().await?;
     anyhow::ensure!(!metadata.is_dir(), "it is a directory");

@@ -152,9 +152,14 @@ fn describe_change(change: &Change) -> String {
 
 async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
     const ROUTE: &str = "/v1/recovery/choose-chain?confirm=true";
+    #[derive(serde::Deserialize)]
+    struct ChoiceSummary {
+        merged_count: u64,
+        invalid_count: u64,
+    }
     if bundles.is_empty() {
         client
-            .send_request(client.build_request(Method::POST, ROUTE))
+            .fetch_json::<ChoiceSummary>(client.build_request(Method::POST, ROUTE))
             .await?;
     }
     let (mut merged_count, mut invalid_count) = (0, 0);
@@ -166,19 +171,20 @@ async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
             "{}: it is empty",
             context()
         );
-        let summary = upload_bundle(client, ROUTE, path)
+        let summary: ChoiceSummary = upload_bundle(client, ROUTE, path)
             .await
             .with_context(context)?;
-        merged_count += summary["merged_count"].as_u64().unwrap_or(0);
-        invalid_count += summary["invalid_count"].as_u64().unwrap_or(0);
+        merged_count += summary.merged_count;
+        invalid_count += summary.invalid_count;
     }
     let mut text = format!(
         "This hub's chain is chosen, and has confirmed {merged_count} more entries of the other one. Check \
          `kumo conflicts` and `kumo member list`, and run `kumo recover follow` on each node of the other chain."
     );
     if invalid_count > 0 {
-        text +=
-            &format!("\n{invalid_count} entries of forked logs or of non-members were left out.");
+        text += &format!(
+            "\n{invalid_count} entries were left out: they are of forked logs or of non-members, or follow a lost entry."
+        );
     }
     Ok((
         json!({"merged_count": merged_count, "invalid_count": invalid_count}),

@@ -1,5 +1,8 @@
 //! The recipes of `docs/operations.md` for faults beyond the fault model.
 
+mod gateways;
+mod merged_members;
+
 use std::fs;
 
 use reqwest::Method;
@@ -66,6 +69,28 @@ fn write_with_key(node: &TestNode) -> Value {
     let request = node.build_request(Method::POST, "/v1/operations");
     let request = request.header("Idempotency-Key", "key");
     send_request(request.json(&build_issue("north", "rice", 1))).expect_ok()
+}
+
+/// Copies the directory of the only hub, and starts that again.
+fn back_up_hub(hub: &mut TestNode) {
+    hub.kill();
+    back_up(hub, "node");
+    start_node(hub, "hub", &[]);
+    hub.wait_until_ready();
+}
+
+fn start_trusted_hub(hub: &mut TestNode) {
+    start_node(hub, "hub", &[]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+}
+
+/// Restores the only hub from [`back_up_hub`], and confirms a write over the lost checkpoints.
+fn start_second_chain(hub: &mut TestNode) {
+    power_off(hub);
+    restore_backup(hub, "node");
+    start_trusted_hub(hub);
+    confirm_write(hub, build_receive("south", "salt", 1));
 }
 
 fn start_hubs(hubs: &mut [TestNode; 3]) {

@@ -10,6 +10,7 @@ use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use tokio::io::AsyncRead;
 
+use super::merged_prefixes::{read_merged_prefixes, save_merged_prefix};
 use super::{CONFIRMATION_TIMEOUT, RecoveryError};
 use crate::bundle::BundleReader;
 use crate::{Node, NodeError, RequestError};
@@ -43,7 +44,8 @@ impl Node {
         input: impl AsyncRead + Unpin,
     ) -> Result<MergeSummary, RecoveryError> {
         let mut bundle = BundleReader::open(input, self.database()).await?;
-        let mut reader = LostChainReader::new(self.settings().accepted_takeovers.clone());
+        let takeovers = self.settings().accepted_takeovers.clone();
+        let mut reader = LostChainReader::new(takeovers, read_merged_prefixes(self.data_path()));
         let (mut summary, mut has_diverged) = (MergeSummary::default(), false);
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
@@ -52,6 +54,14 @@ impl Node {
                     for item in items {
                         if !has_diverged && self.is_shared(&chain, &item.checkpoint)? {
                             continue;
+                        }
+                        let Checkpoint { index, parent, .. } = item.checkpoint;
+                        if reader.shared_count().is_none()
+                            && let Ok((own, _)) = self.shared().history.read_header(index)
+                            && own.parent == parent
+                            && own != item.checkpoint
+                        {
+                            reader.set_shared_count(index);
                         }
                         let certificate = item.certificate.as_ref();
                         reader.add_checkpoint(&chain, item.checkpoint, &item.pack, certificate)?;
@@ -74,7 +84,10 @@ impl Node {
         }
         reader.finish_checkpoints()?;
         self.confirm_parts(&mut reader, &mut summary).await?;
-        summary.invalid_count += reader.finish_runs(&self.read_confirmed_chain()?);
+        if let Some(prefix) = reader.build_merged_prefix() {
+            save_merged_prefix(self.data_path(), prefix)?;
+        }
+        summary.invalid_count += reader.finish_runs(&self.read_confirmed_chain()?)?;
         self.confirm_parts(&mut reader, &mut summary).await?;
         Ok(summary)
     }
@@ -101,8 +114,13 @@ impl Node {
         reader: &mut LostChainReader,
         summary: &mut MergeSummary,
     ) -> Result<(), RecoveryError> {
-        while let Some(entries) = reader.poll_entries() {
-            let counts = entries.count_entries(&self.read_confirmed_chain()?)?;
+        while let Some(mut entries) = reader.poll_entries() {
+            let chain = self.read_confirmed_chain()?;
+            entries.restrict_readmissions(&chain, reader.shared_count().unwrap_or(0), |index| {
+                let header = self.shared().history.read_header(index);
+                Ok::<_, NodeError>(header.map_err(RequestError::from)?.0)
+            })?;
+            let counts = entries.count_entries(&chain)?;
             if counts.new_count > 0 {
                 self.confirm_entries(&entries).await?;
             }
@@ -113,16 +131,15 @@ impl Node {
     }
 
     async fn confirm_entries(&self, entries: &LostEntries) -> Result<(), RecoveryError> {
+        let request = match Vec::from_iter(entries.readmitted_keys.clone()) {
+            keys if keys.is_empty() => OperatorRequest::ConfirmEntries(entries.clone()),
+            keys => OperatorRequest::ConfirmReadmissions(entries.clone(), keys),
+        };
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         let (mut submit_at, mut checked_count) = (Instant::now(), 0);
         while Instant::now() < deadline {
             if Instant::now() >= submit_at {
-                match self
-                    .send_request(Request::Recover(OperatorRequest::ConfirmEntries(
-                        entries.clone(),
-                    )))
-                    .await
-                {
+                match self.send_request(Request::Recover(request.clone())).await {
                     Ok(_) => submit_at = Instant::now() + RESUBMIT_INTERVAL,
                     // Hubs that were halted first elect a leader.
                     Err(NodeError::Request(RequestError::NoQuorum)) => {}

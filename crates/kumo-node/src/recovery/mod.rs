@@ -2,6 +2,7 @@
 
 mod follow;
 mod merge;
+mod merged_prefixes;
 mod takeover;
 
 use std::time::Duration;

@@ -1,13 +1,14 @@
 //! Verifies the checkpoints and unconfirmed runs of a lost chain, and divides them into [`LostEntries`].
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
-use kumo_chain::{
-    Certificate, ChainState, Change, Checkpoint, ConfirmerSet, Cut, MAX_CUTS, Member, Role, Roles,
+use kumo_chain::{Certificate, ChainState, Change, Checkpoint, Cut, MAX_CUTS};
+use kumo_log::{
+    Entries, EntryId, Hash, LogHeader, LogId, PublicKey, Run, Slice, extend_chain, pack,
 };
-use kumo_log::{Entries, EntryId, Hash, LogHeader, LogId, Run, Slice, extend_chain, pack};
 
+use super::lost_members::{LostMembers, MergedPrefix, decode_removals};
 use super::{LostChainError, LostEntries, LostLog};
 use crate::order_segment;
 
@@ -23,7 +24,12 @@ pub struct LostChainReader {
     takeovers: Vec<Hash>,
     /// Known from the first certificate on.
     members: Option<LostMembers>,
+    /// The length of the chains' common prefix. It is known only if no unmerged checkpoint precedes the input,
+    /// and only then is `members` exact.
+    shared_count: Option<u64>,
+    merged_prefixes: Vec<MergedPrefix>,
     last_hash: Option<Hash>,
+    checkpoint_count: u64,
     uncertified: Vec<(Checkpoint, Vec<Slice>)>,
     uncertified_bytes: usize,
     /// Each log, with its chain hash after the entries that are in a part.
@@ -33,18 +39,13 @@ pub struct LostChainReader {
     finished_parts: VecDeque<LostEntries>,
 }
 
-/// The members of the lost chain by name, and its epoch.
-struct LostMembers {
-    members: BTreeMap<String, Member>,
-    epoch: u64,
-}
-
 /// The next [`LostEntries`].
 #[derive(Default)]
 struct Part {
     slices: BTreeMap<LogId, Vec<Slice>>,
     cuts: Vec<Cut>,
     changes: Vec<(EntryId, Vec<Change>)>,
+    enrolled_keys: BTreeSet<PublicKey>,
     entry_count: usize,
     byte_count: usize,
 }
@@ -59,10 +60,43 @@ impl Part {
 
 impl LostChainReader {
     /// Creates a reader that accepts the checkpoints with the hashes in `takeovers` without signatures.
-    pub fn new(takeovers: Vec<Hash>) -> Self {
+    pub fn new(takeovers: Vec<Hash>, merged_prefixes: Vec<MergedPrefix>) -> Self {
         Self {
             takeovers,
+            merged_prefixes,
             ..Self::default()
+        }
+    }
+
+    /// Reports that the next checkpoint, at index `shared_count`, is the first in which the chains differ.
+    pub fn set_shared_count(&mut self, shared_count: u64) {
+        (self.shared_count, self.members) = (Some(shared_count), None);
+    }
+
+    /// The length of the chains' common prefix, if it is known.
+    pub fn shared_count(&self) -> Option<u64> {
+        self.shared_count
+    }
+
+    /// The prefix that is merged once the parts of [`Self::finish_checkpoints`] are confirmed.
+    pub fn build_merged_prefix(&self) -> Option<MergedPrefix> {
+        Some(MergedPrefix {
+            checkpoint_count: self.checkpoint_count,
+            last_hash: self.last_hash?,
+            shared_count: self.shared_count?,
+            members: self.members.clone()?,
+        })
+    }
+
+    /// Adopts the members of the merged prefix that ends at `last_hash`, unless they are known.
+    fn resume_prefix(&mut self, last_hash: Hash) {
+        let mut prefixes = self.merged_prefixes.iter();
+        if self.shared_count.is_none()
+            && let Some(prefix) = prefixes.find(|prefix| prefix.last_hash == last_hash)
+        {
+            self.shared_count = Some(prefix.shared_count);
+            self.members = Some(prefix.members.clone());
+            (self.uncertified, self.uncertified_bytes) = (Vec::new(), 0);
         }
     }
 
@@ -86,6 +120,34 @@ impl LostChainReader {
         {
             return Err(LostChainError::Mismatch(index));
         }
+        self.checkpoint_count = index.saturating_add(1);
+        if index == 0 {
+            self.set_shared_count(0);
+        }
+        self.resume_prefix(checkpoint.parent);
+        let mut updates = checkpoint.logs.iter();
+        let is_merged = updates.all(|update| update.length <= chosen.get_log_length(&update.log));
+        // Its confirmers may be unknown until the end of a merged prefix.
+        if self.shared_count.is_some()
+            || !is_merged
+            || self.members.is_some()
+            || !self.uncertified.is_empty()
+        {
+            self.queue_checkpoint(chosen, checkpoint, pack_bytes, certificate)?;
+        }
+        self.resume_prefix(hash);
+        Ok(())
+    }
+
+    /// Keeps `checkpoint` until a certificate verifies it, and then adds it to a part.
+    fn queue_checkpoint(
+        &mut self,
+        chosen: &ChainState,
+        checkpoint: Checkpoint,
+        pack_bytes: &[u8],
+        certificate: Option<&Certificate>,
+    ) -> Result<(), LostChainError> {
+        let index = checkpoint.index;
         let slices = pack::decode(pack_bytes)?;
         self.uncertified_bytes += count_bytes(&slices) + checkpoint.estimate_memory_bytes();
         self.uncertified.push((checkpoint, slices));
@@ -105,8 +167,7 @@ impl LostChainReader {
         )?;
         self.uncertified_bytes = 0;
         for (checkpoint, slices) in std::mem::take(&mut self.uncertified) {
-            let changes = members.apply_effects(&checkpoint);
-            self.add_certified(chosen, &checkpoint, slices, changes)?;
+            self.add_certified(chosen, &checkpoint, slices, &mut members)?;
         }
         self.members = Some(members);
         Ok(())
@@ -116,13 +177,7 @@ impl LostChainReader {
     pub fn add_run(&mut self, chosen: &ChainState, run: &Run) -> Result<(), LostChainError> {
         run.verify(chosen.database())?;
         let runs = self.unconfirmed_runs.entry(run.slice.log).or_default();
-        let next = match runs.last() {
-            None => Some(run.clone()),
-            Some(last) => (run.trim_front(last.slice.end())).filter(|next| {
-                (next.slice.start, next.previous_hash) == (last.slice.end(), last.end_hash)
-            }),
-        };
-        runs.extend(next);
+        runs.push(run.clone());
         Ok(())
     }
 
@@ -136,16 +191,32 @@ impl LostChainReader {
     }
 
     /// Orders the unconfirmed runs, once `chosen` has the parts of all checkpoints. Returns the number of
-    /// entries that are left out: those of keys that were never members, and those on a dependency cycle.
-    pub fn finish_runs(&mut self, chosen: &ChainState) -> u64 {
+    /// entries that are left out: those of keys that were never members, those after a lost entry of their log,
+    /// and those on a dependency cycle.
+    pub fn finish_runs(&mut self, chosen: &ChainState) -> Result<u64, LostChainError> {
         let (mut slices, mut entry_count) = (Vec::new(), 0);
-        for runs in std::mem::take(&mut self.unconfirmed_runs).into_values() {
-            let run = Run::concatenate(&runs);
-            let Some(run) = run.trim_front(chosen.get_log_length(&run.slice.log)) else {
-                continue;
-            };
-            entry_count += run.slice.entries.len();
-            if chosen.membership().get_member(&run.header.writer).is_some() {
+        for (log, runs) in std::mem::take(&mut self.unconfirmed_runs) {
+            let (mut index, mut consecutive_runs) =
+                (chosen.get_log_length(&log), Vec::<Run>::new());
+            for run in runs {
+                let Some(run) = run.trim_front(index.max(run.slice.start)) else {
+                    continue;
+                };
+                entry_count += run.slice.entries.len();
+                let last = consecutive_runs.last();
+                if run.slice.start == index
+                    && last.is_none_or(|last| last.end_hash == run.previous_hash)
+                {
+                    index = run.slice.end();
+                    consecutive_runs.push(run);
+                } else if last.is_none() && self.shared_count.is_none() {
+                    return Err(LostChainError::Gap(EntryId { log, index }));
+                }
+            }
+            let is_member =
+                |run: &Run| chosen.membership().get_member(&run.header.writer).is_some();
+            if consecutive_runs.first().is_some_and(is_member) {
+                let run = Run::concatenate(&consecutive_runs);
                 self.register_log(run.header, &run.slice, run.previous_hash);
                 slices.push(run.slice);
             }
@@ -155,6 +226,7 @@ impl LostChainReader {
         for (position, location) in order.iter().enumerate() {
             let (index, offset) = (location.slice as usize, location.offset as usize);
             offsets.entry(index).or_insert(offset..offset).end += 1;
+            self.add_removals(&slices[index], offset)?;
             self.part.entry_count += 1;
             self.part.byte_count += slices[index].entries.get_bytes(offset).len();
             if self.part.has_capacity(1, 0, 0) && position + 1 < order.len() {
@@ -173,7 +245,30 @@ impl LostChainReader {
             }
             self.finish_part();
         }
-        (entry_count - order.len()) as u64
+        Ok((entry_count - order.len()) as u64)
+    }
+
+    /// Has the unconfirmed entry at `offset` of `slice` take effect if it is an admin's removal of members.
+    fn add_removals(&mut self, slice: &Slice, offset: usize) -> Result<(), LostChainError> {
+        let (id, payload) = (slice.get_id(offset), slice.entries.get(offset).payload);
+        let writer = self.logs[&slice.log].header.writer;
+        match self
+            .members
+            .as_mut()
+            .filter(|_| self.shared_count.is_some())
+        {
+            Some(members) => {
+                let changes = members.apply_removals(&writer, payload);
+                self.part
+                    .changes
+                    .extend(changes.map(|changes| (id, changes)));
+            }
+            None if decode_removals(payload).is_some() => {
+                return Err(LostChainError::UnknownMembers(id));
+            }
+            None => {}
+        }
+        Ok(())
     }
 
     fn register_log(&mut self, header: LogHeader, slice: &Slice, hash: Hash) {
@@ -190,8 +285,15 @@ impl LostChainReader {
         chosen: &ChainState,
         checkpoint: &Checkpoint,
         slices: Vec<Slice>,
-        changes: Vec<(EntryId, Vec<Change>)>,
+        members: &mut LostMembers,
     ) -> Result<(), LostChainError> {
+        let changes = members.apply_effects(checkpoint);
+        let mut ids = changes.iter().map(|(id, _)| *id);
+        if self.shared_count.is_none()
+            && let Some(id) = ids.find(|id| id.index >= chosen.get_log_length(&id.log))
+        {
+            return Err(LostChainError::UnknownMembers(id));
+        }
         let cuts = checkpoint.compute_cuts();
         let entry_count = slices.iter().map(|slice| slice.entries.len()).sum();
         let byte_count = count_bytes(&slices);
@@ -213,6 +315,7 @@ impl LostChainReader {
         // Later entries must be executed with the changed members.
         if !changes.is_empty() {
             self.part.changes = changes;
+            self.part.enrolled_keys = std::mem::take(&mut members.enrolled_keys);
             self.finish_part();
         }
         Ok(())
@@ -233,6 +336,7 @@ impl LostChainReader {
                 pack: pack::encode(&slices).bytes,
                 cuts: part.cuts,
                 changes: part.changes,
+                readmitted_keys: part.enrolled_keys,
             });
         }
     }
@@ -240,71 +344,4 @@ impl LostChainReader {
 
 fn count_bytes(slices: &[Slice]) -> usize {
     slices.iter().map(|slice| slice.entries.byte_count()).sum()
-}
-
-impl LostMembers {
-    /// The members of `chosen` at `checkpoint_count`, or at the nearest count in `epoch`.
-    fn new(chosen: &ChainState, checkpoint_count: u64, epoch: u64) -> Self {
-        let membership = chosen.membership();
-        let starts = [vec![0], membership.list_epoch_starts(), vec![u64::MAX]].concat();
-        let epoch = epoch.min(starts.len() as u64 - 2);
-        let count = checkpoint_count.clamp(starts[epoch as usize], starts[epoch as usize + 1] - 1);
-        let members = membership.all_members().map(|member| Member {
-            roles: membership.get_roles_at(&member.key, count),
-            ..member.clone()
-        });
-        let members = members.filter(|member| !member.roles.is_empty());
-        Self {
-            members: members
-                .map(|member| (member.name.clone(), member))
-                .collect(),
-            epoch,
-        }
-    }
-
-    fn collect_confirmers(&self) -> ConfirmerSet {
-        let hubs = (self.members.values()).filter(|member| member.roles.contains(Role::Confirmer));
-        let mut keys: Vec<_> = hubs.map(|member| member.key).collect();
-        keys.sort_unstable();
-        ConfirmerSet {
-            epoch: self.epoch,
-            first_index: 0,
-            keys,
-        }
-    }
-
-    /// Applies the effects of `checkpoint`, and returns them in the form of [`LostEntries`].
-    fn apply_effects(&mut self, checkpoint: &Checkpoint) -> Vec<(EntryId, Vec<Change>)> {
-        if checkpoint.effects.is_empty() {
-            return Vec::new();
-        }
-        let confirmers = self.collect_confirmers();
-        let effects = checkpoint.effects.iter().map(|effect| {
-            let changes = effect.changes.iter();
-            (
-                effect.entry,
-                changes
-                    .filter_map(|change| self.apply_change(change))
-                    .collect(),
-            )
-        });
-        let effects = effects.collect();
-        self.epoch += u64::from(self.collect_confirmers() != confirmers);
-        effects
-    }
-
-    fn apply_change(&mut self, change: &Change) -> Option<Change> {
-        match change {
-            Change::Put(member) => drop(self.members.insert(member.name.clone(), member.clone())),
-            Change::Remove(name) => {
-                let roles = Roles::default();
-                return Some(Change::Put(Member {
-                    roles,
-                    ..self.members.remove(name)?
-                }));
-            }
-            Change::SetRulesVersion(_) => {}
-        }
-        Some(change.clone())
-    }
 }

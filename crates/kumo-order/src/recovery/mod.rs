@@ -5,10 +5,11 @@
 //! **marker**: a new log of one entry, which exists only in the checkpoint's pack.
 
 mod lost_chain;
+mod lost_members;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kumo_chain::{
@@ -16,12 +17,13 @@ use kumo_chain::{
     MAX_NAME_BYTES, Member, Membership, Role, Roles,
 };
 use kumo_log::{
-    DecodeError, EntriesBuilder, EntryFields, EntryId, Hash, Head, LogHeader, LogId, Payload,
-    PublicKey, RunError, Slice, codec, extend_chain, pack,
+    DecodeError, EntriesBuilder, EntryFields, EntryId, ForkProof, Hash, Head, LogHeader, LogId,
+    Payload, PublicKey, RunError, Slice, codec, extend_chain, pack,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::lost_chain::LostChainReader;
+pub use self::lost_members::MergedPrefix;
 use crate::{Proposal, order_checkpoint};
 
 /// The start of a marker's log nonce.
@@ -40,6 +42,16 @@ pub enum LostChainError {
         "the enrolment of key {0} is neither in the bundle nor on the chosen chain; first use the bundle of a node with older history"
     )]
     UnknownWriter(PublicKey),
+    /// The input starts after unmerged checkpoints, which may have given a name to another key.
+    #[error(
+        "entry {0} changes members, and the bundle lacks the earlier changes of its chain; first use the bundle of a node with older history, on this hub"
+    )]
+    UnknownMembers(EntryId),
+    /// The chosen chain cannot apply a removal.
+    #[error(
+        "entry {0} removes the only admin of the chosen chain; give another member the role admin, and repeat the command"
+    )]
+    LastAdmin(EntryId),
     /// A checkpoint is not the one that its successor or its certificate names.
     #[error("checkpoint {0} does not match its pack, its parent or its certificate")]
     Mismatch(u64),
@@ -77,6 +89,10 @@ pub struct LostEntries {
     /// What each entry changed on the lost chain. A removal is a `Put` with no roles, since the name may
     /// have another key on the chosen chain.
     changes: Vec<(EntryId, Vec<Change>)>,
+    /// The keys to which `changes` may give roles although the chosen chain has them as removed.
+    /// The encoding omits them.
+    #[serde(skip)]
+    pub readmitted_keys: BTreeSet<PublicKey>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,7 +119,30 @@ type NewLogs = BTreeMap<LogId, (LogUpdate, Slice)>;
 impl LostEntries {
     /// Counts the entries that `chain` lacks.
     pub fn count_entries(&self, chain: &ChainState) -> Result<LostEntryCounts, LostChainError> {
-        self.select_new_logs(chain).map(|(_, counts)| counts)
+        let (logs, counts) = self.select_new_logs(chain)?;
+        self.adapt_effects(chain, &logs).and(Ok(counts))
+    }
+
+    /// Restricts `readmitted_keys` to the removals that the lost chain has seen: those among the first
+    /// `shared_count` checkpoints of `chosen`, and those that a merge confirmed. `read_checkpoint` reads the
+    /// checkpoint of `chosen` at an index.
+    pub fn restrict_readmissions<E>(
+        &mut self,
+        chosen: &ChainState,
+        shared_count: u64,
+        read_checkpoint: impl Fn(u64) -> Result<Checkpoint, E>,
+    ) -> Result<(), E> {
+        let membership = chosen.membership();
+        for key in std::mem::take(&mut self.readmitted_keys) {
+            let mut indexes = (0..chosen.checkpoint_count()).rev();
+            if membership.is_removed_after(&key, 0)
+                && let Some(index) = indexes.find(|index| membership.is_removed_after(&key, *index))
+                && (index < shared_count || is_merge(membership, &read_checkpoint(index)?))
+            {
+                self.readmitted_keys.insert(key);
+            }
+        }
+        Ok(())
     }
 
     /// The checkpoint after `base` that confirms the entries which it lacks, if there are any.
@@ -125,10 +164,57 @@ impl LostEntries {
             !cut.is_empty()
         });
         cuts.pop();
-        let changes = (self.changes.iter()).filter(|(id, _)| is_new(&id.log, id.index));
-        let effects = adapt_effects(base, changes);
+        let effects = self.adapt_effects(base, &logs)?;
         add_marker(&mut logs, base, author, Payload::Empty);
         assemble_checkpoint(base, logs, cuts, effects).map(Some)
+    }
+
+    /// The part of `changes` that belongs to the entries in `logs`, and applies after `base`.
+    fn adapt_effects(
+        &self,
+        base: &ChainState,
+        logs: &NewLogs,
+    ) -> Result<Vec<Effect>, LostChainError> {
+        let (mut membership, mut effects) = (base.membership().clone(), Vec::new());
+        let may_readmit = |key: &PublicKey| {
+            self.readmitted_keys.contains(key) || !base.membership().is_removed_after(key, 0)
+        };
+        for (id, lost_changes) in &self.changes {
+            let is_new =
+                |(_, slice): &&(LogUpdate, Slice)| (slice.start..slice.end()).contains(&id.index);
+            let Some((_, slice)) = logs.get(&id.log).filter(is_new) else {
+                continue;
+            };
+            let mut changes = Vec::new();
+            let mut apply_change = |change: &Change| {
+                if let Some(change) = adapt_change(&membership, change, may_readmit) {
+                    let count = base.checkpoint_count() + 1;
+                    membership = membership.apply(std::slice::from_ref(&change), count)?;
+                    changes.push(change);
+                }
+                Ok(())
+            };
+            // An entry may remove the last admin before it adds the next one.
+            let mut pending = Vec::from_iter(lost_changes);
+            for _ in 0..2 {
+                pending.retain(|change| {
+                    apply_change(change) == Err(ChangeError::LastOfRole(Role::Admin))
+                });
+            }
+            if pending
+                .iter()
+                .any(|change| matches!(change, Change::Put(member) if member.roles.is_empty()))
+            {
+                return Err(LostChainError::LastAdmin(*id));
+            }
+            let payload = slice.entries.get((id.index - slice.start) as usize).payload;
+            effects.push(Effect {
+                entry: *id,
+                changes,
+                closed_log: find_closed_log(base, payload),
+            });
+        }
+        Ok(effects)
     }
 
     fn select_new_logs(
@@ -265,28 +351,33 @@ fn assemble_checkpoint(
     }
 }
 
-/// The part of the lost chain's `changes` that applies after `base`.
-fn adapt_effects<'a>(
-    base: &ChainState,
-    changes: impl Iterator<Item = &'a (EntryId, Vec<Change>)>,
-) -> Vec<Effect> {
-    let mut membership = base.membership().clone();
-    let mut apply_change = |change: &Change| {
-        let change = adapt_change(&membership, change)?;
-        let result = membership.apply(std::slice::from_ref(&change), base.checkpoint_count() + 1);
-        membership = result.ok()?;
-        Some(change)
+/// The log that `payload` closed on the lost chain, if it is open in `base`.
+fn find_closed_log(base: &ChainState, payload: Payload<'_>) -> Option<LogHeader> {
+    let Payload::ForkProof(body) = payload else {
+        return None;
     };
-    let build_effect = |(entry, changes): &(EntryId, Vec<Change>)| Effect {
-        entry: *entry,
-        changes: changes.iter().filter_map(&mut apply_change).collect(),
-        closed_log: None,
-    };
-    changes.map(build_effect).collect()
+    let ForkProof { header, .. } = codec::decode("fork proof", body).ok()?;
+    let state = base.logs().get(&header.log_id(base.database()));
+    state.is_none_or(|state| !state.is_closed).then_some(header)
 }
 
-/// The chosen chain keeps its confirmers, its removals and its names.
-fn adapt_change(membership: &Membership, change: &Change) -> Option<Change> {
+/// Whether `checkpoint` confirms a lost chain's entries. Only then does a marker have no effect.
+fn is_merge(membership: &Membership, checkpoint: &Checkpoint) -> bool {
+    checkpoint.logs.iter().any(|update| {
+        update.header.is_some_and(|header| {
+            header.nonce.starts_with(MARKER_PREFIX)
+                && (membership.get_roles_at(&header.writer, checkpoint.index))
+                    .contains(Role::Confirmer)
+        }) && (checkpoint.effects.iter()).all(|effect| effect.entry.log != update.log)
+    })
+}
+
+/// The chosen chain keeps its confirmers, its own removals and its names.
+fn adapt_change(
+    membership: &Membership,
+    change: &Change,
+    may_readmit: impl Fn(&PublicKey) -> bool,
+) -> Option<Change> {
     let Change::Put(Member { name, key, roles }) = change else {
         return Some(change.clone());
     };
@@ -295,7 +386,8 @@ fn adapt_change(membership: &Membership, change: &Change) -> Option<Change> {
     let is_confirmer = membership.get_roles(key).contains(Role::Confirmer);
     let roles = Roles::from_iter(other_roles.chain(is_confirmer.then_some(Role::Confirmer)));
     let (name, roles) = match membership.get_member(key) {
-        Some(existing) if existing.roles.is_empty() || existing.roles == roles => return None,
+        Some(existing) if existing.roles == roles => return None,
+        Some(existing) if existing.roles.is_empty() && !may_readmit(key) => return None,
         Some(existing) if roles.is_empty() => return Some(Change::Remove(existing.name.clone())),
         Some(existing) => (existing.name.clone(), roles),
         None if is_removal => return None,

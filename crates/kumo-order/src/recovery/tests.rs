@@ -24,6 +24,7 @@ struct TestChain {
     proposals: Vec<(Proposal, Certificate)>,
     order: Vec<EntryId>,
     batch_count: u64,
+    merged_prefixes: Vec<MergedPrefix>,
 }
 
 impl TestChain {
@@ -43,6 +44,7 @@ impl TestChain {
             proposals: Vec::new(),
             order: Vec::new(),
             batch_count: 0,
+            merged_prefixes: Vec::new(),
         }
     }
 
@@ -69,7 +71,7 @@ impl TestChain {
         self.confirm_runs(append_entries(
             &mut self.open_log(HUB, nonce),
             1,
-            0,
+            self.graph.chain().checkpoint_count(),
             payload,
         ));
     }
@@ -96,7 +98,7 @@ impl TestChain {
         runs: &[Run],
         mut part_count: usize,
     ) -> Result<(u64, u64), LostChainError> {
-        let mut reader = LostChainReader::default();
+        let mut reader = LostChainReader::new(Vec::new(), self.merged_prefixes.clone());
         for (Proposal { checkpoint, pack }, certificate) in lost {
             reader.add_checkpoint(
                 self.graph.chain(),
@@ -114,7 +116,10 @@ impl TestChain {
         };
         let (mut new_count, mut omitted_count) = (0, 0);
         for _ in 0..2 {
-            while let Some(entries) = reader.poll_entries() {
+            while let Some(mut entries) = reader.poll_entries() {
+                entries.restrict_readmissions(self.graph.chain(), 0, |index| {
+                    Ok::<_, LostChainError>(self.proposals[index as usize].0.checkpoint.clone())
+                })?;
                 let counts = entries.count_entries(self.graph.chain())?;
                 new_count += counts.new_count;
                 omitted_count += counts.forked_count;
@@ -126,7 +131,8 @@ impl TestChain {
                     return Ok((new_count, omitted_count));
                 }
             }
-            omitted_count += reader.finish_runs(self.graph.chain());
+            self.merged_prefixes.extend(reader.build_merged_prefix());
+            omitted_count += reader.finish_runs(self.graph.chain())?;
         }
         Ok((new_count, omitted_count))
     }
@@ -287,4 +293,120 @@ fn a_state_leads_only_to_later_states_of_its_own_chain() {
     }
     assert!(state.can_lead_to(lost.graph.chain()));
     assert!(!state.can_lead_to(chosen.graph.chain()));
+}
+
+fn build_enrolment(name: &str, index: u8) -> Change {
+    Change::Put(create_member(name, index, &[Role::Writer]))
+}
+
+fn is_member(chain: &TestChain, index: u8) -> bool {
+    let key = create_keypair(index).public_key();
+    !chain.graph.chain().membership().get_roles(&key).is_empty()
+}
+
+#[test]
+fn a_removal_in_a_pruned_bundle_waits_for_the_earlier_changes_and_removes_their_key() {
+    for first_index in [1, 2] {
+        let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+        chosen.confirm_changes(0, &[build_enrolment("tablet", 3)]);
+        lost.confirm_changes(1, &[build_enrolment("tablet", 4)]);
+        lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 1));
+        lost.confirm_changes(2, &[Change::Remove("tablet".into())]);
+        let pruned = &lost.proposals[first_index..];
+        let expected = LostChainError::UnknownMembers(lost.order[2]);
+        assert_eq!(chosen.merge_chain(pruned, &[], 9), Err(expected));
+        assert_eq!(chosen.merge_chain(&lost.proposals[..2], &[], 9), Ok((2, 0)));
+        assert_eq!(chosen.merge_chain(pruned, &[], 9), Ok((1, 0)));
+        assert_eq!([3, 4].map(|index| is_member(&chosen, index)), [true, false]);
+    }
+}
+
+#[test]
+fn a_readmission_reverts_a_merged_removal_but_not_one_of_the_chosen_chain() {
+    for part_count in [1, 9] {
+        let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+        let removals = ["first", "second"].map(|name| Change::Remove(name.into()));
+        chosen.confirm_changes(0, &removals[1..]);
+        lost.confirm_changes(1, &removals);
+        lost.confirm_changes(
+            2,
+            &[build_enrolment("first", 1), build_enrolment("second", 2)],
+        );
+        for part_count in [part_count, 9] {
+            chosen
+                .merge_chain(&lost.proposals, &[], part_count)
+                .unwrap();
+        }
+        assert_eq!([1, 2].map(|index| is_member(&chosen, index)), [true, false]);
+    }
+}
+
+#[test]
+fn an_unconfirmed_removal_takes_effect_only_if_an_admin_wrote_it() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
+    let runs = [(HUB, "first"), (1, "second")].map(|(writer, name)| {
+        let body = codec::encode(&vec![Change::Remove(name.into())]);
+        append_entries(
+            &mut lost.open_log(writer, 1),
+            1,
+            1,
+            Payload::Membership(&body),
+        )
+    });
+    assert_eq!(
+        chosen.merge_chain(&lost.proposals, &runs.concat(), 9),
+        Ok((3, 0))
+    );
+    assert_eq!([1, 2].map(|index| is_member(&chosen, index)), [false, true]);
+}
+
+#[test]
+fn the_removal_of_the_last_admin_is_merged_after_its_successor_or_refused() {
+    let build_admin = |name, index| Change::Put(create_member(name, index, &[Role::Admin]));
+    let demotion = Change::Put(create_member("hub", HUB, &[Role::Confirmer]));
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    chosen.confirm_changes(0, &[build_admin("first", 1), demotion]);
+    lost.confirm_changes(1, &[Change::Remove("first".into())]);
+    let expected = LostChainError::LastAdmin(lost.order[0]);
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Err(expected));
+
+    let mut lost = TestChain::new();
+    lost.confirm_changes(
+        2,
+        &[Change::Remove("first".into()), build_admin("second", 2)],
+    );
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    assert!(!is_member(&chosen, 1));
+}
+
+#[test]
+fn a_merged_fork_proof_closes_its_log() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let run = append_operations(&mut lost.open_log(1, 0), 1, 0).remove(0);
+    let body = codec::encode(&ForkProof {
+        header: run.header,
+        losing_branch: run.signed_head(),
+    });
+    lost.confirm_runs(append_entries(
+        &mut lost.open_log(HUB, 0),
+        1,
+        0,
+        Payload::ForkProof(&body),
+    ));
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    let state = chosen.graph.chain().logs().get(&run.slice.log);
+    assert!(state.is_some_and(|state| state.is_closed));
+}
+
+#[test]
+fn entries_after_a_lost_entry_are_counted_and_block_no_other_log() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let mut logs = [lost.open_log(1, 0), lost.open_log(2, 0)];
+    lost.confirm_runs(append_operations(&mut logs[0], 1, 0));
+    append_operations(&mut logs[1], 1, 1);
+    let runs = logs
+        .map(|mut log| append_operations(&mut log, 2, 1))
+        .concat();
+    assert_eq!(chosen.merge_chain(&lost.proposals, &runs, 9), Ok((3, 2)));
 }

@@ -32,6 +32,8 @@ pub enum OperatorRequest {
     ConfirmEntries(LostEntries),
     /// Approves the member with this name as an admin. Answered with [`Reply::MissingApprovals`].
     ApproveAdmin(String),
+    /// Like `ConfirmEntries`, with their `readmitted_keys`. A leader that cannot decode it confirms nothing.
+    ConfirmReadmissions(LostEntries, Vec<PublicKey>),
 }
 
 /// The requests that wait for a checkpoint.
@@ -110,7 +112,7 @@ impl ConfirmationDriver {
             _ if !can_apply_waivers(storage, peers, env) => {
                 return Err(RequestError::RecoveryUnsupported);
             }
-            OperatorRequest::ConfirmEntries(_) => {
+            OperatorRequest::ConfirmEntries(_) | OperatorRequest::ConfirmReadmissions(..) => {
                 recipients = vec![self.get_leader().ok_or(RequestError::NoQuorum)?]
             }
             OperatorRequest::ApproveAdmin(name) => {
@@ -121,7 +123,10 @@ impl ConfirmationDriver {
         let message = Message::OperatorRequest(codec::encode(&request).into());
         for link in Vec::from_iter(recipients.iter().filter_map(|key| peers.find_link(key))) {
             if peers.get(link).is_some_and(|peer| {
-                let is_small = !matches!(request, OperatorRequest::ConfirmEntries(_));
+                let is_small = !matches!(
+                    request,
+                    OperatorRequest::ConfirmEntries(_) | OperatorRequest::ConfirmReadmissions(..)
+                );
                 peer.protocol_version >= 2
                     && !peer.is_diverged()
                     && (is_small || peer.has_bulk_capacity())
@@ -169,6 +174,11 @@ impl ConfirmationDriver {
                 RecordKind::ChosenChain.set_present(storage, true)?;
                 RecordKind::Conflict.set_present(storage, false)?;
                 self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+            }
+            OperatorRequest::ConfirmReadmissions(mut entries, keys) => {
+                entries.readmitted_keys.extend(keys);
+                let request = OperatorRequest::ConfirmEntries(entries);
+                self.apply_operator_request(storage, peers, env, hub, request)?;
             }
             OperatorRequest::ConfirmEntries(entries) => {
                 self.pending_requests.entries =

@@ -184,8 +184,10 @@ async fn save_lots(client: &Client, lots: &[Lot]) -> Result<()> {
     let request = (client.build_request(Method::POST, "/v1/operations"))
         .header(header::CONTENT_TYPE, NDJSON_MEDIA_TYPE)
         .body(String::from_iter(lines.clone().map(format_line)));
-    let Err(error) = client.send_request(request).await else {
-        return Ok(());
+    let error = match client.fetch_json::<Value>(request).await {
+        Ok(body) if body["items"].as_array().map(Vec::len) == Some(lines.len()) => return Ok(()),
+        Ok(_) => bail!("the response of {} lacks the receipts", client.api_url()),
+        Err(error) => error,
     };
     let line = (error.downcast_ref::<ResponseError>())
         .and_then(|error| lines.nth(error.line?.saturating_sub(1)));

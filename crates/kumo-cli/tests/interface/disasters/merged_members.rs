@@ -1,0 +1,60 @@
+//! Membership changes of an abandoned chain.
+
+use super::*;
+
+fn enrol_writer(hub: &TestNode, node: &TestNode, name: &str) {
+    let key = node.identity["public_key"].as_str().unwrap();
+    hub.run_json(&[
+        "member",
+        "add",
+        key,
+        "--name",
+        name,
+        "--role=writer",
+        "--readmit",
+    ]);
+}
+
+fn has_member(hub: &TestNode, node: &TestNode) -> bool {
+    let members = hub.get_items("/v1/members");
+    (members.as_array().unwrap().iter())
+        .any(|member| member["public_key"] == node.identity["public_key"])
+}
+
+#[test]
+fn a_merge_keeps_readmissions_and_the_removal_in_a_pruned_bundle() {
+    let mut hub = TestNode::start_founder();
+    let [mut complete, mut pruned] =
+        ["complete", "pruned"].map(|name| hub.start_member(name, &["writer"]));
+    let [stolen, namesake, early, late] = [(); 4].map(|()| hub.initialize_peer());
+    pruned.kill();
+    enrol_writer(&hub, &early, "early");
+    enrol_writer(&hub, &late, "late");
+    hub.run_json(&["member", "remove", "early"]);
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    hub.run_json(&["member", "remove", "late"]);
+    for (node, name) in [(&early, "early"), (&late, "late"), (&stolen, "tablet")] {
+        enrol_writer(&hub, node, name);
+    }
+    hub.write_until_snapshot();
+    complete.wait_for_same_view(&hub);
+    let first_bundle = export_bundle(&complete);
+    complete.kill();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    hub.run_json(&["member", "remove", "tablet"]);
+    pruned.wait_for_same_view(&hub);
+    let second_bundle = export_bundle(&pruned);
+    pruned.kill();
+
+    start_second_chain(&mut hub);
+    enrol_writer(&hub, &namesake, "tablet");
+    hub.assert_command_fails(
+        &["recover", "choose-chain", &second_bundle, "--yes"],
+        b"",
+        "older history",
+    );
+    run_recovery(&hub, &["choose-chain", &first_bundle, &second_bundle]);
+    let actual = [stolen, namesake, early, late].map(|node| has_member(&hub, &node));
+    assert_eq!(actual, [false, true, true, true]);
+}
