@@ -82,3 +82,34 @@ fn a_shortage_names_the_lots_that_have_stock() {
         "0 without a lot, 40 in lot \"A17\"",
     );
 }
+
+#[test]
+fn a_removed_member_with_an_unclean_stored_name_is_readmitted_by_either_spelling() {
+    let mut hub = TestNode::create();
+    let identity = kumo_node::Identity::generate_founder("hub", &kumo_ledger::Ledger).unwrap();
+    let (mut genesis, key) = (
+        identity.genesis.unwrap(),
+        kumo_node::generate_keypair().public_key(),
+    );
+    genesis.members.push(kumo_chain::Member {
+        name: "tablet-7 ".to_owned(),
+        key,
+        roles: [kumo_chain::Role::Writer].into(),
+    });
+    let identity = kumo_node::Identity::from_genesis(identity.keypair, genesis);
+    let directory = kumo_node::DataDirectory::new(hub.data_directory())
+        .with_runtime_directory(hub.get_path("runtime"));
+    directory
+        .initialize(&identity, &Default::default())
+        .unwrap();
+    hub.token = directory.read_api_token().unwrap();
+    hub.start(&[]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    for name in ["tablet-7 ", "tablet-7"] {
+        hub.run_json(&["member", "remove", "tablet-7 "]);
+        let member = json!({"name": name, "public_key": key, "roles": ["reader"]});
+        hub.post("/v1/members?readmit=true", &member).expect_ok();
+        assert_eq!(hub.get_items("/v1/members")[1]["name"], "tablet-7 ");
+    }
+}

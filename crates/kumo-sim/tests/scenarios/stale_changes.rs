@@ -106,12 +106,20 @@ fn a_change_follows_the_unconfirmed_change_of_its_own_node() -> TestResult {
     for is_restarted in [false, true] {
         let mut cluster = start_with_laptop()?;
         let grant = cluster.build_change(TABLET, ADMIN_ROLES);
-        save_delayed_change(&mut cluster, grant)?;
+        let grant = save_delayed_change(&mut cluster, grant)?;
         if is_restarted {
             restart_node(&mut cluster, LAPTOP, false)?;
         }
         let changes = build_changes(&cluster, &[(TABLET, &[Role::Writer])]);
+        cluster.heal_network();
+        [HUB, LAPTOP, TABLET]
+            .into_iter()
+            .for_each(|node| cluster.stall_bulk_lane(node));
+        cluster.reset_links(LAPTOP);
         let revocation = cluster.change_membership(LAPTOP, changes)?;
+        run_seconds(&mut cluster, 4)?;
+        assert!(get_status(&cluster, LAPTOP).has_quorum && !cluster.is_confirmed(grant));
+        assert_eq!(*cluster.get_write_state(revocation), WriteState::Pending);
         finish_scenario(&mut cluster)?;
         let receipt = find_receipt(&cluster, HUB, revocation).unwrap();
         assert_eq!(receipt.outcome, Outcome::Applied);

@@ -1,0 +1,10 @@
+# consensus-6: a delayed change demotes a hub
+
+- **Found by** a model tester, on real processes: a pending `member add --role writer` was applied after that key's promotion.
+- **Cause.** `demote=false` is checked on the admin's node, and the effects check only unseen removals.
+- **Fix, from rules version 3.** An entry is rejected if a key with one of its names changed after the entry's checkpoint count, or if
+  it alters a confirmer set that has changed since. No combination of the existing changes states "this key is no confirmer", and hubs of
+  earlier releases must derive the same effects, so rules 1 and 2 keep the bug.
+- **Tests.** `concurrent_changes` compares rules 3 with a sequential model.
+  `stale_changes::known_issue_a_delayed_change_demotes_a_confirmer` shows the bug while the ledger is at version 2.
+- **Cost.** Of two concurrent changes of one member or of the hubs, the second is `invalid_change`.
