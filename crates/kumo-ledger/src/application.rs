@@ -166,6 +166,16 @@ impl Application for Ledger {
         read_result.map(|()| verdict.is_ok())
     }
 
+    /// One release wrote tombstones under version 1 too. No rule deletes one, so a view without any is right.
+    fn needs_rebuild(&self, confirmed: &dyn Rows) -> Result<bool, ViewError> {
+        let (table, mut has_tombstone) = (Table::ConflictTombstone as u8, false);
+        confirmed.scan(&[table], Some(&[table + 1]), &mut |_, _| {
+            has_tombstone = true;
+            std::ops::ControlFlow::Break(())
+        })?;
+        Ok(has_tombstone)
+    }
+
     fn may_use_escrow(&self, operation: &[u8]) -> bool {
         contains_operation(operation, |operation| {
             matches!(operation, Operation::ReleaseReservation(_))

@@ -42,6 +42,8 @@ pub(crate) enum RecordKind {
     HasView = b'r',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.
     FirstDisk = b'0',
+    /// Present once the view is known to need no rebuild after an upgrade.
+    ViewChecked = b'V',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.

@@ -86,6 +86,12 @@ pub trait Application: Send + Sync + 'static {
     ) -> Result<bool, ViewError> {
         Ok(false)
     }
+
+    /// Whether an earlier release may have computed the `confirmed` rows wrongly. Each node of a database
+    /// that started at rules version 1 asks once, and then replays the entries after its newest snapshot.
+    fn needs_rebuild(&self, _confirmed: &dyn Rows) -> Result<bool, ViewError> {
+        Ok(false)
+    }
 }
 
 /// What an operation may know about its entry.

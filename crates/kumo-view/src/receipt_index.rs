@@ -136,6 +136,13 @@ pub(crate) fn prune_rows(
     Ok(layer)
 }
 
+/// Whether a row has an entry before `position`.
+pub(crate) fn starts_before(key: &[u8], value: &[u8], position: u64) -> bool {
+    let mut is_before = false;
+    let _ = decode_row(key, value, |_, item| is_before |= item.position < position);
+    is_before
+}
+
 /// Returns the log and the end index of a row.
 pub(crate) fn decode_key(mut key: &[u8]) -> Result<(LogId, u64), DecodeError> {
     codec::read_byte(&mut key)?;

@@ -3,7 +3,7 @@
 use serde_json::{Value, json};
 
 use crate::corrections::correct_all_groups;
-use crate::formats::start_with_first_rules;
+use crate::formats::{copy_fixture, get_fixture_path, get_hashes, start_with_first_rules};
 use crate::support::{TestNode, wait_until};
 
 const COMMAND: &str = "kumo rules upgrade";
@@ -88,4 +88,41 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
         tablet.get("/v1/status").body["rules_version"] == 2
     });
     correct_merged_backlog(&hub, &tablet);
+}
+
+fn start_with_tombstones(name: &str) -> TestNode {
+    let mut hub = copy_fixture(&get_fixture_path("../tombstones").join(name));
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub
+}
+
+#[track_caller]
+fn wait_for_view_hash(node: &TestNode, expected: &Value) {
+    wait_until("the confirmed view has the expected view_hash", || {
+        get_hashes(node, "confirmed")[1] == *expected
+    });
+}
+
+#[test]
+fn a_view_with_a_tombstone_of_the_first_rules_gets_the_hash_that_release_0_1_0_computes() {
+    let hub = start_with_tombstones("unsnapshotted");
+    wait_for_view_hash(&hub, &json!("3fa04a46fa6aa58a4b60fb59e4f50d96"));
+}
+
+#[test]
+fn a_rebuild_and_a_replay_keep_the_certified_tombstones_and_drop_the_later_ones() {
+    let mut hub = start_with_tombstones("snapshotted");
+    wait_until("the view is rebuilt", || {
+        get_hashes(&hub, "confirmed")[1] != "ee37489e86b8b0decb81421b663b09b8"
+    });
+    let [_, expected] = get_hashes(&hub, "confirmed");
+    assert_eq!(hub.get("/v1/status").expect_ok()["problems"], json!([]));
+    assert_eq!(list_outcomes(&hub, "tablet")[6], "rejected");
+
+    hub.terminate();
+    std::fs::remove_dir_all(hub.data_directory().join("data/view")).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    wait_for_view_hash(&hub, &expected);
 }

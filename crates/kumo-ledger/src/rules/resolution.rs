@@ -51,6 +51,9 @@ impl Executor<'_> {
         let slot = self.take_slot();
         let row = self.transaction.get(slot).ok_or(NOT_FOUND)?.to_vec();
         self.transaction.delete(slot);
+        if !self.is_version_2 {
+            return Ok(());
+        }
         self.create_tombstone(&decode_conflict(id, &row)?, Decision::Resolved)
     }
 

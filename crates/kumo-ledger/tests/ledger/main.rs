@@ -4,6 +4,7 @@ mod corrections;
 mod counts;
 mod device;
 mod fixture;
+mod frozen;
 mod instances;
 mod json;
 mod physical;

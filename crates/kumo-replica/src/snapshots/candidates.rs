@@ -37,6 +37,8 @@ pub(crate) struct Candidates {
     diverged_count: Option<u64>,
     /// Whether that view has not been replaced yet.
     needs_repair: bool,
+    /// Whether the view has differed from that snapshot before.
+    is_divergence_repeated: bool,
 }
 
 pub(crate) struct Candidate {
@@ -53,7 +55,7 @@ struct Observed {
     interval: AtomicU64,
     /// The confirmed length before the checkpoint that is captured next.
     previous_length: AtomicU64,
-    /// The checkpoint count of the copy target.
+    /// The checkpoint count of the copy target, or else of the committed snapshot.
     target_count: AtomicU64,
     captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
 }
@@ -121,6 +123,7 @@ impl Candidates {
             copy_target: None,
             diverged_count: None,
             needs_repair: false,
+            is_divergence_repeated: false,
         }
     }
 
@@ -181,6 +184,12 @@ impl Candidates {
         self.needs_repair
     }
 
+    /// Whether the repair must discard the outcomes. A confirmer that no peer supplies with outcomes replays
+    /// its history. If the view then differs again, the outcomes stay, or the two steps would alternate forever.
+    pub fn has_doubtful_outcomes(&self) -> bool {
+        self.needs_repair && !self.is_divergence_repeated
+    }
+
     /// The least checkpoint count of a snapshot that repairs the view, if that has diverged.
     pub fn get_repair_count(&self) -> Option<u64> {
         self.diverged_count.filter(|_| self.needs_repair)
@@ -223,7 +232,7 @@ impl Candidates {
             .as_ref()
             .filter(|target| !is_newest_ready && is_reachable(target));
         self.copy_target = kept.or(newest).cloned();
-        let target_count = self.copy_target.as_ref().map_or(0, get_count);
+        let target_count = self.copy_target.as_ref().map_or(intact_count, get_count);
         self.observed
             .target_count
             .store(target_count, Ordering::Relaxed);
@@ -265,19 +274,17 @@ impl Candidates {
             });
         }
         self.select_copy_target(catalog);
+        // A view that is replayed from an earlier checkpoint passes the committed snapshot.
+        if let Some(target) = self.copy_target.as_ref().or(catalog.get_intact())
+            && let Some(candidate) = self.find(get_count(target))
+            && codec::encode(&candidate.capture.point) != target.manifest.view_metadata
+        {
+            self.record_divergence(get_count(target));
+        }
         let obsolete = self.take_obsolete_candidates(catalog);
         if !obsolete.is_empty() {
             // A capture may be the last user of tables that the view has replaced.
             env.drop_in_job(obsolete);
-        }
-        let Some(target) = &self.copy_target else {
-            return;
-        };
-        let candidate = self.find(get_count(target));
-        if candidate.is_some_and(|candidate| {
-            codec::encode(&candidate.capture.point) != target.manifest.view_metadata
-        }) {
-            self.record_divergence(get_count(target));
         }
     }
 
@@ -287,6 +294,8 @@ impl Candidates {
             checkpoint_count,
             "the view differs from the certified snapshot"
         );
+        self.is_divergence_repeated =
+            !self.needs_repair && self.diverged_count == Some(checkpoint_count);
         self.diverged_count = Some(checkpoint_count);
         self.needs_repair = true;
         self.list.clear();

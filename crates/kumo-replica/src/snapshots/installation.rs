@@ -25,6 +25,7 @@ pub(crate) struct Installation {
     running: Option<(SharedSnapshot, SharedResult)>,
     /// Whether the chain has fast-forwarded and the view has not.
     is_view_behind: bool,
+    is_reinstallation_requested: bool,
     /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
     staged: Option<(SharedSnapshot, usize)>,
     /// The checkpoint count of the last one. None is staged twice, or each retry would fill a small disk.
@@ -38,6 +39,7 @@ impl Installation {
             view,
             running: None,
             is_view_behind: false,
+            is_reinstallation_requested: false,
             staged: None,
             last_staged_count: 0,
             fast_forward_count: 0,
@@ -50,6 +52,15 @@ impl Installation {
 
     pub fn is_view_behind(&self) -> bool {
         self.is_view_behind
+    }
+
+    /// Has the view return to the committed snapshot, and replay the later checkpoints.
+    pub fn request_reinstallation(&mut self) {
+        self.is_reinstallation_requested = true;
+    }
+
+    pub fn is_reinstallation_requested(&self) -> bool {
+        self.is_reinstallation_requested
     }
 
     pub fn fast_forward_count(&self) -> u64 {
@@ -122,7 +133,10 @@ impl Installation {
         let can_repair = candidates
             .get_repair_count()
             .is_some_and(|count| count <= get_count(&snapshot));
-        let is_needed = can_repair || self.is_view_behind || self.view.get_status().needs_snapshot;
+        let is_needed = can_repair
+            || self.is_view_behind
+            || self.is_reinstallation_requested
+            || self.view.get_status().needs_snapshot;
         if is_needed
             && get_count(&snapshot) >= storage.history().get_first_index()
             && !outcome_repair.is_waiting_for_outcomes(env)
@@ -171,7 +185,7 @@ impl Installation {
                 let mut hashes = snapshot.manifest.row_chunks.iter();
                 hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
             }),
-            keeps_outcomes: !candidates.needs_repair(),
+            keeps_outcomes: !candidates.has_doubtful_outcomes(),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
     }
@@ -199,6 +213,7 @@ impl Installation {
             "installed a snapshot in the view"
         );
         self.is_view_behind = false;
+        self.is_reinstallation_requested = false;
         candidates.record_installation(get_count(&snapshot));
 
         true

@@ -14,6 +14,7 @@ pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod rows;
 pub(crate) mod upload;
+mod view_rebuild;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -47,6 +48,7 @@ use crate::{
         outcomes::{OutcomeJobOutput, OutcomeRepair},
         pruning::{Pruning, discard_damaged_history},
         upload::Uploader,
+        view_rebuild::ViewRebuild,
     },
     storage::ChainStorage,
 };
@@ -104,6 +106,7 @@ pub(crate) enum SnapshotJobOutput {
     EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
     DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
     Outcomes(OutcomeJobOutput),
+    ViewChecked(Result<bool, kumo_view::ViewError>),
 }
 
 impl From<SnapshotJobOutput> for JobOutput {
@@ -127,6 +130,7 @@ pub(crate) struct SnapshotManager {
     installation: Installation,
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
+    view_rebuild: ViewRebuild,
 }
 
 impl SnapshotManager {
@@ -145,6 +149,7 @@ impl SnapshotManager {
             installation: Installation::new(view.clone()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
+            view_rebuild: ViewRebuild::new(),
             catalog,
         }
     }
@@ -229,6 +234,13 @@ impl SnapshotManager {
         );
         self.is_round_due = env.is_due(self.catalog.retry_at());
         if self.is_round_due {
+            self.view_rebuild.advance(
+                storage,
+                &self.view,
+                &self.catalog,
+                &mut self.installation,
+                env,
+            );
             self.installation.advance(
                 storage,
                 &mut self.outcome_repair,
@@ -521,6 +533,7 @@ impl SnapshotManager {
                     .finish_decoding(storage, peers, &mut self.catalog, env, result, job)
             }
             Outcomes(output) => self.outcome_repair.finish_job(peers, env, output),
+            ViewChecked(result) => self.view_rebuild.finish_check(env, result),
         }
     }
 

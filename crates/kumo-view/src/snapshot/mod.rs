@@ -138,20 +138,27 @@ impl<'a> Replacement<'a> {
             return Err(ViewError::SnapshotMismatch { expected, actual });
         }
         if let Some(old_rows) = old_rows {
-            copy_receipts(old_rows, &mut *self.ingestion)?;
+            copy_receipts(old_rows, point.digest.length, &mut *self.ingestion)?;
         }
         self.ingestion.write(METADATA_KEY, Some(&point.encode()))?;
         Ok(self.ingestion.commit()?)
     }
 }
 
-fn copy_receipts(old_rows: &RowStack, ingestion: &mut dyn Ingestion) -> Result<(), ViewError> {
+/// Copies the receipts before position `length`. The entries from there on are executed again.
+fn copy_receipts(
+    old_rows: &RowStack,
+    length: u64,
+    ingestion: &mut dyn Ingestion,
+) -> Result<(), ViewError> {
     let mut written = Ok(());
     let scanned = old_rows.scan(
         &[RECEIPT_PREFIX],
         Some(&[RECEIPT_PREFIX + 1]),
         &mut |key, value| {
-            written = ingestion.write(key, Some(value));
+            if crate::receipt_index::starts_before(key, value, length) {
+                written = ingestion.write(key, Some(value));
+            }
             written
                 .as_ref()
                 .map_or(std::ops::ControlFlow::Break(()), |()| {
