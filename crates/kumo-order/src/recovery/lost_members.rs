@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{
     ChainState, Change, Checkpoint, ConfirmerSet, Member, Role, Roles, decode_changes,
+    iter_effective_changes,
 };
 use kumo_log::{EntryId, Hash, Payload, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -35,7 +36,7 @@ pub(super) fn decode_removals(payload: Payload<'_>) -> Option<Vec<Change>> {
         return None;
     };
     let is_removal = |change: &Change| matches!(change, Change::Remove(_));
-    (decode_changes(body).ok()).filter(|changes| changes.iter().all(is_removal))
+    (decode_changes(body).ok()).filter(|changes| iter_effective_changes(changes).all(is_removal))
 }
 
 impl LostMembers {
@@ -77,7 +78,7 @@ impl LostMembers {
         }
         let confirmers = self.collect_confirmers();
         let effects = checkpoint.effects.iter().map(|effect| {
-            let changes = effect.changes.iter();
+            let changes = iter_effective_changes(&effect.changes);
             (
                 effect.entry,
                 changes
@@ -99,8 +100,10 @@ impl LostMembers {
         let removals = decode_removals(payload)?;
         let author = self.members.values().find(|member| member.key == *writer)?;
         author.roles.permits(&payload).then_some(())?;
+        let has_other_key = |change: &Change| matches!(change, Change::Put(member) if self.members.get(&member.name).is_none_or(|other| other.key != member.key));
+        (!removals.iter().any(has_other_key)).then_some(())?;
         let mut next = self.clone();
-        let changes = removals.iter().map(|change| next.apply_change(change));
+        let changes = iter_effective_changes(&removals).map(|change| next.apply_change(change));
         let changes = changes.collect::<Option<_>>()?;
         *self = next;
         Some(changes)

@@ -346,7 +346,10 @@ fn an_unconfirmed_removal_takes_effect_only_if_an_admin_wrote_it() {
     let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
     lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
     let runs = [(HUB, "first"), (1, "second")].map(|(writer, name)| {
-        let body = codec::encode(&vec![Change::Remove(name.into())]);
+        let body = codec::encode(&vec![
+            build_enrolment(name, writer + 1),
+            Change::Remove(name.into()),
+        ]);
         append_entries(
             &mut lost.open_log(writer, 1),
             1,
