@@ -21,8 +21,8 @@ pub use system::boot::{
     record_marker_content, write_marker_link,
 };
 pub use system::file::{
-    drop_cached_pages, read_exact_at, read_file_identity, read_path_identity, sync_directory,
-    write_all_at,
+    drop_cached_pages, is_media_error, open_directory, read_exact_at, read_file_identity,
+    read_path_identity, write_all_at,
 };
 pub use system::permissions::{
     create_private_directory, create_private_file, find_foreign_owner, open_marker_file,
@@ -30,7 +30,9 @@ pub use system::permissions::{
 };
 #[cfg(feature = "tokio")]
 pub use system::process::listen_for_shutdown;
-pub use system::process::{lower_thread_priority, measure_process_usage, raise_file_limit};
+pub use system::process::{
+    get_file_limit, lower_thread_priority, measure_process_usage, raise_file_limit,
+};
 
 /// What distinguishes a file from its copies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +54,11 @@ pub struct ProcessUsage {
     pub rss_bytes: u64,
     /// The maximum of `rss_bytes`.
     pub peak_rss_bytes: u64,
+}
+
+/// Makes earlier creations, renames and removals in the directory at `path` durable.
+pub fn sync_directory(path: &Path) -> io::Result<()> {
+    open_directory(path)?.sync_all()
 }
 
 /// Takes an exclusive, advisory lock on the existing file or directory at `path`. It lasts until the

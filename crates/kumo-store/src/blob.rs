@@ -33,6 +33,12 @@ pub fn read_blob(file_system: &dyn FileSystem, path: &str) -> Result<Option<Byte
     }
 }
 
+/// Durably creates the empty file at `path`, whose existence is its only content.
+pub fn create_flag_file(file_system: &dyn FileSystem, path: &str) -> Result<(), StoreError> {
+    FrameFile::create(file_system, path)?;
+    (file_system.sync_directory(get_directory(path))).context("create", path)
+}
+
 pub(crate) fn write_frames_atomically(
     file_system: &dyn FileSystem,
     path: &str,

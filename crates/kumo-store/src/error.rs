@@ -100,6 +100,12 @@ impl From<kumo_order::LoadError> for StoreError {
     }
 }
 
+/// Whether `error`, from a read, means that the stored bytes are lost, and not that a resource is exhausted.
+pub(crate) fn is_read_damage(error: &io::Error) -> bool {
+    use io::ErrorKind::{InvalidData, UnexpectedEof};
+    matches!(error.kind(), InvalidData | UnexpectedEof) || kumo_platform::is_media_error(error)
+}
+
 /// Adds the operation and the path to an I/O error.
 pub(crate) trait IoContext<T> {
     fn context(self, operation: &'static str, path: &str) -> Result<T, StoreError>;

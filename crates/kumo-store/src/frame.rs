@@ -1,12 +1,13 @@
 //! Checksummed frames, the unit of every file in this crate (`docs/formats/storage.md`).
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::error::{IoContext, StoreError};
+use crate::error::{IoContext, StoreError, is_read_damage};
 use crate::fs::{File, FileSystem};
 
 /// The length of a frame header in bytes.
@@ -17,6 +18,8 @@ pub const MAX_PAYLOAD_LENGTH: usize = 1 << 30;
 const MAGIC: [u8; 2] = [0xb7, 0x6b];
 const FORMAT_VERSION: u8 = 1;
 const READ_BUFFER_LENGTH: usize = 64 << 10;
+/// The unit in which reads fail.
+const SECTOR_LENGTH: u64 = 4096;
 
 /// A decoded frame header whose own checksum is valid.
 #[derive(Clone, Copy, Debug)]
@@ -86,6 +89,29 @@ impl FrameFile {
         Ok(frames.get_end())
     }
 
+    /// Writes `frames` over existing bytes. Unlike [`append`](Self::append), a failure truncates nothing.
+    pub fn overwrite_frames(&self, frames: &FrameBuffer) -> Result<(), StoreError> {
+        (self.file.write_at(frames.offset, &frames.bytes)).context("write", &self.path)
+    }
+
+    /// Makes the readable bytes from `offset` on durable, also if an earlier process failed to sync them.
+    /// The kernel may have kept those in its cache and marked them clean, so they are written again.
+    pub fn rewrite_and_sync(&self, offset: u64) -> Result<(), StoreError> {
+        for range in split_into_sectors(offset..self.get_length()?) {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            let result = self.read_bytes(range.start, &mut bytes).and_then(|()| {
+                (self.file.write_at(range.start, &bytes)).context("write", &self.path)
+            });
+            match result {
+                Ok(()) | Err(StoreError::Damaged { .. }) => {}
+                // A node must start on a full copy-on-write file system.
+                Err(error) if error.is_disk_full() => break,
+                Err(error) => return Err(error),
+            }
+        }
+        self.sync()
+    }
+
     /// Durably makes the frame at `offset` invalid. Its payload stays in the file.
     pub fn invalidate_frame(&self, offset: u64) -> Result<(), StoreError> {
         self.file
@@ -131,10 +157,9 @@ impl FrameFile {
     }
 
     fn read_bytes(&self, offset: u64, buffer: &mut [u8]) -> Result<(), StoreError> {
-        match self.file.read_at(offset, buffer) {
-            Err(error) if error.kind() == std::io::ErrorKind::UnexpectedEof => {
-                Err(self.create_damage_error(offset))
-            }
+        // A transient error must not count as damage, so a failed read is repeated once.
+        match (self.file.read_at(offset, buffer)).or_else(|_| self.file.read_at(offset, buffer)) {
+            Err(error) if is_read_damage(&error) => Err(self.create_damage_error(offset)),
             result => result.context("read", &self.path),
         }
     }
@@ -215,6 +240,8 @@ pub(crate) struct FrameScanner<'a> {
     offset: u64,
     buffer: Vec<u8>,
     buffer_offset: u64,
+    /// The indexes of the sectors that could not be read. `buffer` has zeros for them.
+    unreadable_sectors: BTreeSet<u64>,
 }
 
 impl<'a> FrameScanner<'a> {
@@ -225,7 +252,14 @@ impl<'a> FrameScanner<'a> {
             offset: 0,
             buffer: Vec::new(),
             buffer_offset: 0,
+            unreadable_sectors: BTreeSet::new(),
         })
+    }
+
+    /// The offset after the last unreadable byte that the scan has met.
+    pub fn get_unreadable_end(&self) -> Option<u64> {
+        let last_sector = self.unreadable_sectors.last()?;
+        Some(((last_sector + 1) * SECTOR_LENGTH).min(self.file_length))
     }
 
     /// Returns the next frame or invalid range, or `None` at the end of the file.
@@ -249,10 +283,15 @@ impl<'a> FrameScanner<'a> {
         Ok((start < self.file_length).then_some(Scanned::Invalid(start..self.file_length)))
     }
 
-    /// Returns the payload of a scanned frame, or `None` if its checksum is wrong.
+    /// Returns the payload of a scanned frame, or `None` if it is unreadable or its checksum is wrong.
     pub fn read_payload(&mut self, header: &FrameHeader) -> Result<Option<&[u8]>, StoreError> {
         let payload_offset = header.offset + HEADER_LENGTH as u64;
-        let payload = self.fill_buffer(payload_offset, header.payload_length as usize)?;
+        let length = header.payload_length as usize;
+        self.fill_buffer(payload_offset, length)?;
+        if self.has_unreadable_sector(header.offset..header.get_end()) {
+            return Ok(None);
+        }
+        let payload = self.fill_buffer(payload_offset, length)?;
         Ok((xxh3_64(payload) == header.payload_checksum).then_some(payload))
     }
 
@@ -263,10 +302,50 @@ impl<'a> FrameScanner<'a> {
             let read_ahead = (self.file_length - offset).min(READ_BUFFER_LENGTH as u64) as usize;
             self.buffer.resize(length.max(read_ahead), 0);
             self.buffer_offset = offset;
-            self.file.read_bytes(offset, &mut self.buffer)?;
+            self.read_buffer()?;
         }
         Ok(&self.buffer[(offset - self.buffer_offset) as usize..][..length])
     }
+
+    /// Reads `buffer` at once, or else sector by sector.
+    fn read_buffer(&mut self) -> Result<(), StoreError> {
+        let range = self.buffer_offset..self.buffer_offset + self.buffer.len() as u64;
+        if !self.try_read_range(range.clone())? {
+            for part in split_into_sectors(range) {
+                if !self.try_read_range(part.clone())? {
+                    self.unreadable_sectors.insert(part.start / SECTOR_LENGTH);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the file offsets `range` into `buffer`. If they are unreadable, stores zeros and returns `false`.
+    fn try_read_range(&mut self, range: Range<u64>) -> Result<bool, StoreError> {
+        let is_unreadable = self.has_unreadable_sector(range.clone());
+        let [start, end] = [range.start, range.end].map(|offset| offset - self.buffer_offset);
+        let bytes = &mut self.buffer[start as usize..end as usize];
+        if !is_unreadable {
+            match self.file.read_bytes(range.start, bytes) {
+                Err(StoreError::Damaged { .. }) => {}
+                result => return result.map(|()| true),
+            }
+        }
+        bytes.fill(0);
+        Ok(false)
+    }
+
+    fn has_unreadable_sector(&self, range: Range<u64>) -> bool {
+        let sectors = range.start / SECTOR_LENGTH..range.end.div_ceil(SECTOR_LENGTH);
+        self.unreadable_sectors.range(sectors).next().is_some()
+    }
+}
+
+/// Splits the file offsets `range` at each sector boundary.
+fn split_into_sectors(Range { start, end }: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    (start / SECTOR_LENGTH..end.div_ceil(SECTOR_LENGTH))
+        .map(move |index| start.max(index * SECTOR_LENGTH)..end.min((index + 1) * SECTOR_LENGTH))
+        .filter(|range| !range.is_empty())
 }
 
 fn compute_header_checksum(offset: u64, fields: &[u8]) -> [u8; 4] {

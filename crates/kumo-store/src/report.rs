@@ -19,6 +19,8 @@ pub struct RecoveryReport {
     pub wal_damage: Vec<DamagedRange>,
     /// Checkpoints that were durable and are no longer part of the chain.
     pub lost_checkpoint_count: u64,
+    /// Whether the record of the last sync is damaged, so that a truncation cannot be ruled out.
+    pub is_synced_end_lost: bool,
     /// Bytes discarded from the WAL's unsynced end. This is normal after a crash.
     pub torn_wal_bytes: u64,
 }
@@ -26,7 +28,7 @@ pub struct RecoveryReport {
 impl RecoveryReport {
     /// Returns whether synced state was lost, so that a confirmer must be `recovering`.
     pub fn has_lost_state(&self) -> bool {
-        !self.wal_damage.is_empty() || self.lost_checkpoint_count > 0
+        !self.wal_damage.is_empty() || self.lost_checkpoint_count > 0 || self.is_synced_end_lost
     }
 
     /// Describes each item of `wal_damage` for an operator.

@@ -10,6 +10,7 @@ use kumo_chain::{ChainState, Genesis};
 use kumo_log::batch::Batch;
 use kumo_log::{LogId, codec};
 use kumo_order::{Graph, Insertion, LosingBranch};
+use parking_lot::Mutex;
 
 use crate::error::StoreError;
 use crate::fs::FileSystem;
@@ -68,8 +69,7 @@ pub struct Storage {
     tail: Option<Tail>,
     tail_memory_bytes: usize,
     report: RecoveryReport,
-    synced_end: SyncedEndFile,
-    must_sync_synced_end: bool,
+    synced_end: Arc<Mutex<SyncedEndFile>>,
     losses: health::Losses,
     /// While this is set, nothing else is appended to the WAL: its short length may be the only evidence.
     has_unsaved_losses: bool,
@@ -86,7 +86,9 @@ impl Storage {
         file_system: Arc<dyn FileSystem>,
         config: StorageConfig,
     ) -> Result<Self, StoreError> {
-        let scan = WalScan::read(Arc::clone(&file_system))?;
+        let mut scan = WalScan::read(Arc::clone(&file_system))?;
+        let synced_end = SyncedEndFile::read(&*file_system)?;
+        scan.extend_durable_end(&synced_end);
         let durable_count = scan.get_durable_checkpoint_count();
         let genesis = scan.find_value(GENESIS_KEY);
         let genesis = genesis.and_then(|bytes| codec::decode("genesis", bytes).ok());
@@ -104,16 +106,13 @@ impl Storage {
         )?;
         let mut durable = SyncPoint::default();
         history.begin_sync(&mut Vec::new(), &mut durable);
-        let synced_end = SyncedEndFile::read(&*file_system);
-        let (synced_position, synced_count) = synced_end.get_end();
-        let durable_count = durable_count.max(synced_count);
         let mut report = RecoveryReport {
             lost_checkpoint_count: durable_count.saturating_sub(durable.checkpoint_count),
+            is_synced_end_lost: synced_end.is_lost(),
             ..RecoveryReport::default()
         };
         let mut wal = scan.recover(
             durable.checkpoint_count,
-            synced_position,
             config.wal_segment_bytes,
             &mut report,
         )?;
@@ -131,8 +130,7 @@ impl Storage {
             wal,
             history,
             report,
-            synced_end,
-            must_sync_synced_end: false,
+            synced_end: Arc::new(Mutex::new(synced_end)),
             losses: health::Losses::default(),
             has_unsaved_losses: false,
             sequence: 0,
@@ -141,12 +139,9 @@ impl Storage {
             stop_cause: None,
         };
         storage.record_losses();
-        // A power loss may have dropped both records of the last sync, and later damage would then look torn.
-        // After a loss, the old value is the evidence until the next sync.
-        if !storage.report.has_lost_state() && storage.wal.get_durable_position() >= synced_position
-        {
-            // A killed process may not have synced its last value.
-            storage.write_synced_end(storage.tail.is_some());
+        // Recovered writes may be shown from now on, so the synced end must cover them. After a loss, the caller syncs.
+        if !storage.report.has_lost_state() && storage.tail.is_some() {
+            storage.begin_sync().run().result?;
         }
         if had_genesis_record || durable.checkpoint_count == 0 {
             storage.restore_genesis_record()?;
@@ -394,13 +389,14 @@ impl Storage {
         };
         self.history.begin_sync(&mut targets, &mut point);
         self.wal.begin_sync(&mut targets, &mut point);
-        if std::mem::take(&mut self.must_sync_synced_end) {
-            targets.extend(self.synced_end.take_sync_target());
-        }
+        point.wal_position = point.wal_position.max(self.wal.get_durable_position());
+        // Until a loss is in the WAL, the old value is its only evidence. After a failed fsync, another proves nothing.
+        let keeps_synced_end = self.has_unsaved_losses || self.stop_cause.is_some();
         self.syncing_sequence = self.sequence;
         SyncJob {
             file_system: Arc::clone(&self.file_system),
             targets,
+            synced_end: (!keeps_synced_end).then(|| Arc::clone(&self.synced_end)),
             point,
         }
     }
@@ -422,7 +418,6 @@ impl Storage {
         if let Err(error) = result.and(removal) {
             tracing::warn!("cannot update the WAL after a sync: {error}");
         }
-        self.write_synced_end(false);
         Ok(sync.point.sequence)
     }
 
@@ -437,11 +432,9 @@ impl Storage {
         self.finish_sync(result).map(drop)
     }
 
-    /// Like [`sync_now`](Self::sync_now), and makes any later loss of the WAL's end detectable.
+    /// Makes every change durable, and closes the files.
     pub fn close(mut self) -> Result<(), StoreError> {
-        self.sync_now()?;
-        self.write_synced_end(true);
-        Ok(())
+        self.sync_now()
     }
 
     /// Returns a job if the unconfirmed batches exceed their memory limit and none is outstanding.

@@ -2,9 +2,12 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
+
 use crate::error::{IoContext, StoreError};
 use crate::frame::FrameFile;
 use crate::fs::FileSystem;
+use crate::synced_end::SyncedEndFile;
 use crate::wal::WalPosition;
 
 /// A file or directory with unsynced changes.
@@ -41,6 +44,8 @@ pub(crate) struct SyncPoint {
 pub struct SyncJob {
     pub(crate) file_system: Arc<dyn FileSystem>,
     pub(crate) targets: Vec<SyncTarget>,
+    /// Absent if the file must keep its value.
+    pub(crate) synced_end: Option<Arc<Mutex<SyncedEndFile>>>,
     pub(crate) point: SyncPoint,
 }
 
@@ -50,12 +55,28 @@ impl SyncJob {
         self.point.sequence
     }
 
-    /// Blocks on the fsync calls: the history first, then the WAL.
+    /// Blocks on the fsync calls: the history first, then the WAL, then the record of their ends.
     pub fn run(self) -> SyncResult {
         let mut targets = self.targets.iter();
+        let result = targets.try_for_each(|target| target.sync(&*self.file_system));
         SyncResult {
-            result: targets.try_for_each(|target| target.sync(&*self.file_system)),
+            result: result.and_then(|()| self.write_synced_end()),
             point: self.point,
+        }
+    }
+
+    fn write_synced_end(&self) -> Result<(), StoreError> {
+        let Some(file) = &self.synced_end else {
+            return Ok(());
+        };
+        let end = (self.point.wal_position, self.point.checkpoint_count);
+        match file.lock().write_end(&*self.file_system, end) {
+            // The data is durable, and a shortage of space or descriptors must not stop the storage.
+            Err(error @ StoreError::Io { .. }) => {
+                tracing::warn!("cannot record the synced end of the WAL: {error}");
+                Ok(())
+            }
+            result => result,
         }
     }
 }

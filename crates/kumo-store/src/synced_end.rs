@@ -1,74 +1,85 @@
 //! A copy of how far the WAL and the history were synced, outside both.
 //!
-//! A log that loses its end also loses the watermark there, and looks as if a crash had torn it.
+//! A log that loses its end also loses the watermark there, and looks as if a crash had torn it. Each sync job
+//! therefore ends by syncing this copy, and nothing after it was ever acknowledged.
 
 use kumo_log::codec;
 
+use crate::blob::create_flag_file;
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
-use crate::sync_job::SyncTarget;
 use crate::wal::WalPosition;
 
 const DIRECTORY: &str = "integrity";
-const PATH: &str = "integrity/synced-end";
+pub(crate) const PATH: &str = "integrity/synced-end";
+/// Exists once every slot has been synced. Data of release 0.1.0 has no such slots, and has not lost them.
+const FLAG_PATH: &str = "has-synced-end";
 const SYNCED_END_FRAME: u8 = 6;
 /// The payload is padded to this length, so that an update needs no disk space.
 const PAYLOAD_LENGTH: usize = 30;
-/// The offsets of the two copies, which are in different sectors.
-const SLOT_OFFSETS: [u64; 2] = [0, 512];
+/// The offsets of two pairs of slots. Updates alternate between the pairs, so a torn one leaves two valid slots.
+/// Each fills both slots of its pair, so damage to one does not bring back an older value.
+const SLOT_OFFSETS: [[u64; 2]; 2] = [[0, 1024], [512, 1536]];
 
 /// The WAL's durable position and the history's durable checkpoint count.
 pub(crate) type SyncedEnd = (WalPosition, u64);
 
-/// The file that holds the [`SyncedEnd`]. It is overwritten after each sync, and is not synced then, so
-/// a power loss may leave it older, but never ahead. Those writes avoid the slot that was synced last, since
-/// a torn one would invalidate it.
+/// The file that holds the [`SyncedEnd`].
+#[derive(Debug)]
 pub(crate) struct SyncedEndFile {
     file: Option<FrameFile>,
     /// The last value that was read or written.
     end: SyncedEnd,
     /// The index in [`SLOT_OFFSETS`] of the next write.
-    slot_index: usize,
-    has_unsynced_value: bool,
+    pair_index: usize,
+    valid_slot_count: usize,
+    has_flag: bool,
 }
 
 impl SyncedEndFile {
-    /// Reads the file. A missing or invalid one has zero values.
-    pub fn read(file_system: &dyn FileSystem) -> Self {
-        let file = FrameFile::open(file_system, PATH).ok();
+    /// Reads the file, and syncs what a killed process left in it. A missing or invalid one has zero values.
+    pub fn read(file_system: &dyn FileSystem) -> Result<Self, StoreError> {
+        let open_file = |path| match FrameFile::open(file_system, path) {
+            Err(error) if error.is_not_found() => Ok(None),
+            result => result.map(Some),
+        };
+        let file = open_file(PATH)?;
         let read_slot = |offset| -> Option<SyncedEnd> {
             let (_, payload) = file.as_ref()?.read_frame(offset).ok()?;
             Some(codec::decode_prefix("synced end", &payload).ok()?.0)
         };
-        let [first, second] = SLOT_OFFSETS.map(read_slot);
-        Self {
+        let [first, second] = SLOT_OFFSETS.map(|offsets| {
+            let ends = offsets.map(read_slot).into_iter().flatten();
+            (ends.clone().count(), ends.max())
+        });
+        let valid_slot_count = first.0 + second.0;
+        // A partial write to an unreadable sector fails, so such a file is created again.
+        let file = file.filter(|_| valid_slot_count > 0);
+        file.iter().try_for_each(|file| file.rewrite_and_sync(0))?;
+        Ok(Self {
             file,
-            end: first.max(second).unwrap_or_default(),
-            slot_index: usize::from(second > first),
-            has_unsynced_value: true,
-        }
+            end: first.1.max(second.1).unwrap_or_default(),
+            pair_index: usize::from(second < first),
+            valid_slot_count,
+            has_flag: open_file(FLAG_PATH)?.is_some(),
+        })
     }
 
     pub fn get_end(&self) -> SyncedEnd {
         self.end
     }
 
-    /// The file as a target of a sync job, if it exists and has an unsynced value.
-    pub fn take_sync_target(&mut self) -> Option<SyncTarget> {
-        if !std::mem::take(&mut self.has_unsynced_value) {
-            return None;
-        }
-        self.slot_index ^= 1;
-        self.file.clone().map(SyncTarget::File)
+    /// Whether damage may have destroyed the newest value.
+    pub fn is_lost(&self) -> bool {
+        self.has_flag && self.valid_slot_count < 2
     }
 
-    /// Records `end`. It syncs the file if `must_sync` is set, or if the previous value was ahead.
+    /// Durably records `end`. The error of a failed fsync is [`StoreError::Stopped`].
     pub fn write_end(
         &mut self,
         file_system: &dyn FileSystem,
         end: SyncedEnd,
-        must_sync: bool,
     ) -> Result<(), StoreError> {
         let file = match &self.file {
             Some(file) => file,
@@ -85,21 +96,26 @@ impl SyncedEndFile {
         };
         let mut payload = codec::encode(&end);
         payload.resize(PAYLOAD_LENGTH, 0);
+        let slot_count = SLOT_OFFSETS.as_flattened().len();
         let is_lower = end.0 < self.end.0 || end.1 < self.end.1;
-        for (index, offset) in SLOT_OFFSETS.into_iter().enumerate() {
-            // A missing slot is written now, so that later updates need no disk space.
-            if index == self.slot_index || is_lower || file.get_length()? <= offset {
+        let pair_count = match is_lower || self.valid_slot_count < slot_count {
+            true => SLOT_OFFSETS.len(),
+            false => usize::from(end != self.end),
+        };
+        for _ in 0..pair_count {
+            for offset in SLOT_OFFSETS[self.pair_index] {
                 let mut frames = FrameBuffer::new(offset);
                 frames.push_frame(SYNCED_END_FRAME, &[&payload])?;
-                file.append(&frames)?;
+                file.overwrite_frames(&frames)?;
             }
+            file.sync().map_err(StoreError::into_stopped)?;
+            self.pair_index ^= 1;
         }
-        self.has_unsynced_value = true;
-        if must_sync || is_lower {
-            file.sync()?;
-            self.take_sync_target();
+        (self.end, self.valid_slot_count) = (end, slot_count);
+        if !self.has_flag {
+            create_flag_file(file_system, FLAG_PATH)?;
+            self.has_flag = true;
         }
-        self.end = end;
         Ok(())
     }
 }

@@ -459,3 +459,36 @@ fn scattered_updates_write_a_few_times_their_size_and_survive_restarts() {
         "{written_bytes} bytes for a base of {base_bytes:?}"
     );
 }
+
+#[test]
+fn foreign_entries_among_the_tables_leave_the_rows_intact() {
+    let (directory, mut rows) = (tempdir().unwrap(), Rows::new());
+    let changes = generate_changes(&mut ChaCha8Rng::seed_from_u64(0), 100, 0.0);
+    ingest_changes(
+        &mut open_store(directory.path()),
+        &mut rows,
+        IngestionMode::Update,
+        &changes,
+    );
+    for name in ["tables/@eaDir/index", "tables/77"] {
+        fs::create_dir_all(directory.path().join(name)).unwrap();
+    }
+    fs::write(directory.path().join("tables/Thumbs.db"), "index").unwrap();
+    let actual = read_range(&*open_store(directory.path()).snapshot(), &[], None);
+    assert_eq!(actual.unwrap(), Vec::from_iter(rows));
+}
+
+#[test]
+fn a_store_whose_directory_was_deleted_can_be_cleared_and_filled() {
+    let (directory, mut rows) = (tempdir().unwrap(), Rows::new());
+    let path = directory.path().join("view");
+    let changes = generate_changes(&mut ChaCha8Rng::seed_from_u64(0), 100, 0.0);
+    let mut store = open_store(&path);
+    ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
+    fs::remove_dir_all(&path).unwrap();
+    store.clear().unwrap();
+    ingest_changes(&mut store, &mut rows, IngestionMode::Update, &changes);
+    drop(store);
+    let actual = read_range(&*open_store(&path).snapshot(), &[], None);
+    assert_eq!(actual.unwrap(), Vec::from_iter(rows));
+}

@@ -18,9 +18,19 @@ pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     file.write_all_at(bytes, offset)
 }
 
-/// Makes earlier creations, renames and removals in the directory at `path` durable.
-pub fn sync_directory(path: &Path) -> io::Result<()> {
-    File::open(path)?.sync_all()
+/// Opens the directory at `path` for [`File::sync_all`].
+pub fn open_directory(path: &Path) -> io::Result<File> {
+    File::open(path)
+}
+
+/// Whether `error`, from a read, means that the medium or the file system cannot supply the stored bytes.
+pub fn is_media_error(error: &io::Error) -> bool {
+    match error.raw_os_error() {
+        Some(libc::EIO | libc::EBADMSG | libc::EILSEQ | libc::ENODATA) => true,
+        #[cfg(target_os = "linux")]
+        Some(libc::EUCLEAN) => true,
+        _ => false,
+    }
 }
 
 /// Call it after a failed sync. Linux keeps the pages that it failed to write, and marks them clean.

@@ -20,6 +20,11 @@ pub fn raise_file_limit() -> io::Result<()> {
     )
 }
 
+/// The limit on this process's open files, if there is one.
+pub fn get_file_limit() -> Option<u64> {
+    getrlimit(Resource::Nofile).current
+}
+
 /// Installs the handlers of a server. The future completes at a request to stop: SIGINT or SIGTERM.
 #[cfg(feature = "tokio")]
 pub fn listen_for_shutdown() -> io::Result<impl Future<Output = ()>> {

@@ -7,6 +7,10 @@ use std::os::windows::io::AsRawHandle;
 use std::path::Path;
 use std::time::Duration;
 
+use windows_sys::Win32::Foundation::{
+    ERROR_CRC, ERROR_DEVICE_HARDWARE_ERROR, ERROR_FILE_CORRUPT, ERROR_IO_DEVICE, ERROR_READ_FAULT,
+    ERROR_SECTOR_NOT_FOUND,
+};
 use windows_sys::Win32::Storage::FileSystem::{
     BY_HANDLE_FILE_INFORMATION, FILE_ADD_FILE, FILE_ADD_SUBDIRECTORY, FILE_BASIC_INFO,
     FILE_FLAG_BACKUP_SEMANTICS, FILE_READ_ATTRIBUTES, FileBasicInfo, GetFileInformationByHandle,
@@ -43,12 +47,23 @@ pub fn write_all_at(file: &File, bytes: &[u8], offset: u64) -> io::Result<()> {
     Ok(())
 }
 
-/// Makes earlier creations, renames and removals in the directory at `path` durable.
-pub fn sync_directory(path: &Path) -> io::Result<()> {
+/// Opens the directory at `path` for [`File::sync_all`].
+pub fn open_directory(path: &Path) -> io::Result<File> {
     // `FlushFileBuffers` needs either right. In the root of a system drive, users have only the second.
-    open_path(path, FILE_ADD_FILE)
-        .or_else(|_| open_path(path, FILE_ADD_SUBDIRECTORY))?
-        .sync_all()
+    open_path(path, FILE_ADD_FILE).or_else(|_| open_path(path, FILE_ADD_SUBDIRECTORY))
+}
+
+/// Whether `error`, from a read, means that the medium or the file system cannot supply the stored bytes.
+pub fn is_media_error(error: &io::Error) -> bool {
+    let codes = [
+        ERROR_CRC,
+        ERROR_DEVICE_HARDWARE_ERROR,
+        ERROR_FILE_CORRUPT,
+        ERROR_IO_DEVICE,
+        ERROR_READ_FAULT,
+        ERROR_SECTOR_NOT_FOUND,
+    ];
+    (error.raw_os_error()).is_some_and(|code| codes.contains(&(code as u32)))
 }
 
 /// Call it after a failed sync. It has an effect only on Linux.

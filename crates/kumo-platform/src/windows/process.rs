@@ -14,6 +14,11 @@ pub fn raise_file_limit() -> io::Result<()> {
     Ok(())
 }
 
+/// The limit on this process's open files, if there is one.
+pub fn get_file_limit() -> Option<u64> {
+    None
+}
+
 /// Installs the handlers of a server. The future completes at a request to stop: Ctrl+C, Ctrl+Break,
 /// the closing of the console or a shutdown.
 #[cfg(feature = "tokio")]

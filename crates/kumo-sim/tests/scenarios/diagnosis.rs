@@ -9,7 +9,7 @@ const DEVICE: NodeId = 1;
 
 #[test]
 fn damage_to_the_wal_and_the_history_at_a_power_loss_is_listed_after_another() -> TestResult {
-    let mut undetected_count = 0;
+    let mut checked_count = 0;
     for seed in 0..40 {
         let mut cluster = start_cluster_with(ClusterConfig {
             seed,
@@ -26,7 +26,7 @@ fn damage_to_the_wal_and_the_history_at_a_power_loss_is_listed_after_another() -
         cluster.start_node(DEVICE)?;
         let report = cluster.get_storage(DEVICE).unwrap().recovery_report();
         if report.lost_checkpoint_count > 0 {
-            undetected_count += usize::from(report.wal_damage.is_empty());
+            checked_count += usize::from(!report.wal_damage.is_empty());
             cluster.stop_node(DEVICE, true);
             cluster.start_node(DEVICE)?;
             let problems = get_status(&cluster, DEVICE).problems.concat();
@@ -36,7 +36,7 @@ fn damage_to_the_wal_and_the_history_at_a_power_loss_is_listed_after_another() -
             );
         }
     }
-    assert_ne!(undetected_count, 0, "no truncated WAL looked torn");
+    assert_ne!(checked_count, 0, "no seed lost synced data of both files");
     Ok(())
 }
 

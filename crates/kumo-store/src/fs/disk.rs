@@ -1,9 +1,12 @@
 //! The operating system's file system.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 use super::{DirectoryEntry, File, FileSystem};
 
@@ -11,6 +14,8 @@ use super::{DirectoryEntry, File, FileSystem};
 #[derive(Debug)]
 pub struct DiskFileSystem {
     root: PathBuf,
+    /// The created directories stay open, so that a lack of file descriptors cannot fail a sync.
+    directories: Mutex<BTreeMap<String, Arc<fs::File>>>,
 }
 
 impl DiskFileSystem {
@@ -18,7 +23,8 @@ impl DiskFileSystem {
     pub fn open(root: impl Into<PathBuf>) -> io::Result<Self> {
         let root = std::path::absolute(root.into())?;
         create_durable_directory(&root)?;
-        Ok(Self { root })
+        let directories = Mutex::default();
+        Ok(Self { root, directories })
     }
 
     fn open_with(&self, path: &str, create: bool) -> io::Result<Arc<dyn File>> {
@@ -31,7 +37,11 @@ impl DiskFileSystem {
 
 impl FileSystem for DiskFileSystem {
     fn create_directory(&self, directory: &str) -> io::Result<()> {
-        create_durable_directory(&self.root.join(directory))
+        let path = self.root.join(directory);
+        create_durable_directory(&path)?;
+        let handle = Arc::new(kumo_platform::open_directory(&path)?);
+        self.directories.lock().insert(directory.to_owned(), handle);
+        Ok(())
     }
 
     fn list_directory(&self, directory: &str) -> io::Result<Vec<DirectoryEntry>> {
@@ -56,7 +66,11 @@ impl FileSystem for DiskFileSystem {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        kumo_platform::sync_directory(&self.root.join(directory))
+        let handle = self.directories.lock().get(directory).cloned();
+        match handle {
+            Some(handle) => handle.sync_all(),
+            None => kumo_platform::sync_directory(&self.root.join(directory)),
+        }
     }
 
     fn create_file(&self, path: &str) -> io::Result<Arc<dyn File>> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -36,6 +37,9 @@ struct Inode {
     durable_bytes: Vec<u8>,
     unsynced_changes: Vec<ContentChange>,
     refused_write_count: u64,
+    /// Whether `bytes` has writes that a failed sync dropped, and that no later sync makes durable.
+    has_dropped_writes: bool,
+    unreadable_range: Range<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -108,7 +112,7 @@ impl MemoryFileSystem {
         }
         disk.names = disk.durable_names.clone();
         for inode in &mut disk.inodes {
-            if inode.unsynced_changes.is_empty() {
+            if !std::mem::take(&mut inode.has_dropped_writes) && inode.unsynced_changes.is_empty() {
                 continue;
             }
             for change in std::mem::take(&mut inode.unsynced_changes) {
@@ -138,7 +142,8 @@ impl MemoryFileSystem {
             .sum()
     }
 
-    /// Sets whether the next file sync fails without making anything durable.
+    /// Sets whether the next file sync fails without making anything durable. As on Linux, the file's unsynced
+    /// writes then stay readable, and later syncs skip them.
     pub fn set_sync_failure(&self, fails: bool) {
         self.disk.lock().fails_next_sync = fails;
     }
@@ -172,6 +177,13 @@ impl MemoryFileSystem {
             }
         }
         offset < inode.bytes.len()
+    }
+
+    /// Makes each read of the file at `path` fail if it overlaps `range`, until the file is truncated before that
+    /// or this is called again.
+    pub fn set_unreadable_range(&self, path: &str, range: Range<u64>) {
+        let disk = &mut *self.disk.lock();
+        disk.inodes[disk.names[path]].unreadable_range = range;
     }
 
     /// Shortens the file at `path` to `length` or, without one, deletes it, as a file system repair
@@ -234,6 +246,9 @@ impl Disk {
         let previous_length = inode.bytes.len() as u64;
         change.apply(&mut inode.bytes);
         inode.unsynced_changes.push(change);
+        if inode.bytes.len() as u64 <= inode.unreadable_range.start {
+            inode.unreadable_range = 0..0;
+        }
         if let Some(free_bytes) = &mut self.free_bytes {
             *free_bytes = (*free_bytes + previous_length).saturating_sub(inode.bytes.len() as u64);
         }
@@ -372,6 +387,10 @@ impl File for MemoryFile {
         let disk = self.disk.lock();
         disk.check_running()?;
         let range = offset as usize..offset as usize + buffer.len();
+        let unreadable = &disk.inodes[self.inode].unreadable_range;
+        if offset.max(unreadable.start) < unreadable.end.min(range.end as u64) {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
         let bytes = disk.inodes[self.inode].bytes.get(range);
         buffer.copy_from_slice(bytes.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -408,6 +427,10 @@ impl File for MemoryFile {
         let mut disk = self.disk.lock();
         disk.count_mutating_call()?;
         if std::mem::take(&mut disk.fails_next_sync) {
+            let inode = &mut disk.inodes[self.inode];
+            (inode.unsynced_changes)
+                .retain(|change| matches!(change, ContentChange::Truncate { .. }));
+            inode.has_dropped_writes = true;
             return Err(io::Error::other("simulated fsync failure"));
         }
         if disk.ignores_syncs {

@@ -82,6 +82,7 @@ struct Replay {
     rows: Vec<IndexRow>,
     end_offset: u64,
     damaged_indexes: Vec<u64>,
+    has_unreadable_bytes: bool,
 }
 
 impl Recovery<'_> {
@@ -130,7 +131,9 @@ impl Recovery<'_> {
         }
         // After damage the file is sealed whole, because the rest of it may be the only copy.
         // A frame appended to a truncated body would lie within that body's stated length.
-        let is_intact = info.indexes.end >= self.durable_count && replay.damaged_indexes.is_empty();
+        let is_intact = info.indexes.end >= self.durable_count
+            && replay.damaged_indexes.is_empty()
+            && !replay.has_unreadable_bytes;
         if !(is_active && is_last && is_intact && has_state) {
             return self.seal_segment(&file, info);
         }
@@ -138,7 +141,14 @@ impl Recovery<'_> {
             file.truncate(replay.end_offset)?;
             info.byte_count = replay.end_offset;
         }
-        file.sync()?;
+        let first_unsynced = replay
+            .rows
+            .iter()
+            .find(|row| row.index >= self.durable_count);
+        file.rewrite_and_sync(match info.indexes.start < self.durable_count {
+            true => first_unsynced.map_or(info.byte_count, |row| row.offset),
+            false => 0,
+        })?;
         let rows = RwLock::new(replay.rows);
         self.catalog.active = Some(Arc::new(OpenSegment { file, rows }));
         self.catalog.segments.push(info);
@@ -149,7 +159,7 @@ impl Recovery<'_> {
         info.kind = SegmentKind::Sealed;
         let (path, sealed_path) = (file.get_path(), info.format_path());
         if path != sealed_path {
-            file.sync()?;
+            file.rewrite_and_sync(0)?;
             let renaming = self.file_system.rename_file(path, &sealed_path);
             renaming.context("rename", path)?;
         }
@@ -214,6 +224,7 @@ fn replay_frames(
         rows: Vec::new(),
         end_offset: 0,
         damaged_indexes: Vec::new(),
+        has_unreadable_bytes: false,
     };
     while let Some(scanned) = scanner.scan_next()? {
         let Scanned::Frame(frame) = scanned else {
@@ -252,6 +263,7 @@ fn replay_frames(
         }
     }
     let checkpoint_count = replay.chain.checkpoint_count();
+    replay.has_unreadable_bytes = scanner.get_unreadable_end().is_some();
     replay.rows.retain(|row| row.index < checkpoint_count);
     replay.damaged_indexes.retain(|i| *i < checkpoint_count);
     Ok(replay)

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use crate::error::{IoContext, StoreError};
+use crate::synced_end::PATH as SYNCED_END_PATH;
 use crate::wal::RecordChange;
 
 /// The record that holds the [`Losses`].
@@ -48,10 +49,8 @@ impl Storage {
         }
     }
 
-    /// Makes the next sync job also cover the record of the finished syncs, so that damage to their
-    /// writes is detected even after a power loss. It counts as a change.
+    /// Asks for another sync job, which writes the record of the finished syncs if a full disk refused it.
     pub fn request_durable_synced_end(&mut self) {
-        self.must_sync_synced_end = true;
         self.sequence += 1;
     }
 
@@ -65,6 +64,11 @@ impl Storage {
     pub fn may_lack_saved_entries(&self) -> bool {
         let checkpoint_count = self.durable.checkpoint_count;
         !self.losses.descriptions.is_empty() || checkpoint_count < self.losses.checkpoint_count
+    }
+
+    /// Whether the chain is shorter than it was before damage to the history.
+    pub fn lacks_lost_checkpoints(&self) -> bool {
+        self.history().checkpoint_count() < self.losses.checkpoint_count
     }
 
     /// Empties [`list_losses`](Self::list_losses).
@@ -116,6 +120,12 @@ impl Storage {
             losses.has_lost_wal_data = true;
             losses.add_description(loss);
         }
+        if self.report.is_synced_end_lost {
+            losses.add_description(format!(
+                "{SYNCED_END_PATH} is damaged or missing, so a loss of the last writes that this node \
+                 saved before it stopped cannot be ruled out"
+            ));
+        }
         let previous_count = self.durable.checkpoint_count + self.report.lost_checkpoint_count;
         losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
         // The sync of this record also ends the report of the same damage at each start.
@@ -123,7 +133,8 @@ impl Storage {
         if let Err(error) = self.save_losses() {
             tracing::warn!("cannot record the loss yet: {error}");
         }
-        if self.synced_end.get_end() == Default::default() {
+        if !self.report.is_synced_end_lost && self.synced_end.lock().get_end() == Default::default()
+        {
             self.record_power_loss();
         }
     }
@@ -136,21 +147,5 @@ impl Storage {
             self.has_unsaved_losses = false;
         }
         Ok(())
-    }
-
-    /// Copies what is durable to the file outside the WAL, unless that is the only evidence of a loss.
-    pub(super) fn write_synced_end(&mut self, must_sync: bool) {
-        let end = (
-            self.wal.get_durable_position(),
-            self.durable.checkpoint_count,
-        );
-        if !self.has_unsaved_losses
-            && (must_sync || end != self.synced_end.get_end())
-            && let Err(error) = self
-                .synced_end
-                .write_end(&*self.file_system, end, must_sync)
-        {
-            tracing::warn!("cannot record the synced end of the WAL: {error}");
-        }
     }
 }

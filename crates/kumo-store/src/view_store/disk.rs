@@ -5,6 +5,7 @@
 //! the changed rows, as a delta. `journal/view-store.md` and `journal/view-flush.md` have the measurements.
 
 use std::fs;
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use super::generations::Generations;
 use super::ingestion::PageIngestion;
 use super::pages::get_generation_start;
 use super::{Ingestion, IngestionMode, StoreSnapshot, ViewStore, ViewStoreError};
+use crate::error::is_read_damage;
 
 const DEFAULT_PAGE_BYTES: usize = 8192;
 /// The operating system caches the files, and the view engine keeps hot rows.
@@ -54,13 +56,14 @@ impl DiskViewStore {
         directory: &Path,
         page_bytes: usize,
     ) -> Result<Self, ViewStoreError> {
-        let ((tree, current), discarded_corruption) = match open_tree(directory, page_bytes) {
-            Err(ViewStoreError::Corrupt(problem)) => {
-                fs::remove_dir_all(directory)?;
-                (open_tree(directory, page_bytes)?, Some(problem))
-            }
-            result => (result?, None),
-        };
+        let ((tree, current), discarded_corruption) =
+            match open_tree(directory, page_bytes).map_err(classify_read_error) {
+                Err(ViewStoreError::Corrupt(problem)) => {
+                    fs::remove_dir_all(directory)?;
+                    (open_tree(directory, page_bytes)?, Some(problem))
+                }
+                result => (result?, None),
+            };
         Ok(Self {
             directory: directory.to_owned(),
             page_bytes,
@@ -145,6 +148,8 @@ impl ViewStore for DiskViewStore {
         mode: IngestionMode,
     ) -> Result<Box<dyn Ingestion + '_>, ViewStoreError> {
         if mode == IngestionMode::Replace {
+            // The corruption that is being repaired may be a deleted directory.
+            fs::create_dir_all(self.directory.join(lsm_tree::file::TABLES_FOLDER))?;
             return self.begin_generation(0, mode);
         }
         self.remove_replaced_tables()?;
@@ -178,6 +183,7 @@ fn open_tree(
     page_bytes: usize,
 ) -> Result<(AnyTree, Generations), ViewStoreError> {
     verify_table_list(directory)?;
+    remove_foreign_entries(&directory.join(lsm_tree::file::TABLES_FOLDER))?;
     let (sequence, visible_sequence) = <(SequenceNumberCounter, SequenceNumberCounter)>::default();
     let tree = Config::new(directory, sequence.clone(), visible_sequence)
         .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
@@ -193,6 +199,44 @@ fn open_tree(
     sequence.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
     let generations = Generations::load(&tree)?;
     Ok((tree, generations))
+}
+
+/// Removes what other programs, such as file indexers, have put in `tables_directory`. The library panics at a
+/// directory there, and takes an unknown file for corruption.
+fn remove_foreign_entries(tables_directory: &Path) -> io::Result<()> {
+    if !tables_directory.try_exists()? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(tables_directory)? {
+        let entry = entry?;
+        let path = entry.path();
+        let removal = if path.is_dir() {
+            fs::remove_dir_all(&path)
+        } else if entry.file_name().to_string_lossy().parse::<u64>().is_err() {
+            fs::remove_file(&path)
+        } else {
+            continue;
+        };
+        removal.map_err(|error| {
+            let message = format!(
+                "cannot remove {}, which is not a table: {error}",
+                path.display()
+            );
+            io::Error::new(error.kind(), message)
+        })?;
+        tracing::warn!("removed {}, which is not a table", path.display());
+    }
+    Ok(())
+}
+
+/// Makes `error`, from a read, [`ViewStoreError::Corrupt`] if its cause is an unreadable sector.
+pub(super) fn classify_read_error(error: ViewStoreError) -> ViewStoreError {
+    match error {
+        ViewStoreError::Io(cause) if is_read_damage(&cause) => {
+            ViewStoreError::Corrupt(cause.to_string())
+        }
+        error => error,
+    }
 }
 
 /// Checks the checksum of the tree's list of tables, which the library writes but does not read.

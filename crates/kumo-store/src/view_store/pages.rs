@@ -9,6 +9,7 @@ use lsm_tree::table::filter::standard_bloom::Builder as Filter;
 use lsm_tree::{AbstractTree, AnyTree, Guard, SeqNo, Slice, Table};
 
 use super::boundary::Boundary;
+use super::disk::classify_read_error;
 use super::page::{PageReader, PageSearch};
 use super::{ViewStoreError, compare_keys, decode_change};
 
@@ -125,7 +126,8 @@ impl Pages {
         let item = (self.tables.iter())
             .filter(|table| table.metadata.key_range.contains_key(&key))
             .find_map(|table| table.get(&key, SeqNo::MAX, hash).transpose());
-        let item = item.transpose()?.filter(|item| !item.is_tombstone());
+        let item = (item.transpose()).map_err(|error| classify_read_error(error.into()))?;
+        let item = item.filter(|item| !item.is_tombstone());
         let page = item.map(|item| item.value);
         page.ok_or_else(|| ViewStoreError::Corrupt(format!("page {index} is missing")))
     }

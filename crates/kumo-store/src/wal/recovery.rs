@@ -13,6 +13,7 @@ use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameFile, FrameScanner, Scanned};
 use crate::fs::FileSystem;
 use crate::report::{DamagedRange, RecoveryReport};
+use crate::synced_end::SyncedEndFile;
 
 /// The contents of the WAL's files, before any decision about their defects.
 pub(crate) struct WalScan {
@@ -22,6 +23,10 @@ pub(crate) struct WalScan {
     writes: Vec<(WalPosition, Write, u64)>,
     /// Invalid or missing bytes, by segment.
     defects: Vec<(u64, Range<u64>)>,
+    /// The position after the last unreadable byte.
+    unreadable_end: WalPosition,
+    /// The end of the last sync that is known to have succeeded.
+    written_position: WalPosition,
     /// The last valid watermark.
     watermark: Watermark,
 }
@@ -38,6 +43,8 @@ impl WalScan {
             segments: BTreeMap::new(),
             writes: Vec::new(),
             defects: Vec::new(),
+            unreadable_end: WalPosition::default(),
+            written_position: WalPosition::default(),
             watermark: Watermark::default(),
         };
         for entry in listing {
@@ -46,6 +53,26 @@ impl WalScan {
             }
         }
         Ok(scan)
+    }
+
+    /// Counts as durable all that `synced_end` does not prove to be unacknowledged.
+    pub fn extend_durable_end(&mut self, synced_end: &SyncedEndFile) {
+        let (position, count) = synced_end.get_end();
+        let mut position = position.max(self.watermark.durable_position);
+        let mut count = count.max(self.watermark.durable_checkpoint_count);
+        self.written_position = position;
+        // Unreadable bytes may hold a later watermark, and may become readable again.
+        if synced_end.is_lost() || self.unreadable_end > position {
+            let ends = self.segments.iter().map(|(&segment, file)| WalPosition {
+                segment,
+                offset: file.length,
+            });
+            position = ends.fold(position, WalPosition::max);
+            let last_write = self.writes.last();
+            count = count.max(last_write.map_or(0, |(_, write, _)| write.checkpoint_count));
+        }
+        self.watermark.durable_position = position;
+        self.watermark.durable_checkpoint_count = count;
     }
 
     /// The number of checkpoints that the history is known to have held durably.
@@ -60,11 +87,9 @@ impl WalScan {
     }
 
     /// Opens the WAL for a history of `checkpoint_count` checkpoints. All that it holds is durable.
-    /// It is known to have been synced up to `synced_position`.
     pub fn recover(
         mut self,
         checkpoint_count: u64,
-        synced_position: WalPosition,
         min_segment_bytes: u64,
         report: &mut RecoveryReport,
     ) -> Result<Wal, StoreError> {
@@ -80,11 +105,15 @@ impl WalScan {
         }
         let last_damaged_segment = self.report_damage(report);
         // A crashed process leaves unsynced writes in the page cache, and they were just read.
-        let unsynced_segments = self
-            .segments
-            .range(self.watermark.durable_position.segment..);
-        for (_, segment) in unsynced_segments {
-            segment.file.sync()?;
+        let synced_position = self.watermark.durable_position;
+        for (&number, segment) in self.segments.range(self.written_position.segment..) {
+            let is_first = number == self.written_position.segment;
+            let offset = if is_first {
+                self.written_position.offset
+            } else {
+                0
+            };
+            segment.file.rewrite_and_sync(offset)?;
         }
         if !self.segments.is_empty() {
             let syncing = self.file_system.sync_directory(DIRECTORY);
@@ -122,7 +151,11 @@ impl WalScan {
         let end = wal.get_end();
         wal.watermark.durable_position = end;
         if end < synced_position {
-            let (path, range) = (format::format_path(end.segment), end.offset..u64::MAX);
+            let path = format::format_path(end.segment);
+            let is_at_end =
+                |last: &mut DamagedRange| last.path == path && last.range.end == end.offset;
+            let partial_frame = report.wal_damage.pop_if(is_at_end);
+            let range = partial_frame.map_or(end.offset, |last| last.range.start)..u64::MAX;
             report.wal_damage.push(DamagedRange { path, range });
         }
         for (position, write, byte_count) in self.writes {
@@ -169,6 +202,12 @@ impl WalScan {
             } else {
                 self.defects.push((number, offset..header.get_end()));
             }
+        }
+        if let Some(offset) = scanner.get_unreadable_end() {
+            self.unreadable_end = WalPosition {
+                segment: number,
+                offset,
+            };
         }
         let segment = Segment {
             file,

@@ -133,8 +133,6 @@ fn truncation_at_a_power_loss_is_reported_once_the_synced_end_is_durable() {
         let (disk, mut storage) = create_storage();
         let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
         save_entries(&mut storage, 0..1);
-        storage.request_durable_synced_end();
-        storage.sync_now().unwrap();
         disk.lose_power(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
         disk.truncate_file(&path, Some(length));
         assert_eq!(open_storage(&disk).list_losses().len(), 1, "seed {seed}");

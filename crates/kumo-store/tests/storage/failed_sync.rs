@@ -1,13 +1,16 @@
-//! A failed `fdatasync` on the real file system, injected by a seccomp filter on the test's own thread.
+//! Failed system calls on the real file system, injected by a seccomp filter on the test's own thread.
 
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
-use kumo_store::{DiskFileSystem, FileSystem};
+use kumo_store::view_store::{DiskViewStore, IngestionMode, ViewStore, ViewStoreError};
+use kumo_store::{DiskFileSystem, FileSystem, Storage};
 use seccompiler::{
     BpfProgram, SeccompAction, SeccompCmpArgLen, SeccompCmpOp, SeccompCondition, SeccompFilter,
     SeccompRule,
 };
+
+use crate::fixture::*;
 
 /// Makes `system_call` fail with `errno` on this thread, if it matches one of `rules` or there is none.
 fn inject_failure(system_call: i64, rules: Vec<SeccompRule>, errno: i32) {
@@ -49,4 +52,45 @@ fn a_failed_sync_asks_the_kernel_to_drop_all_cached_pages_of_the_file() {
     reader.rewind().unwrap();
     reader.read_to_string(&mut log).unwrap();
     assert_eq!(log.matches("cannot drop cached pages").count(), 1, "{log}");
+}
+
+#[test]
+fn a_sync_of_new_segments_needs_no_file_descriptor() {
+    let directory = tempfile::tempdir().unwrap();
+    let file_system = Arc::new(DiskFileSystem::open(directory.path()).unwrap());
+    let mut storage = Storage::open(file_system, SMALL_CONFIG).unwrap();
+    storage.install_genesis(FIXTURE.genesis.clone()).unwrap();
+    for index in 0..10 {
+        storage
+            .append_batch(encode_batch(index), Vec::new())
+            .unwrap();
+        let job = storage.begin_sync();
+        let thread = std::thread::spawn(move || {
+            inject_failure(libc::SYS_openat, Vec::new(), libc::EMFILE);
+            job.run()
+        });
+        storage.finish_sync(thread.join().unwrap()).unwrap();
+    }
+}
+
+#[test]
+fn an_unreadable_page_of_the_view_store_is_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut store = DiskViewStore::open(directory.path()).unwrap();
+    let mut ingestion = store.begin_ingestion(IngestionMode::Update).unwrap();
+    ingestion.write(b"key", Some(b"value")).unwrap();
+    ingestion.commit().unwrap();
+    for (errno, is_corruption) in [(libc::EIO, true), (libc::ENOMEM, false)] {
+        let snapshot = store.snapshot();
+        let thread = std::thread::spawn(move || {
+            inject_failure(libc::SYS_pread64, Vec::new(), errno);
+            snapshot.get(b"key").unwrap_err()
+        });
+        let error = thread.join().unwrap();
+        assert_eq!(
+            matches!(error, ViewStoreError::Corrupt(_)),
+            is_corruption,
+            "{error}"
+        );
+    }
 }

@@ -8,3 +8,5 @@ mod files;
 mod fixture;
 mod history;
 mod snapshot;
+mod synced_end;
+mod unreadable;
