@@ -50,6 +50,7 @@ mod inspection;
 mod invitation;
 mod marker;
 mod node;
+mod origin;
 mod recovery;
 mod runtime;
 mod settings;

@@ -16,9 +16,7 @@ use crate::{Identity, SetupError, generate_random_bytes};
 
 /// An empty file in `data/` that exists from the creation of a key to its first use.
 const UNUSED_KEY_FILE: &str = "unused-key";
-/// An empty file in `data/` that shows whether a process has run on these files, or on their originals.
-const ORIGIN_FILE: &str = "origin";
-/// The extension of the file with the inode number and change time of either, which no copy of it has.
+/// The extension of the file with the inode number and change time of that, which no copy of it has.
 const INODE_EXTENSION: &str = "inode";
 
 /// `XDG_RUNTIME_DIR`, or else a directory of this user in shared memory or the temporary directory.
@@ -92,22 +90,6 @@ pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
     Ok(())
 }
 
-/// Whether `data_path` is a copy of the files on which the last process ran. An image of the whole file
-/// system is not recognized.
-pub(crate) fn is_data_copied(data_path: &Path) -> bool {
-    let path = data_path.join(ORIGIN_FILE);
-    path.with_extension(INODE_EXTENSION).exists() && !matches_inode_record(&path)
-}
-
-/// Makes the files in `data_path` the originals. Call it once the replica has recorded any data loss.
-pub(crate) fn record_data_origin(data_path: &Path) -> Result<(), SetupError> {
-    let path = data_path.join(ORIGIN_FILE);
-    match matches_inode_record(&path) {
-        true => Ok(()),
-        false => create_inode_record(&path),
-    }
-}
-
 fn create_inode_record(path: &Path) -> Result<(), SetupError> {
     write_private_file(path, "")?;
     let inode = describe_inode(path).map_err(SetupError::for_file(path))?;
@@ -120,7 +102,7 @@ fn matches_inode_record(path: &Path) -> bool {
     matches!((actual, expected), (Ok(actual), Ok(expected)) if actual == expected)
 }
 
-fn describe_inode(path: &Path) -> io::Result<String> {
+pub(crate) fn describe_inode(path: &Path) -> io::Result<String> {
     let file = read_path_identity(path)?;
     Ok(format!(
         "{} {}.{:09}\n",

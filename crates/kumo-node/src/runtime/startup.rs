@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kumo_replica::{Input, Job, MemberProfile, Replica, ReplicaConfig, collect_members};
@@ -20,7 +20,8 @@ use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
 use crate::directory::sync_directory;
-use crate::marker::{is_data_copied, open_marker, record_data_origin, record_key_use};
+use crate::marker::{open_marker, record_key_use};
+use crate::origin::{is_data_copied, record_data_origin, renew_data_origin};
 use crate::{
     DEFAULT_LISTEN_ADDRESS, DataDirectory, Identity, Settings, SetupError, generate_random_bytes,
 };
@@ -88,11 +89,8 @@ pub(crate) fn start_runtime(
         version: Some(env!("CARGO_PKG_VERSION").to_owned()),
     });
     record_key_use(&data_path)?;
-    // A node starts even on a full disk.
-    if let Err(error) = record_data_origin(&data_path) {
-        tracing::warn!("cannot record the origin of the data directory: {error}");
-    }
-    start_threads(&runtime, replica, view_worker, duplicate_key)?;
+    record_data_origin(&data_path);
+    start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;
     Ok(runtime)
 }
 
@@ -184,6 +182,7 @@ fn start_threads(
     replica: Replica,
     mut view_worker: ViewWorker,
     duplicate_key: Option<kumo_log::PublicKey>,
+    data_path: PathBuf,
 ) -> Result<(), SetupError> {
     let threads = &mut runtime.resources.lock().threads;
     let shared = &runtime.shared;
@@ -199,6 +198,15 @@ fn start_threads(
         "kumo-job",
         Priority::Background,
         run_jobs,
+    )?);
+
+    let (shutdown_sender, shutdown) = crossbeam_channel::bounded(0);
+    let run_renewal = move || renew_data_origin(&data_path, &shutdown);
+    threads.push(spawn_thread(
+        shared,
+        "kumo-origin",
+        Priority::Normal,
+        run_renewal,
     )?);
 
     let mut core = Core {
@@ -220,6 +228,7 @@ fn start_threads(
         // The final sync must not overlap one that is still running.
         let _ = sync_thread.join();
         replica.close();
+        drop(shutdown_sender);
     })?;
 
     let (flush_sender, flush_jobs) = crossbeam_channel::unbounded::<StoreJob>();

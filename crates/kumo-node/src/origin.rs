@@ -1,0 +1,123 @@
+//! Recognizes a data directory that was put back from a copy of its files.
+//!
+//! No copy has the inode number and change time of its original. An incremental restore skips the files
+//! that have not changed since the backup, so the file whose inode is recorded is replaced regularly.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use crossbeam_channel::{Receiver, RecvTimeoutError};
+use kumo_platform::read_path_identity;
+
+use crate::SetupError;
+use crate::directory::write_private_file;
+use crate::marker::describe_inode;
+
+/// Empty files in `data/`. They alternate, so that the record describes one of them after any crash.
+const ORIGIN_FILES: [&str; 2] = ["origin", "origin.alternate"];
+/// The inode number and change time of the present origin file.
+const RECORD_FILE: &str = "origin.inode";
+/// How often a running node replaces its origin file.
+const REPLACEMENT_INTERVAL: Duration = Duration::from_secs(30);
+/// The directory and extension of the files that votes and checkpoints are appended to.
+const APPENDED_FILES: [(&str, &str); 2] = [("wal", "wal"), ("history", "active")];
+/// The most by which one write sets a later change time than modification time.
+const MAX_TIMESTAMP_SKEW: Duration = Duration::from_millis(20);
+
+/// Whether `data_path` is a copy of the files on which the last process ran. An image of the whole file
+/// system is not recognized.
+pub(crate) fn is_data_copied(data_path: &Path) -> bool {
+    match find_origin(data_path).and_then(|path| read_path_identity(&path).ok()) {
+        Some(origin) => APPENDED_FILES.iter().any(|(directory, extension)| {
+            let entries = fs::read_dir(data_path.join(directory)).into_iter();
+            (entries.flatten().flatten().map(|entry| entry.path()))
+                .filter(|path| path.extension() == Some(extension.as_ref()))
+                .any(|path| find_copy_time(&path) > Some(origin.changed_at))
+        }),
+        None => data_path.join(RECORD_FILE).exists(),
+    }
+}
+
+/// Makes the files in `data_path` the originals. Call it once the replica has recorded any data loss.
+/// A failure is only logged, because a node runs even on a full disk.
+pub(crate) fn record_data_origin(data_path: &Path) {
+    if let Err(error) = replace_origin(data_path) {
+        tracing::warn!("cannot record the origin of the data directory: {error}");
+    }
+}
+
+/// Replaces the origin file regularly, and a last time when the sender of `shutdown` is dropped.
+pub(crate) fn renew_data_origin(data_path: &Path, shutdown: &Receiver<()>) {
+    let mut is_running = true;
+    while is_running {
+        is_running = shutdown.recv_timeout(REPLACEMENT_INTERVAL) == Err(RecvTimeoutError::Timeout);
+        // The next process must see a restore that happened under this one.
+        if !is_data_copied(data_path) {
+            record_data_origin(data_path);
+        }
+    }
+}
+
+fn replace_origin(data_path: &Path) -> Result<(), SetupError> {
+    let [mut next, mut previous] = ORIGIN_FILES.map(|name| data_path.join(name));
+    if find_origin(data_path).as_ref() == Some(&next) {
+        (next, previous) = (previous, next);
+    }
+    write_private_file(&next, "")?;
+    let inode = describe_inode(&next).map_err(SetupError::for_file(&next))?;
+    write_private_file(&data_path.join(RECORD_FILE), &inode)?;
+    if previous.exists() {
+        fs::remove_file(&previous).map_err(SetupError::for_file(&previous))?;
+    }
+    Ok(())
+}
+
+/// The origin file that the record describes.
+fn find_origin(data_path: &Path) -> Option<PathBuf> {
+    let expected = fs::read_to_string(data_path.join(RECORD_FILE)).ok()?;
+    let mut paths = ORIGIN_FILES.iter().map(|name| data_path.join(name));
+    paths.find(|path| describe_inode(path).is_ok_and(|actual| actual == expected))
+}
+
+/// The change time of `path`, if its last change was no write. A copy that keeps the modification time is one.
+fn find_copy_time(path: &Path) -> Option<Duration> {
+    // In this order, a concurrent write cannot make the change time the later one.
+    let changed_at = read_path_identity(path).ok()?.changed_at;
+    let modified_at = fs::metadata(path).ok()?.modified().ok()?;
+    let modified_at = modified_at.duration_since(UNIX_EPOCH).ok()?;
+    (changed_at > modified_at + MAX_TIMESTAMP_SKEW).then_some(changed_at)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crash_at_any_step_of_a_replacement_leaves_the_originals() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_path = directory.path();
+        for _ in 0..2 {
+            replace_origin(data_path).unwrap();
+            assert!(!is_data_copied(data_path));
+            // Before and after the record is replaced, a crash leaves the other file too.
+            let paths = ORIGIN_FILES.map(|name| data_path.join(name));
+            fs::write(paths.iter().find(|path| !path.exists()).unwrap(), "").unwrap();
+            assert!(!is_data_copied(data_path));
+        }
+    }
+
+    #[test]
+    fn the_record_from_before_a_shutdown_shows_a_copy() {
+        let directory = tempfile::tempdir().unwrap();
+        let (data_path, record_path) = (directory.path(), directory.path().join(RECORD_FILE));
+        let (_, shutdown) = crossbeam_channel::bounded(0);
+        replace_origin(data_path).unwrap();
+        let backup = fs::read(&record_path).unwrap();
+        renew_data_origin(data_path, &shutdown);
+        assert!(!is_data_copied(data_path));
+        fs::write(record_path, backup).unwrap();
+        renew_data_origin(data_path, &shutdown);
+        assert!(is_data_copied(data_path));
+    }
+}
