@@ -22,4 +22,7 @@ pub use role::{Role, Roles};
 pub use snapshot::{
     CertifiedSnapshot, EpochProof, Manifest, ManifestSignature, SnapshotError, verify_epoch_proofs,
 };
-pub use state::{ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LogState};
+pub use state::{
+    ChainError, ChainState, DEFAULT_PLANNED_CONFIRMER_COUNT, Genesis, LogState,
+    UNPLANNED_CONFIRMER_COUNT,
+};

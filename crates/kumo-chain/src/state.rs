@@ -12,9 +12,11 @@ use crate::{
     Change, ChangeError, Checkpoint, ConfirmerSet, Effect, Member, Membership, Role, decode_changes,
 };
 
-/// The planned confirmer count of a database with one first confirmer that states none. Three
+/// The planned confirmer count of a database from release 0.1.0 with one first confirmer. Three
 /// confirmers then resume by themselves after all have rebooted, and one or two do not.
 pub const DEFAULT_PLANNED_CONFIRMER_COUNT: u8 = 4;
+/// What a new database states if it has no plan. No confirmer set is near it, so none resumes by itself.
+pub const UNPLANNED_CONFIRMER_COUNT: u8 = u8::MAX;
 /// A nonce with this prefix has the planned confirmer count in its next byte. A new field would change
 /// the record's encoding, which every release must be able to read and hash.
 const PLANNED_COUNT_PREFIX: &[u8] = b"planned";
@@ -53,6 +55,12 @@ impl Genesis {
     pub fn count_confirmers(&self) -> usize {
         let is_confirmer = |member: &&Member| member.roles.contains(Role::Confirmer);
         self.members.iter().filter(is_confirmer).count()
+    }
+
+    /// The most confirmers that the database may grow to. `planned_count` replaces this record's.
+    pub fn get_max_confirmer_count(&self, planned_count: Option<u8>) -> usize {
+        let planned_count = planned_count.unwrap_or_else(|| self.get_planned_confirmer_count());
+        self.count_confirmers().max(planned_count.into())
     }
 
     /// The stated count. If a database with several first confirmers states none, a majority of them

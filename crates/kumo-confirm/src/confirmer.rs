@@ -78,6 +78,8 @@ pub struct Confirmer {
     loopback: VecDeque<Message>,
     longer_chain: Option<LongerChain>,
     is_recovery_requested: bool,
+    /// See [`Self::set_history_stored`].
+    is_history_stored: bool,
     has_fresh_entry: bool,
     deadline: Option<Duration>,
 }
@@ -154,6 +156,7 @@ impl Confirmer {
             loopback: VecDeque::new(),
             longer_chain: None,
             is_recovery_requested: false,
+            is_history_stored: true,
             has_fresh_entry: false,
             deadline: Some(now),
         };
@@ -216,6 +219,19 @@ impl Confirmer {
     /// and can be added. A confirmer does that unasked.
     pub fn request_recovery(&mut self) {
         self.is_recovery_requested = true;
+    }
+
+    /// Reports whether the node stores the confirmed history that it must keep. A node that has lost data
+    /// becomes `current` only then. Call it before each [`Confirmer::advance`].
+    pub fn set_history_stored(&mut self, is_stored: bool) {
+        self.is_history_stored = is_stored;
+    }
+
+    /// Makes the node `current`, unless it has yet to replace its lost copy of the history.
+    pub(crate) fn finish_recovery(&mut self) {
+        if self.is_history_stored || self.disk_state() != DiskState::Lost {
+            self.acceptor.recover();
+        }
     }
 
     /// Stops all voting, because two certificates conflict.
@@ -447,7 +463,7 @@ impl Confirmer {
             && host.is_fresh_entry_confirmed()
             && self.accept_last_certificate(host)
         {
-            self.acceptor.recover();
+            self.finish_recovery();
         }
     }
 

@@ -375,7 +375,7 @@ impl Confirmer {
             checkpoint.index < session.adopted_length && !checkpoint.effects.is_empty()
         });
         if session.is_named && !may_end_epoch {
-            self.acceptor.recover();
+            self.finish_recovery();
         }
     }
 

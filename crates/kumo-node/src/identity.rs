@@ -59,8 +59,8 @@ impl Identity {
         Ok(Self::from_genesis(keypair, genesis))
     }
 
-    /// States how many hubs the new database of [`Self::generate_founder`] will have, which changes its
-    /// id. A confirmer set well below `count` needs an operator after a majority of it has rebooted.
+    /// Limits the new database of [`Self::generate_founder`] to `count` hubs, which changes its id. A
+    /// confirmer set near `count` then resumes without an operator after all of it has rebooted.
     pub fn with_planned_hubs(self, count: NonZeroU8) -> Self {
         let Some(mut genesis) = self.genesis.clone() else {
             return self;
@@ -129,18 +129,20 @@ impl Identity {
     }
 }
 
-/// Creates the first record of a new database. `members` needs an admin and a confirmer.
+/// Creates the first record of a new database. `members` needs an admin and a confirmer. It has no
+/// planned hub count, so an operator must vouch for the hubs after a majority of them has rebooted.
 pub fn create_genesis(
     application: &str,
     rules_version: u32,
     members: Vec<Member>,
 ) -> Result<Genesis, SetupError> {
-    let genesis = Genesis {
+    let mut genesis = Genesis {
         nonce: generate_random_bytes(),
         application: application.to_owned(),
         rules_version,
         members,
     };
+    genesis.set_planned_confirmer_count(kumo_chain::UNPLANNED_CONFIRMER_COUNT);
     ChainState::new(genesis.clone())?;
     Ok(genesis)
 }

@@ -5,6 +5,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
+use kumo_log::PublicKey;
 use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
@@ -36,15 +37,19 @@ const SCRUB_STEP_CHECKPOINTS: usize = 64;
 
 #[derive(Debug, Default)]
 pub(crate) struct HistoryRepair {
-    /// The checkpoints from before this process's start that it has not verified. `None` before the first check.
-    unverified_indexes: Option<Range<u64>>,
+    /// The checkpoints that the present pass of the scrub has not verified.
+    unverified_indexes: Range<u64>,
     /// Since when a majority has lacked a checkpoint that is damaged here.
     blocking_since: Option<Duration>,
     request: RequestTracker,
     /// The requests since the last useful reply, apart from the next one to its source.
     attempt_count: usize,
-    /// The links that have replied with no checkpoint since the last useful reply.
-    empty_sources: BTreeSet<LinkId>,
+    /// The end of the indexes of the last request.
+    requested_end: u64,
+    /// The link and the requested end of each reply with no checkpoint since the last useful reply.
+    empty_replies: BTreeSet<(LinkId, u64)>,
+    /// The epoch in which the operator waived the missing checkpoints, and their end.
+    waived_gap: Option<(u64, u64)>,
     /// When the history is checked next, unless a request is outstanding.
     check_at: Duration,
     /// Whether a job is storing a reply. At most one does.
@@ -57,28 +62,60 @@ impl HistoryRepair {
         &self,
         storage: &ChainStorage,
         peers: &Peers,
+        env: &Environment,
         indexes: &Range<u64>,
     ) -> bool {
-        rank_sources(storage, peers, indexes).is_empty()
+        rank_sources(storage, peers, env, indexes).is_empty()
             || self.attempt_count > 2 * peers.iter().count()
     }
 
-    /// Whether this node has all history that its peers can supply. A new confirmer must have it, or the loss of
-    /// a minority of the new set could take the only copy. A linked confirmer that advertises the
-    /// missing part is awaited until it replies that it cannot read it.
-    pub fn has_obtainable_history(&self, storage: &ChainStorage, peers: &Peers) -> bool {
-        storage
-            .history()
-            .find_missing_range(0)
-            .is_none_or(|indexes| {
-                let is_awaited = |(link, peer): (LinkId, &Peer)| {
-                    storage.is_confirmer(&peer.key)
-                        && advertises_end(peer, &indexes)
-                        && !self.empty_sources.contains(&link)
-                };
-                self.is_history_unobtainable(storage, peers, &indexes)
-                    && !peers.iter().any(is_awaited)
-            })
+    /// Whether this node stores all confirmed history, apart from a gap that the operator has waived or
+    /// that every other confirmer has too. Neither a timeout nor a missing link shows the latter, and
+    /// nor does a confirmer that has the checkpoints and cannot read them.
+    pub fn has_complete_history(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+    ) -> bool {
+        let Some(indexes) = storage.history().find_missing_range(0) else {
+            return true;
+        };
+        let confirmers = storage.chain().confirmers();
+        let has_same_gap = |(link, peer): (LinkId, &Peer)| {
+            (peer.status).is_some_and(|status| status.first_checkpoint_index >= indexes.end)
+                && [indexes.end, indexes.start + 1]
+                    .iter()
+                    .all(|end| self.empty_replies.contains(&(link, *end)))
+        };
+        let mut other_keys = confirmers.keys.iter().filter(|key| **key != env.key());
+        self.waived_gap == Some((confirmers.epoch, indexes.end))
+            || (self.is_history_unobtainable(storage, peers, env, &indexes)
+                && other_keys.all(|key| {
+                    (peers.iter().filter(|(_, peer)| peer.key == *key)).any(has_same_gap)
+                }))
+    }
+
+    /// Counts the present history as complete until the confirmers change, on the operator's word.
+    pub fn waive_gap(&mut self, storage: &ChainStorage) {
+        let indexes = storage.history().find_missing_range(0);
+        self.waived_gap = indexes.map(|indexes| (storage.chain().confirmers().epoch, indexes.end));
+    }
+
+    /// What the missing history of a confirmer or a candidate prevents, and the remedy.
+    pub fn describe_problem(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        catalog: &Catalog,
+        env: &Environment,
+    ) -> Option<String> {
+        let needs_history = storage.is_confirmer(&env.key()) || catalog.is_candidate(env);
+        (needs_history && !self.has_complete_history(storage, peers, env)).then(|| {
+            "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
+             and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
+                .to_owned()
+        })
     }
 
     pub fn advance(
@@ -95,11 +132,17 @@ impl HistoryRepair {
             return;
         }
         self.request.fail_request();
-        self.empty_sources.retain(|&link| peers.get(link).is_some());
-        self.unverified_indexes = Some(self.scrub_history(storage, env));
-        if let Some(indexes) = catalog.find_missing_history(storage, view, env)
+        self.unverified_indexes = self.scrub_history(storage, env);
+        let missing = (catalog.find_missing_history(storage, view, env)).and_then(|indexes| {
+            probe_adjacent_damage(storage, &indexes);
+            catalog.find_missing_history(storage, view, env)
+        });
+        self.empty_replies
+            .retain(|&(link, _)| missing.is_some() && peers.get(link).is_some());
+        if let Some(indexes) = missing
             && !peers.is_download_paused()
-            && let Some(link) = rank_sources(storage, peers, &indexes).select_next(&self.request)
+            && let Some(link) =
+                rank_sources(storage, peers, env, &indexes).select_next(&self.request)
         {
             let follows_success =
                 self.request.last_source().is_some() && self.request.failure_count() == 0;
@@ -109,7 +152,11 @@ impl HistoryRepair {
                 self.attempt_count + 1
             };
             self.request.start_request(env.now(), link);
-            peers.send(link, &Message::HistoryRequest(indexes));
+            self.requested_end = self.select_request_end(link, &indexes);
+            peers.send(
+                link,
+                &Message::HistoryRequest(indexes.start..self.requested_end),
+            );
         } else {
             (self.request, self.attempt_count) = (RequestTracker::default(), 0);
             self.check_at = env.now() + CHECK_INTERVAL;
@@ -123,15 +170,23 @@ impl HistoryRepair {
         );
     }
 
-    /// Reads the newest unverified checkpoints of a confirmer, so that it finds damage while other copies
-    /// exist. Returns the indexes that remain. The first call reads nothing, which keeps the start fast.
+    /// The end of the next request for `indexes` to `link`. A peer that lacks the last checkpoint is asked
+    /// for the first, since it may store a part of `indexes` that this node cannot authenticate yet.
+    fn select_request_end(&self, link: LinkId, indexes: &Range<u64>) -> u64 {
+        let is_empty = |end| self.empty_replies.contains(&(link, end));
+        match is_empty(indexes.end) && !is_empty(indexes.start + 1) {
+            true => indexes.start + 1,
+            false => indexes.end,
+        }
+    }
+
+    /// Reads the newest checkpoints of a confirmer that this pass has not verified, so that it finds damage
+    /// while other copies exist. Returns the indexes that remain. A call that starts a pass reads nothing,
+    /// which keeps the start of the process fast.
     fn scrub_history(&self, storage: &ChainStorage, env: &Environment) -> Range<u64> {
-        let history = storage.history();
-        let Some(mut indexes) = self.unverified_indexes.clone() else {
+        let (history, mut indexes) = (storage.history(), self.unverified_indexes.clone());
+        if indexes.is_empty() || !storage.is_confirmer(&env.key()) {
             return 0..history.checkpoint_count();
-        };
-        if !storage.is_confirmer(&env.key()) {
-            return indexes;
         }
         let mut byte_count = 0;
         for index in indexes.by_ref().rev().take(SCRUB_STEP_CHECKPOINTS) {
@@ -203,10 +258,12 @@ impl HistoryRepair {
             .find_missing_history(storage, view, env)
             .zip(items.last())
         else {
-            self.empty_sources
-                .extend(self.request.source().filter(|&source| source == link));
+            if items.is_empty() && self.request.source() == Some(link) {
+                self.empty_replies.insert((link, self.requested_end));
+            }
             return self.finish_history_request(env, link, false);
         };
+        self.empty_replies.retain(|&(source, _)| source != link);
         let is_requested = !self.is_storing
             && last.checkpoint.index.checked_add(1) == Some(missing.end)
             && items.len() as u64 <= missing.end - missing.start;
@@ -245,7 +302,7 @@ impl HistoryRepair {
             return;
         }
         if is_useful {
-            self.empty_sources.clear();
+            self.empty_replies.clear();
             self.request.complete_request();
             self.check_at = env.now() + REQUEST_INTERVAL;
         } else {
@@ -253,6 +310,24 @@ impl HistoryRepair {
             self.check_at = env.now() + CHECK_INTERVAL;
         }
     }
+}
+
+/// Reads outwards from `indexes` up to an intact checkpoint. Damage usually spans many checkpoints, and a
+/// client's read finds only one, so each of the others would fail a later read.
+fn probe_adjacent_damage(storage: &ChainStorage, indexes: &Range<u64>) {
+    let history = storage.history();
+    let is_damaged = |index| matches!(history.read_record(index), Err(StoreError::Damaged { .. }));
+    let _ = (0..indexes.start).rev().all(is_damaged);
+    let _ = (indexes.end..history.checkpoint_count()).all(is_damaged);
+}
+
+/// Whether this node takes history from `peer`. The checkpoints verify themselves, so a confirmer also
+/// takes them from a removed one, which may have the only intact copy.
+pub(crate) fn is_history_source(storage: &ChainStorage, peer: &Peer, own_key: &PublicKey) -> bool {
+    let membership = storage.chain().membership();
+    peer.access == Access::Member
+        || (storage.is_confirmer(own_key)
+            && membership.has_ever_had_role(&peer.key, Role::Confirmer))
 }
 
 fn advertises_end(peer: &Peer, indexes: &Range<u64>) -> bool {
@@ -265,6 +340,7 @@ fn advertises_end(peer: &Peer, indexes: &Range<u64>) -> bool {
 fn rank_sources(
     storage: &ChainStorage,
     peers: &Peers,
+    env: &Environment,
     indexes: &Range<u64>,
 ) -> SourceSelector<bool> {
     let membership = storage.chain().membership();
@@ -276,7 +352,8 @@ fn rank_sources(
         // A former confirmer keeps what precedes its own fast-forward, and does not advertise it.
         let is_candidate =
             status.is_some() || membership.has_ever_had_role(&peer.key, Role::Confirmer);
-        (peer.access == Access::Member && is_candidate).then_some((link, !is_advertised))
+        (is_candidate && is_history_source(storage, peer, &env.key()))
+            .then_some((link, !is_advertised))
     });
     SourceSelector::with_priorities(peers, candidates)
 }
@@ -340,7 +417,7 @@ fn prepare_backfill(
 
 /// Checks the certificate that this node will pass on with `item`. A checkpoint that may end an
 /// epoch must have one, and so must the last of the chain.
-fn verify_past_certificate(
+pub(crate) fn verify_past_certificate(
     chain: &ChainState,
     item: &CheckpointItem,
     env: &Environment,

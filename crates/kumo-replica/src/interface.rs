@@ -300,9 +300,28 @@ pub enum RequestError {
     #[error("no confirmer majority is reachable, so nothing was changed")]
     NoQuorum,
     /// A new confirmer must replicate first.
-    #[error("member {name:?} has not caught up yet; start that node and retry")]
+    #[error(
+        "member {name:?} has not caught up yet; start that node, upgrade it if it runs an earlier release, and retry"
+    )]
     NotCaughtUp {
         /// The new confirmer.
+        name: String,
+    },
+    /// A confirmer would leave, and no majority of the remaining ones has shown that it stores the history.
+    #[error(
+        "most of the remaining hubs must be reachable and store all history, which is not shown for {}; run `kumo status` there, and retry",
+        names.join(", ")
+    )]
+    HistoryNotReplicated {
+        /// The remaining confirmers that have not shown it.
+        names: Vec<String>,
+    },
+    /// The changes would give the database more confirmers than its plan.
+    #[error(
+        "the database would have more hubs than {name:?} has planned; remove a hub first, or raise `planned_hubs` in the kumo.toml of this node and of every hub, restart them, and replace their backups"
+    )]
+    PlanExceeded {
+        /// The node whose plan is exceeded.
         name: String,
     },
     /// A new confirmer is no member yet, and is linked to no member.

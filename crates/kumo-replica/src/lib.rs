@@ -20,6 +20,7 @@ mod fleet;
 mod forks;
 mod group_commit;
 mod history_repair;
+mod hub_changes;
 mod hub_queries;
 mod interface;
 mod jobs;

@@ -53,8 +53,8 @@ impl LinkMonitor {
     ) {
         let has_majority = role.is_confirming;
         let first_checkpoint_index = storage.history().get_first_index();
-        let complete_history_epoch =
-            get_durable_epoch(storage, env).filter(|_| first_checkpoint_index == 0);
+        let complete_history_epoch = get_durable_epoch(storage, env)
+            .filter(|_| storage.history().find_missing_range(0).is_none());
         let local = Status {
             needs_genesis: false,
             is_catching_up: !readiness.is_readable(),

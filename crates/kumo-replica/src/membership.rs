@@ -17,7 +17,6 @@ use kumo_sync::{
     topology::LinkId,
 };
 use kumo_view::ViewHandle;
-use rand::RngExt;
 
 use crate::{
     ChangeOptions, Reply, RequestError, RequestId,
@@ -25,6 +24,7 @@ use crate::{
     environment::Environment,
     event::Event,
     group_commit::Waiter,
+    hub_changes::{HistoryHolders, ProbeAnswer, build_probe, read_condition},
     local_writer::{LocalWriter, OwnLog},
     own_changes::OwnChanges,
     readiness::Readiness,
@@ -54,6 +54,8 @@ pub(crate) struct MembershipChanges {
     requests: BTreeMap<RequestId, PendingChange>,
     own_changes: OwnChanges,
     appended_changes: Vec<AppendedChange>,
+    /// Replaces the planned confirmer count of the genesis record.
+    planned_count: Option<u8>,
 }
 
 /// A change whose reply waits for the view.
@@ -92,8 +94,9 @@ struct PendingChange {
     is_answered: bool,
     /// The new confirmers that are no members, and are linked to one.
     connected_confirmers: BTreeSet<PublicKey>,
-    /// The new confirmers that are `current` and have caught up.
-    ready_confirmers: BTreeSet<PublicKey>,
+    history_holders: HistoryHolders,
+    /// A confirmer whose plan the changes exceed.
+    refusing_confirmer: Option<PublicKey>,
 }
 
 /// The entry that added a request's new confirmers as readers.
@@ -149,13 +152,17 @@ impl PendingChange {
     fn schedule_retry(&mut self, now: Duration) {
         self.has_majority = false;
         self.probes.clear();
-        self.ready_confirmers.clear();
+        self.history_holders = HistoryHolders::default();
         self.probe_at = now + PENDING_RETRY_DELAY;
         self.expires_at = self.probe_at + REQUEST_TIMEOUT;
     }
 }
 
 impl MembershipChanges {
+    pub fn set_planned_count(&mut self, planned_count: Option<u8>) {
+        self.planned_count = planned_count;
+    }
+
     /// The storage sequence at which the membership change `id` was appended, while its reply waits for the view.
     pub fn find_change_sequence(&self, id: RequestId) -> Option<u64> {
         let mut changes = self.appended_changes.iter();
@@ -184,7 +191,8 @@ impl MembershipChanges {
         if !readiness.has_view() {
             return Err(RequestError::CatchingUp);
         }
-        let (_, new_confirmers) = find_new_confirmers(storage, env, &changes, options)?;
+        let (_, new_confirmers) =
+            find_new_confirmers(storage, env, &changes, options, self.planned_count)?;
         self.own_changes.restore_entries(storage, env.key())?;
         // The retry of a pending request replaces it, and is pending too.
         let requests = &mut self.requests;
@@ -208,7 +216,8 @@ impl MembershipChanges {
             enrolment,
             is_answered: false,
             connected_confirmers: BTreeSet::new(),
-            ready_confirmers: BTreeSet::new(),
+            history_holders: HistoryHolders::default(),
+            refusing_confirmer: None,
         };
         self.requests.insert(id, request);
         Ok(())
@@ -227,7 +236,14 @@ impl MembershipChanges {
                 continue;
             };
             let probed_count = request.probes.len();
-            let result = advance_request(storage, writer, env, &mut self.own_changes, &mut request);
+            let result = advance_request(
+                storage,
+                writer,
+                env,
+                &mut self.own_changes,
+                self.planned_count,
+                &mut request,
+            );
             if let Ok(Some(entry)) = result {
                 (self.own_changes).record_entry(storage, entry, &request.changes);
                 self.cancel_promotions(env, &request.changes);
@@ -313,6 +329,7 @@ impl MembershipChanges {
             error,
             RequestError::NoQuorum
                 | RequestError::NotCaughtUp { .. }
+                | RequestError::HistoryNotReplicated { .. }
                 | RequestError::CatchingUp
                 | RequestError::EarlierEntryPending(_)
         );
@@ -357,9 +374,12 @@ impl MembershipChanges {
         env: &mut Environment,
         reply: ProbeReply,
     ) {
-        if !self.probes.return_reply(peers, reply) || !reply.verify(&env.database()) {
+        if !self.probes.return_reply(peers, reply) {
             return;
         }
+        let Some(answer) = ProbeAnswer::verify_reply(&reply, &env.database()) else {
+            return;
+        };
         let is_from_confirmer = storage.is_confirmer(&reply.signer);
         let sources = (peers.iter())
             .filter(|(link, peer)| peers.is_upward(*link) || storage.is_confirmer(&peer.key));
@@ -372,6 +392,9 @@ impl MembershipChanges {
             return;
         };
         match reply.probe.candidate {
+            None if is_from_confirmer && answer == ProbeAnswer::PlanExceeded => {
+                request.refusing_confirmer = Some(reply.signer);
+            }
             None if is_from_confirmer && !request.has_majority => {
                 request.required_count = request.required_count.or(reported_count);
                 if request.required_count > Some(checkpoint_count) {
@@ -379,7 +402,12 @@ impl MembershipChanges {
                 }
                 request.has_majority = true;
             }
-            Some(key) if key == reply.signer && request.ready_confirmers.insert(key) => {
+            Some(key)
+                if key == reply.signer
+                    && request
+                        .history_holders
+                        .record_reply(storage, &reply, answer) =>
+            {
                 request.discard_majority();
             }
             Some(key) if key != reply.signer && request.connected_confirmers.insert(key) => {
@@ -398,12 +426,16 @@ impl MembershipChanges {
         env: &mut Environment,
         probe: Probe,
     ) {
-        self.handle_probe_reply(
-            storage,
-            peers,
-            env,
-            ProbeReply::sign(env.keypair(), &env.database(), probe),
-        );
+        let max_count = storage
+            .chain()
+            .genesis()
+            .get_max_confirmer_count(self.planned_count);
+        let answer = match (probe.candidate, read_condition(&probe)) {
+            (Some(key), Some(_)) if key == env.key() => ProbeAnswer::HistoryStored,
+            (None, Some(count)) if count > max_count as u64 => ProbeAnswer::PlanExceeded,
+            _ => ProbeAnswer::Plain,
+        };
+        self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
     }
 }
 
@@ -413,12 +445,16 @@ fn advance_request(
     writer: &mut LocalWriter,
     env: &mut Environment,
     own_changes: &mut OwnChanges,
+    planned_count: Option<u8>,
     request: &mut PendingChange,
 ) -> Result<Option<EntryId>, RequestError> {
     let is_superseded =
         |enrolment: &Enrolment| enrolment.is_superseded(storage.chain(), &request.changes);
     if request.is_cancelled || request.enrolment.as_ref().is_some_and(is_superseded) {
         return Err(RequestError::Superseded);
+    }
+    if let Some(key) = &request.refusing_confirmer {
+        return Err(build_plan_error(storage, key));
     }
     let is_expired = env.is_due(request.expires_at);
     if !is_expired && !env.is_due(request.probe_at) {
@@ -439,12 +475,25 @@ fn advance_request(
             None => {}
         }
     }
-    let (membership, mut awaited) =
-        find_new_confirmers(storage, env, &request.changes, request.options)?;
+    let membership = storage.chain().membership().clone();
+    let (next, mut awaited) = find_new_confirmers(
+        storage,
+        env,
+        &request.changes,
+        request.options,
+        planned_count,
+    )?;
     if !request.has_expected_keys(&membership) {
         return Err(RequestError::Superseded);
     }
-    awaited.retain(|member| !request.ready_confirmers.contains(&member.key));
+    let holders = &mut request.history_holders;
+    // Only the round trip shows that this node has the checkpoints that it must require of others.
+    let condition = match request.has_majority {
+        true => holders.update_target(storage),
+        false => get_grown_count(storage, &next).unwrap_or(0) as u64,
+    };
+    awaited.retain(|member| !holders.contains_key(&member.key));
+    let awaited_holders = holders.list_awaited_confirmers(storage, &next);
     let is_enrolled = |member: &Member| {
         request.enrolment.is_some() || !membership.get_roles(&member.key).is_empty()
     };
@@ -460,6 +509,17 @@ fn advance_request(
         }
         (false, _) if is_expired => return Err(RequestError::NoQuorum),
         (false, _) => vec![None],
+        (true, None) if awaited.is_empty() && !awaited_holders.is_empty() => {
+            if is_expired {
+                let names = awaited_holders
+                    .iter()
+                    .filter_map(|key| storage.find_name(key));
+                return Err(RequestError::HistoryNotReplicated {
+                    names: names.collect(),
+                });
+            }
+            awaited_holders.into_iter().map(Some).collect()
+        }
         (true, None) if awaited.is_empty() => {
             let changes = build_entry_changes(storage.chain(), &request.changes);
             return write_membership_entry(storage, writer, env, &changes).map(Some);
@@ -480,22 +540,33 @@ fn advance_request(
             awaited.iter().map(|member| Some(member.key)).collect()
         }
     };
-    let probes = candidates.into_iter().map(|candidate| Probe {
-        nonce: env.random().random(),
-        candidate,
-    });
+    let probes = candidates
+        .into_iter()
+        .map(|candidate| build_probe(env, candidate, condition));
     request.probes.extend(probes);
     request.probe_at = env.now() + PROBE_INTERVAL;
     env.wake_at(request.probe_at);
     Ok(None)
 }
 
-/// Checks that this node may make `changes`, and returns the members and those that become confirmers.
+/// The number of confirmers in `next`, if that is more than now.
+fn get_grown_count(storage: &ChainStorage, next: &Membership) -> Option<usize> {
+    let count = next.get_keys_with_role(Role::Confirmer).len();
+    (count > storage.chain().confirmers().keys.len()).then_some(count)
+}
+
+fn build_plan_error(storage: &ChainStorage, key: &PublicKey) -> RequestError {
+    let name = storage.find_name(key).unwrap_or_default();
+    RequestError::PlanExceeded { name }
+}
+
+/// Checks that this node may make `changes`, and returns the next members and those that become confirmers.
 fn find_new_confirmers(
     storage: &ChainStorage,
     env: &Environment,
     changes: &[Change],
     options: ChangeOptions,
+    planned_count: Option<u8>,
 ) -> Result<(Membership, Vec<Member>), RequestError> {
     let chain = storage.chain();
     if !storage.get_roles(&env.key()).contains(Role::Admin) {
@@ -505,14 +576,17 @@ fn find_new_confirmers(
         .membership()
         .apply(changes, chain.checkpoint_count() + 1)?;
     options.check_changes(chain.membership(), changes)?;
+    if get_grown_count(storage, &next)
+        > Some(chain.genesis().get_max_confirmer_count(planned_count))
+    {
+        return Err(build_plan_error(storage, &env.key()));
+    }
     let confirmers = next
         .members()
         .filter(|member| member.roles.contains(Role::Confirmer));
     let new_confirmers = confirmers.filter(|member| !storage.is_confirmer(&member.key));
-    Ok((
-        chain.membership().clone(),
-        new_confirmers.cloned().collect(),
-    ))
+    let new_confirmers = new_confirmers.cloned().collect();
+    Ok((next, new_confirmers))
 }
 
 /// Adds `candidates`, which are not in `membership`, as readers, since only a member can catch up.

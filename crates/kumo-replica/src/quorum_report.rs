@@ -1,5 +1,6 @@
 //! Explains why the confirmers confirm nothing, with their names and the remedy.
 
+use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
 use kumo_confirm::{DiskState, ProcessState, QuorumError, WaitReason};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,14 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         WaitReason::NoQuorum(QuorumError::MissingConfirmers) => (
             format!("fewer than {majority} of the {hub_count} hubs are reachable and current"),
             format!("reconnect every unreachable hub, or {remedy}"),
+        ),
+        WaitReason::NoQuorum(QuorumError::SmallEpoch { .. }) if hub_count == 1 => (
+            "the only hub cannot tell a reboot from a restored disk image".to_owned(),
+            "if its disk was not restored or replaced, run `kumo confirmer trust-disk` on it; otherwise first connect the node with the most checkpoints".to_owned(),
+        ),
+        WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count: UNPLANNED_CONFIRMER_COUNT }) => (
+            format!("fewer than {majority} of the {hub_count} hubs are reachable and current, and a hub cannot tell a reboot from a restored disk image"),
+            format!("reconnect any unreachable hub, or {remedy}; if a disk was restored, first connect the node with the most checkpoints"),
         ),
         WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count }) => (
             format!("with {hub_count} of {planned_count} planned hubs, a reboot looks like a restore from before the others were added"),

@@ -11,7 +11,7 @@ use kumo_confirm::ChainSize;
 const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a `recovering` confirmer that has reached no other member.
 const ISOLATED_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long the chain may stay unchanged before a non-member's report of a longer one is ignored.
+/// How long the chain may stay unchanged before an unproven report of a longer one is ignored.
 const UNKNOWN_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What a node may do for its clients. A process only moves down this list.
@@ -67,6 +67,8 @@ pub(crate) struct PeerReports {
     pub member_checkpoint_count: Option<u64>,
     /// A peer that was enrolled in a lost checkpoint is a member only once it has supplied that.
     pub non_member_checkpoint_count: u64,
+    /// What a confirmer reports or a certificate shows. A stolen key can report any other count.
+    pub proven_checkpoint_count: u64,
 }
 
 /// A change that the replica must act on.
@@ -189,12 +191,14 @@ impl Readiness {
             Some(_) => PEER_SEARCH_TIMEOUT,
             None => ISOLATED_SEARCH_TIMEOUT,
         };
-        let ignores_non_members = now >= self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
+        let reported_count =
+            (reports.member_checkpoint_count.unwrap_or(0)).max(reports.non_member_checkpoint_count);
+        let requires_proof = now >= self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
         !self.is_import_unfinished
             && now >= self.started_at + search_timeout
             && size.confirmed_length >= self.previous_confirmed_length
-            && Some(size.checkpoint_count) >= reports.member_checkpoint_count
-            && (size.checkpoint_count >= reports.non_member_checkpoint_count || ignores_non_members)
+            && size.checkpoint_count >= reports.proven_checkpoint_count
+            && (size.checkpoint_count >= reported_count || requires_proof)
     }
 }
 
@@ -219,6 +223,7 @@ mod tests {
     const NO_REPORTS: PeerReports = PeerReports {
         member_checkpoint_count: None,
         non_member_checkpoint_count: 0,
+        proven_checkpoint_count: 0,
     };
 
     fn build_size(checkpoint_count: u64) -> ChainSize {

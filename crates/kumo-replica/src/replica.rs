@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
+use kumo_confirm::{Confirmer, DiskState};
 use kumo_store::{BootMarker, Storage, StoreError, SyncResult};
 use kumo_sync::{
     replication::{Access, Message, Peers, Transmit},
@@ -23,7 +25,8 @@ use crate::{
     fleet::{FleetMonitor, MemberProfile},
     forks::Forks,
     group_commit::{GroupCommit, Waiter},
-    history_repair::{HistoryRepair, handle_history_request},
+    history_repair::{HistoryRepair, handle_history_request, is_history_source},
+    hub_changes::has_required_checkpoints,
     hub_queries::HubQueries,
     jobs::JobOutput,
     lag::CheckpointLag,
@@ -122,6 +125,9 @@ impl Replica {
             peers: Peers::default(),
             view,
         };
+        replica
+            .membership
+            .set_planned_count(config.planned_confirmer_count);
         match config.genesis {
             Some(genesis) => replica.storage.start_chain(&mut replica.env, genesis)?,
             None => replica.env.emit_event(Event::ChainChanged),
@@ -146,6 +152,12 @@ impl Replica {
     /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
     pub fn set_waiver_timeout(&mut self, timeout: Duration) {
         self.missing_logs.set_waiver_timeout(timeout);
+    }
+
+    /// Lets promotions exceed the plan, as earlier releases did. The simulator also checks such databases.
+    pub fn allow_growth_past_plan(&mut self) {
+        self.membership
+            .set_planned_count(Some(UNPLANNED_CONFIRMER_COUNT));
     }
 
     /// Sets the site and version that this node reports to the hubs.
@@ -270,6 +282,7 @@ impl Replica {
             divergence: &self.divergence,
             fleet: &self.fleet,
             forks: &self.forks,
+            history_repair: &self.history_repair,
             lag: &self.lag,
             links: &self.links,
             missing_logs: &self.missing_logs,
@@ -335,8 +348,22 @@ impl Replica {
                 }
             }
             (Step::RunConfirmer, Running(storage)) => {
-                self.confirmation
-                    .advance(storage, peers, &self.writer, &self.readiness, env)
+                // A certified snapshot proves a longer chain, however long its download takes.
+                if self
+                    .snapshots
+                    .get_fast_forward_target_count(storage)
+                    .is_some()
+                {
+                    self.readiness.record_chain_change(env.now());
+                }
+                self.confirmation.advance(
+                    storage,
+                    peers,
+                    &self.writer,
+                    &self.readiness,
+                    &self.history_repair,
+                    env,
+                )
             }
             (Step::SaveConfirmerState, Running(storage)) => {
                 self.confirmation
@@ -533,11 +560,14 @@ impl Replica {
                     .report_members(storage, peers, &self.readiness, env)
             }
             (Event::ProbeArrived(probe), Running(storage)) => {
-                if probe.candidate == Some(env.key()) {
+                if probe.candidate == Some(env.key()) && !storage.is_confirmer(&env.key()) {
                     self.snapshots.record_candidacy(env);
                 }
                 let is_caught_up = self.readiness.is_readable()
-                    && self.history_repair.has_obtainable_history(storage, peers);
+                    && has_required_checkpoints(storage, peers, &probe)
+                    && self
+                        .history_repair
+                        .has_complete_history(storage, peers, env);
                 self.confirmation
                     .run_probe(storage, peers, is_caught_up, env, probe);
                 self.links.check_candidate_link(peers, env, probe);
@@ -662,7 +692,10 @@ impl Replica {
             (Message::HistoryRequest(indexes), Running(storage)) if is_member => {
                 handle_history_request(storage, peers, link, indexes)
             }
-            (Message::History(items), Running(storage)) if is_member => {
+            (Message::History(items), Running(storage))
+                if (peers.get(link))
+                    .is_some_and(|peer| is_history_source(storage, peer, &env.key())) =>
+            {
                 self.history_repair.handle_history(
                     storage,
                     &self.view,
@@ -851,6 +884,12 @@ impl Replica {
                 cause.map_or(Ok(()), |cause| Err(RequestError::TrustIneffective(cause)))?;
                 self.confirmation
                     .trust_own_disk(storage, peers, &mut self.readiness, env)?;
+                // After a reboot, the operator's word is about the votes only.
+                if self.confirmation.machine().map(Confirmer::disk_state)
+                    != Some(DiskState::Unverified)
+                {
+                    self.history_repair.waive_gap(storage);
+                }
                 Reply::Done
             }
             (Request::FinishImport, Running(storage)) => {

@@ -45,13 +45,8 @@ pub(crate) fn inspect_disk(
     }
     let is_behind = (is_empty && !marker.is_unused_key())
         || stored_length.unwrap_or(0) < marker.confirmed_length();
-    // Only a marker shows that a copy is up to date. A database that has grown from one founder may
-    // have outgrown its planned count, which then does not keep restored hubs from resuming an early epoch.
-    let is_restored = config.is_data_copied
-        && marker.votes().is_none()
-        && storage
-            .chain()
-            .is_some_and(|chain| chain.genesis().count_confirmers() == 1);
+    // Only a marker shows that a copy is up to date.
+    let is_restored = config.is_data_copied && marker.votes().is_none() && stored_length.is_some();
     let has_lost_data = is_damaged || is_behind || is_restored;
     if has_lost_data {
         // If this fails, a later conflict is reported and does not halt this node.
@@ -140,6 +135,7 @@ pub(crate) fn covers_known_checkpoints(
     readiness: &Readiness,
     env: &Environment,
     size: ChainSize,
+    proven_count: u64,
 ) -> bool {
     let find_max_count = |is_member: bool| {
         let peers = peers.iter().map(|(_, peer)| peer);
@@ -152,6 +148,10 @@ pub(crate) fn covers_known_checkpoints(
     let reports = PeerReports {
         member_checkpoint_count: find_max_count(true).or(is_only_member.then_some(0)),
         non_member_checkpoint_count: find_max_count(false).unwrap_or(0),
+        proven_checkpoint_count: (peers.iter())
+            .filter(|(_, peer)| storage.is_confirmer(&peer.key))
+            .map(|(_, peer)| peer.checkpoint_count())
+            .fold(proven_count, u64::max),
     };
     readiness.covers_known_checkpoints(env.now(), size, reports)
 }

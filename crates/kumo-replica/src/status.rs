@@ -15,6 +15,7 @@ use crate::{
     environment::Environment,
     fleet::FleetMonitor,
     forks::Forks,
+    history_repair::HistoryRepair,
     lag::{CheckpointLag, get_known_checkpoint_count},
     links::{LinkMonitor, has_confirmer_link, is_in_hub_contact},
     local_writer::LocalWriter,
@@ -41,6 +42,8 @@ pub struct Status {
     pub leader: Option<String>,
     /// The state of a confirmer, or `None` on any other node.
     pub confirmer_state: Option<ConfirmerState>,
+    /// Whether an admin has recently asked to make this node a confirmer.
+    pub is_candidate: bool,
     /// Why confirmation waits, and what to do about it.
     pub confirmation_wait: Option<String>,
     /// Faults that need an operator's attention.
@@ -118,6 +121,7 @@ pub(crate) struct StatusSources<'a> {
     pub divergence: &'a DivergenceMonitor,
     pub fleet: &'a FleetMonitor,
     pub forks: &'a Forks,
+    pub history_repair: &'a HistoryRepair,
     pub lag: &'a CheckpointLag,
     pub links: &'a LinkMonitor,
     pub missing_logs: &'a MissingLogs,
@@ -148,6 +152,7 @@ impl StatusSources<'_> {
             .filter(|_| storage.is_confirmer(&self.env.key()));
         status.name = storage.find_name(&self.env.key());
         status.roles = storage.get_roles(&self.env.key());
+        status.is_candidate = self.snapshots.catalog().is_candidate(self.env);
         status.has_quorum = local.quorum_distance.is_some();
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
         status.confirmer_state = confirmer.map(|machine| match machine.is_current() {
@@ -326,6 +331,12 @@ impl StatusSources<'_> {
                     )
                 }),
         );
+        problems.extend(self.history_repair.describe_problem(
+            storage,
+            self.peers,
+            self.snapshots.catalog(),
+            self.env,
+        ));
         problems.extend(self.writer.own_ends().describe_staged_writes(storage));
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));

@@ -22,6 +22,9 @@ pub struct ClusterConfig {
     pub confirmer_count: usize,
     /// Replaces the planned confirmer count of the genesis record.
     pub planned_confirmer_count: Option<u8>,
+    /// Whether promotions may exceed the plan, as in earlier releases. With a plan of 1, every epoch must
+    /// then resume by itself.
+    pub allows_growth_past_plan: bool,
     /// Writers of the genesis record.
     pub device_count: usize,
     /// Running nodes that are not members at first.
@@ -106,6 +109,7 @@ impl ClusterConfig {
             hub_count,
             confirmer_count: hub_count,
             planned_confirmer_count: Some(1),
+            allows_growth_past_plan: true,
             device_count,
             spare_count: 0,
             has_single_founder: false,

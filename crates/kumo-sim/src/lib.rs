@@ -19,5 +19,6 @@ pub use cluster::{Backup, Cluster, NodeId, Statistics};
 pub use config::{ClusterConfig, Defect, NetworkConfig};
 pub use run::{
     FIRST_DAMAGE_SEED, FIRST_FORK_SEED, run_seed, run_seed_with_camps, run_seed_with_defect,
+    run_seed_without_plan,
 };
 pub use violation::{Property, Violation};

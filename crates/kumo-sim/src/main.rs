@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use clap::Parser;
-use kumo_sim::{run_seed, run_seed_with_camps};
+use kumo_sim::{run_seed, run_seed_with_camps, run_seed_without_plan};
 use parking_lot::Mutex;
 
 /// In a run of several seeds, each violation is cut to this length.
@@ -24,6 +24,9 @@ struct Arguments {
     /// Whether the nodes run the production topology and bulk inbox [default: if the seed is 1 modulo 4].
     #[arg(long)]
     camps: Option<bool>,
+    /// Grows every database without a fork from one founder, with no planned hub count.
+    #[arg(long, conflicts_with = "camps")]
+    no_plan: bool,
     /// The number of threads [default: one per core].
     #[arg(long)]
     threads: Option<usize>,
@@ -50,7 +53,9 @@ fn main() -> ExitCode {
         let seeds = std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed));
         for seed in seeds.take_while(|seed| seed - arguments.seed < arguments.count) {
             let has_camps = arguments.camps.unwrap_or(seed % 4 == 1);
-            let run = if has_camps {
+            let run = if arguments.no_plan {
+                run_seed_without_plan
+            } else if has_camps {
                 run_seed_with_camps
             } else {
                 run_seed

@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use kumo_chain::UNPLANNED_CONFIRMER_COUNT;
 use rand::{
     RngExt, SeedableRng,
     seq::{IteratorRandom, SliceRandom},
@@ -33,7 +34,12 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Like [`run_seed`], with a deliberate bug.
 pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, defect, None))
+    catch_panic(|| simulate(seed, defect, None, true))
+}
+
+/// Like [`run_seed`], for a database that grows from one founder with no planned count, as by default.
+pub fn run_seed_without_plan(seed: u64) -> Result<Statistics, Violation> {
+    catch_panic(|| simulate(seed, None, None, false))
 }
 
 /// Like [`run_seed`], with one or two camps: see [`ClusterConfig::camp_count`].
@@ -43,6 +49,7 @@ pub fn run_seed_with_camps(seed: u64) -> Result<Statistics, Violation> {
             seed,
             None,
             NonZeroUsize::new(1 + seed.count_ones() as usize % 2),
+            true,
         )
     })
 }
@@ -66,6 +73,7 @@ fn simulate(
     seed: u64,
     defect: Option<Defect>,
     camp_count: Option<NonZeroUsize>,
+    has_plan: bool,
 ) -> Result<Statistics, Violation> {
     let random = &mut ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(1);
@@ -81,9 +89,14 @@ fn simulate(
     if is_aimed_at_hubs {
         (config.device_count, config.spare_count) = (1, 0);
     }
-    config.has_single_founder = !is_aimed_at_forks && random.random_bool(0.3);
+    config.has_single_founder = !is_aimed_at_forks && (random.random_bool(0.3) || !has_plan);
     if config.has_single_founder {
-        config.planned_confirmer_count = Some(config.confirmer_count as u8);
+        config.planned_confirmer_count = Some(if has_plan {
+            config.confirmer_count as u8
+        } else {
+            UNPLANNED_CONFIRMER_COUNT
+        });
+        config.allows_growth_past_plan = false;
     }
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_sim::{
     Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property, run_seed,
-    run_seed_with_camps, run_seed_with_defect,
+    run_seed_with_camps, run_seed_with_defect, run_seed_without_plan,
 };
 
 /// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
@@ -100,6 +100,17 @@ fn fixed_seeds_with_the_production_topology_keep_every_promise() {
         );
     }
     assert_eq!(run_seed_with_camps(0), run_seed_with_camps(0));
+}
+
+#[test]
+fn fixed_seeds_without_a_planned_hub_count_keep_every_promise() {
+    for seed in 0..SEEDS_PER_TEST / 4 {
+        assert_eq!(
+            run_seed_without_plan(seed).err(),
+            None,
+            "--no-plan --seed {seed}"
+        );
+    }
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::num::NonZeroU8;
 use std::path::PathBuf;
 
 use anyhow::Result;
-use kumo_chain::{DEFAULT_PLANNED_CONFIRMER_COUNT, MAX_CONFIRMERS};
+use kumo_chain::MAX_CONFIRMERS;
 use kumo_ledger::Ledger;
 use kumo_log::DatabaseId;
 use kumo_node::{DataDirectory, Identity};
@@ -25,12 +25,12 @@ pub struct InitArguments {
     /// Create an identity for the existing database with this id.
     #[arg(long, value_name = "ID")]
     database: Option<DatabaseId>,
-    /// The most hubs that the new database will have. While two or more are missing, or only one of
-    /// two exists, a reboot of most hubs can need `kumo confirmer trust-disk`.
+    /// The most hubs that the new database can ever have. With nearly that many, hubs that have all
+    /// rebooted resume by themselves, and so would restored disk images. Without this option, they
+    /// wait for `kumo confirmer trust-disk`.
     #[arg(long, value_name = "COUNT", conflicts_with = "database",
-        default_value_t = DEFAULT_PLANNED_CONFIRMER_COUNT,
         value_parser = clap::value_parser!(u8).range(1..=MAX_CONFIRMERS as i64))]
-    planned_hubs: u8,
+    planned_hubs: Option<u8>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -41,8 +41,11 @@ pub fn initialize_node(arguments: InitArguments, is_json: bool) -> Result<()> {
         None => {
             let name = arguments.name.unwrap_or_default();
             let name = kumo_ledger::names::clean_name(&name);
-            Identity::generate_founder(&name, &Ledger)?
-                .with_planned_hubs(NonZeroU8::try_from(arguments.planned_hubs)?)
+            let identity = Identity::generate_founder(&name, &Ledger)?;
+            match arguments.planned_hubs {
+                Some(count) => identity.with_planned_hubs(NonZeroU8::try_from(count)?),
+                None => identity,
+            }
         }
     };
     DataDirectory::new(arguments.data_dir)

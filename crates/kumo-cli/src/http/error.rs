@@ -7,6 +7,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::lengths::Lengths;
+use super::repair_wait::DamagedHistory;
 
 /// The cause of a failed request.
 #[derive(Debug, Serialize, ToSchema)]
@@ -40,6 +41,7 @@ pub struct ErrorBody {
 pub struct ApiError {
     status: StatusCode,
     body: ErrorBody,
+    is_history_damaged: bool,
 }
 
 /// The result of a request handler.
@@ -55,6 +57,7 @@ impl ApiError {
         };
         Self {
             status,
+            is_history_damaged: false,
             body: ErrorBody {
                 error,
                 confirmed_length: None,
@@ -103,6 +106,12 @@ impl ApiError {
         self
     }
 
+    /// Says that the request may succeed once damaged history is refetched.
+    pub fn mark_history_damaged(mut self) -> Self {
+        self.is_history_damaged = true;
+        self
+    }
+
     /// Appends `detail` to the message, if there is one.
     pub fn with_detail(mut self, detail: Option<String>) -> Self {
         (self.body.error.message).extend(detail.map(|detail| format!("; {detail}")));
@@ -123,6 +132,9 @@ impl IntoResponse for ApiError {
             tracing::error!(cause = self.body.error.message, "request failed");
         }
         let mut response = (self.status, Json(&self.body)).into_response();
+        if self.is_history_damaged {
+            response.extensions_mut().insert(DamagedHistory);
+        }
         let headers = response.headers_mut();
         if let Some((confirmed_length, length)) = self.body.confirmed_length.zip(self.body.length) {
             let lengths = Lengths {

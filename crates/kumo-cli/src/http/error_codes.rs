@@ -49,7 +49,9 @@ impl From<RequestError> for ApiError {
             RequestError::LogNotMissing(_) => (StatusCode::CONFLICT, "log_not_missing"),
             RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
+            RequestError::PlanExceeded { .. } => (StatusCode::CONFLICT, "plan_exceeded"),
             RequestError::NotCaughtUp { .. }
+            | RequestError::HistoryNotReplicated { .. }
             | RequestError::NotConnected { .. }
             | RequestError::EarlierEntryPending(_)
             | RequestError::PromotionPending { .. } => (StatusCode::CONFLICT, "not_caught_up"),
@@ -95,7 +97,7 @@ impl From<StoreError> for ApiError {
         match error {
             StoreError::MissingCheckpoint { .. } => Self::pruned(error),
             // The checkpoint is being refetched.
-            StoreError::Damaged { .. } => Self::catching_up(error),
+            StoreError::Damaged { .. } => Self::catching_up(error).mark_history_damaged(),
             _ => Self::internal(error),
         }
     }

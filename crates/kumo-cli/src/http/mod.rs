@@ -23,6 +23,7 @@ mod openapi;
 mod operations;
 mod read;
 mod recovery;
+mod repair_wait;
 mod request;
 mod request_metrics;
 mod rules;
@@ -112,6 +113,10 @@ pub fn build_router(node: Node, token: String) -> Router {
                 message,
             )
         })
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            repair_wait::retry_damaged_read,
+        ))
         .layer(middleware::from_fn_with_state(
             state.clone(),
             access::admit_request,

@@ -227,10 +227,11 @@ fn describe_single_admin(node: &Node, chain: &ChainState) -> Option<String> {
 /// On a hub, asks for a higher planned count once the database has grown past it.
 fn describe_exceeded_plan(node: &Node, chain: &ChainState) -> Option<String> {
     chain.confirmers().find_index(&node.public_key())?;
-    let (genesis, hub_count) = (chain.genesis(), chain.confirmers().keys.len());
-    let planned_count = (node.settings().planned_hubs)
-        .map_or_else(|| genesis.get_planned_confirmer_count(), u8::from);
-    (hub_count > genesis.count_confirmers().max(planned_count.into())).then(|| {
+    let hub_count = chain.confirmers().keys.len();
+    let planned_count = chain
+        .genesis()
+        .get_max_confirmer_count(node.settings().planned_hubs.map(u8::from));
+    (hub_count > planned_count).then(|| {
         format!(
             "the database has {hub_count} hubs but planned {planned_count}, so disk images from when it had fewer \
              could confirm another history; set `planned_hubs = {hub_count}` or more in this hub's kumo.toml, \
@@ -305,7 +306,8 @@ pub async fn trust_hubs(State(state): State<ApiState>, body: Body) -> ApiResult<
 #[utoipa::path(post, path = "/v1/confirmer/trust-disk",
     responses((status = 200, description = "The confirmer is current", body = Object)))]
 pub async fn trust_disk(State(state): State<ApiState>) -> ApiResult<Json<Value>> {
-    if state.node.get_status().await?.confirmer_state.is_none() {
+    let status = state.node.get_status().await?;
+    if status.confirmer_state.is_none() && !status.is_candidate {
         return Err(ApiError::new(
             axum::http::StatusCode::FORBIDDEN,
             "not_confirmer",

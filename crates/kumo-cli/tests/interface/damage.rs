@@ -1,4 +1,4 @@
-//! A node whose files were damaged while it was stopped.
+//! A node whose files were damaged.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -117,4 +117,20 @@ fn a_write_follows_the_own_writes_that_wait_for_a_damaged_checkpoint() {
     assert_eq!(hub.get("/v1/kv/gate").expect_ok()["value"], "newest");
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
     assert!(!has_problem(&device, "wait for"));
+}
+
+#[test]
+fn a_read_of_damaged_history_waits_for_its_repair() {
+    let hub = TestNode::start_founder();
+    let device = hub.start_member("device", &["writer"]);
+    let history_path = find_newest_file(&device, "history", "active");
+    let offsets = Vec::from_iter((0..10).map(|_| {
+        hub.write_confirmed(&[build_receive("north", "kits", 1)]);
+        device.wait_for_same_view(&hub);
+        fs::read(&history_path).unwrap().len()
+    }));
+    edit_file(&history_path, |bytes| bytes[offsets[0]..offsets[8]].fill(0));
+    for path in ["/v1/checkpoints", "/v1/history"] {
+        assert_eq!(device.get_items(path), hub.get_items(path));
+    }
 }

@@ -1,6 +1,6 @@
 //! Hubs that return with an empty or old disk, a leftover marker, or a copy of their marker.
 
-use std::{fs, time::Duration};
+use std::{fs, path::Path, time::Duration};
 
 use serde_json::{Value, json};
 
@@ -18,12 +18,20 @@ fn receive_rice(node: &TestNode) {
 }
 
 pub fn add_two_hubs(founder: &TestNode) -> [TestNode; 2] {
-    add_hubs(founder, ["hub-1", "hub-2"])
+    add_hubs(founder, ["hub-1", "hub-2"], None)
 }
 
-fn add_hubs<const COUNT: usize>(founder: &TestNode, names: [&str; COUNT]) -> [TestNode; COUNT] {
+fn add_hubs<const COUNT: usize>(
+    founder: &TestNode,
+    names: [&str; COUNT],
+    planned_count: Option<u8>,
+) -> [TestNode; COUNT] {
     let hubs = names.map(|name| {
-        let hub = founder.start_member(name, &["writer"]);
+        let mut hub = founder.start_member(name, &["writer"]);
+        if let Some(count) = planned_count {
+            stop_and_set_plan(&mut hub, count);
+            hub.start(&["--site", name, "--peer", &founder.listen_address]);
+        }
         let member = json!({"name": name, "public_key": hub.identity["public_key"], "roles": ["confirmer", "writer"]});
         founder.post("/v1/members", &member).expect_ok();
         hub
@@ -31,6 +39,12 @@ fn add_hubs<const COUNT: usize>(founder: &TestNode, names: [&str; COUNT]) -> [Te
     receive_rice(founder);
     hubs.iter().for_each(|hub| hub.wait_for_same_view(founder));
     hubs
+}
+
+fn stop_and_set_plan(node: &mut TestNode, planned_count: u8) {
+    assert!(node.terminate());
+    let path = node.data_directory().join("kumo.toml");
+    fs::write(path, format!("planned_hubs = {planned_count}")).unwrap();
 }
 
 pub fn power_off(node: &mut TestNode) {
@@ -121,7 +135,7 @@ fn a_founder_restored_from_before_the_other_hubs_does_not_resume_its_epoch() {
 }
 
 #[test]
-fn three_restored_hubs_of_seven_do_not_resume_their_epoch_under_the_default_plan() {
+fn three_restored_hubs_of_seven_do_not_resume_their_epoch_after_the_plan_was_raised() {
     check_restore_of_three_hubs_of_seven(|hub| {
         restore_backup(hub, "node");
         // As on a new machine, only the inodes show the restore.
@@ -130,7 +144,7 @@ fn three_restored_hubs_of_seven_do_not_resume_their_epoch_under_the_default_plan
 }
 
 #[test]
-fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_under_the_default_plan() {
+fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_after_the_plan_was_raised() {
     check_restore_of_three_hubs_of_seven(|hub| {
         restore_backup(hub, "node");
         // As in an image of the volume or a backup of release 0.1.0, no inode shows the restore.
@@ -139,7 +153,9 @@ fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_under_the_defaul
 }
 
 fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
-    let founder = TestNode::start_founder();
+    let mut founder = TestNode::initialize(&["--name", "hub", "--planned-hubs", "4"]);
+    founder.start(&["--site", "hub"]);
+    founder.wait_until_ready();
     let [second, third] = add_two_hubs(&founder);
     let mut first_hubs = [founder, second, third];
     let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
@@ -160,9 +176,21 @@ fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
     first_hubs[0].wait_until_ready();
     receive_rice(&first_hubs[0]);
     assert_eq!(get_status(&first_hubs[0])["notices"], json!([]));
-    let mut later_hubs = add_hubs(&first_hubs[0], ["hub-3", "hub-4", "hub-5", "hub-6"]);
+    for (index, hub) in first_hubs.iter_mut().enumerate() {
+        stop_and_set_plan(hub, 7);
+        start_hub(hub, index);
+        hub.wait_until_ready();
+    }
+    let mut later_hubs = add_hubs(
+        &first_hubs[0],
+        ["hub-3", "hub-4", "hub-5", "hub-6"],
+        Some(7),
+    );
+    stop_and_set_plan(&mut later_hubs[0], 4);
+    start_hub(&mut later_hubs[0], 3);
+    later_hubs[0].wait_until_ready();
     assert!(
-        first_hubs[0]
+        later_hubs[0]
             .run_text(&["status"], b"")
             .contains("planned_hubs = 7")
     );
@@ -193,6 +221,81 @@ fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
         first_hubs[0].get_items("/v1/stock?item=rice")[0]["quantity"],
         4
     );
+}
+
+#[test]
+fn rebooted_hubs_without_a_plan_wait_for_the_operator() {
+    let mut founder = TestNode::start_founder();
+    power_off(&mut founder);
+    founder.start(&["--site", "hub"]);
+    wait_for_explanation(&founder, "run `kumo confirmer trust-disk` on it");
+    founder.run_json(&["confirmer", "trust-disk"]);
+    founder.wait_until_ready();
+
+    let mut hubs = add_two_hubs(&founder);
+    hubs.iter_mut().for_each(power_off);
+    power_off(&mut founder);
+    founder.start(&["--site", "hub"]);
+    for (hub, site) in hubs.iter_mut().zip(["hub-1", "hub-2"]) {
+        hub.start(&["--site", site, "--peer", &founder.listen_address]);
+    }
+    assert_nothing_is_confirmed(&founder);
+    wait_for_explanation(&founder, "(rebooted: hub, hub-1, hub-2)");
+    founder.run_json(&["confirmer", "trust-disk", "hub", "hub-1"]);
+    receive_rice(&founder);
+}
+
+#[test]
+fn no_admin_promotes_past_the_plan_of_a_hub() {
+    let mut hub = TestNode::start_founder();
+    stop_and_set_plan(&mut hub, 1);
+    hub.start(&["--site", "hub"]);
+    hub.wait_until_ready();
+    let laptop = hub.start_member("laptop", &["admin", "writer"]);
+    receive_rice(&laptop);
+    let member = json!({"name": "laptop", "public_key": laptop.identity["public_key"], "roles": ["confirmer"]});
+    for admin in [&hub, &laptop] {
+        (admin.post("/v1/members", &member)).assert_error(409, "plan_exceeded", "planned_hubs");
+    }
+    assert_eq!(get_status(&laptop)["confirmer_state"], Value::Null);
+}
+
+/// Copies the files of `source` whose size or modification time differs in `target`, as `rsync -a` does.
+fn copy_changed_files(source: &Path, target: &Path) {
+    let describe_file = |path: &Path| {
+        let metadata = fs::metadata(path).ok()?;
+        Some((metadata.len(), metadata.modified().ok()))
+    };
+    if source.is_dir() && target.is_dir() {
+        for entry in fs::read_dir(source).unwrap().map(Result::unwrap) {
+            copy_changed_files(&entry.path(), &target.join(entry.file_name()));
+        }
+    } else if describe_file(source) != describe_file(target) {
+        copy_directory(source, target);
+    }
+}
+
+#[test]
+fn a_restore_of_only_the_changed_files_counts_as_lost_data() {
+    for is_stopped_for_backup in [true, false] {
+        let mut hub = TestNode::start_founder();
+        receive_rice(&hub);
+        if is_stopped_for_backup {
+            assert!(hub.terminate());
+        }
+        back_up(&hub, "node");
+        if is_stopped_for_backup {
+            hub.start(&[]);
+            hub.wait_until_ready();
+        }
+        // The backup must be older than the resolution of file times.
+        std::thread::sleep(Duration::from_millis(100));
+        receive_rice(&hub);
+        power_off(&mut hub);
+        copy_changed_files(&hub.get_path("node.backup"), &hub.get_path("node"));
+        hub.start(&[]);
+        wait_for_explanation(&hub, "lost data: hub");
+    }
 }
 
 fn check_leftover_marker(is_marker_used: bool, lose_disk: fn(&TestNode)) {

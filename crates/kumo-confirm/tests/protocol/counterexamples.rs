@@ -433,3 +433,19 @@ fn a_reverted_process_stops_voting_when_a_certificate_shows_a_vote_that_it_forgo
     script.elect(&[C, B]);
     assert!(!script.nodes[C].confirmer.is_leader());
 }
+
+#[test]
+#[should_panic(expected = "two certified chains conflict")]
+fn known_issue_a_process_that_is_reverted_with_its_memory_votes_again() {
+    let mut script = Script::new(3, 3);
+    script.elect(&[A, B, C]);
+    let image = script.nodes[B].clone();
+    script.write(A, Entry::Write(1));
+    script.deliver(&[A, B]);
+    script.drop_messages();
+    script.nodes[B] = image;
+    script.elect(&[C, B]);
+    script.write(C, Entry::Write(2));
+    script.deliver(&[C, B]);
+    script.assert_certified(&[Entry::Write(1)]);
+}

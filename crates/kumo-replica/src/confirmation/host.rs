@@ -117,7 +117,14 @@ impl Host for ConfirmerHost<'_> {
     }
 
     fn covers_known_checkpoints(&self, size: ChainSize) -> bool {
-        covers_known_checkpoints(self.storage, self.peers, self.readiness, self.env, size)
+        covers_known_checkpoints(
+            self.storage,
+            self.peers,
+            self.readiness,
+            self.env,
+            size,
+            self.driver.chain_proofs.proven_count,
+        )
     }
 
     fn propose(&mut self, uncertified: &[HashedCheckpoint]) -> Proposal {

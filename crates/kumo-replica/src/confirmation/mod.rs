@@ -1,6 +1,7 @@
 //! Driving the confirmation state machine, and carrying its messages.
 
 mod backlog_pacing;
+mod chain_proofs;
 pub(crate) mod envelopes;
 pub(crate) mod healing;
 mod host;
@@ -23,7 +24,7 @@ use kumo_sync::{
 };
 use rand::RngExt;
 
-use self::host::ConfirmerHost;
+use self::{chain_proofs::ChainProofs, host::ConfirmerHost};
 
 use crate::{
     RequestError,
@@ -36,6 +37,7 @@ use crate::{
     environment::Environment,
     event::Event,
     group_commit::Waiter,
+    history_repair::HistoryRepair,
     local_writer::LocalWriter,
     marker::MarkerState,
     readiness::{Origin, Readiness},
@@ -93,6 +95,7 @@ pub(crate) struct ConfirmationDriver {
     /// The probes that this confirmer runs, with what they answer and when they expire.
     majority_probes: BTreeMap<ProbeId, (Probe, Duration)>,
     marker: MarkerState,
+    chain_proofs: ChainProofs,
     envelopes: EnvelopeRouter,
     healing: Healing,
     pack_jobs: PackJobs,
@@ -123,6 +126,7 @@ impl ConfirmationDriver {
             planned_confirmer_count,
             majority_probes: BTreeMap::new(),
             marker,
+            chain_proofs: ChainProofs::default(),
             envelopes: EnvelopeRouter::default(),
             healing: Healing::default(),
             pack_jobs: PackJobs::default(),
@@ -207,15 +211,23 @@ impl ConfirmationDriver {
         peers: &mut Peers,
         writer: &LocalWriter,
         readiness: &Readiness,
+        history_repair: &HistoryRepair,
         env: &mut Environment,
     ) {
+        let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
+            || !storage.is_confirmer(&env.key())
+            || history_repair.has_complete_history(storage, peers, env);
         let (now, has_new_entries) = (env.now(), std::mem::take(&mut self.has_new_entries));
         self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {
             if has_new_entries {
                 confirmer.on_entries_held();
             }
+            confirmer.set_history_stored(is_history_stored);
             confirmer.advance(now, host);
         });
+        if let Some(machine) = &self.machine {
+            self.chain_proofs.send_proofs(storage, peers, env, machine);
+        }
         if let Some(deadline) = self.machine().and_then(Confirmer::next_deadline) {
             env.wake_at(deadline);
         }
@@ -282,6 +294,7 @@ impl ConfirmationDriver {
         env: &mut Environment,
         envelope: OpenedEnvelope,
     ) {
+        self.chain_proofs.record_proof(storage, &envelope);
         let OpenedEnvelope { sender, message } = envelope;
         let now = env.now();
         self.run_confirmer(storage, peers, writer, readiness, env, |confirmer, host| {

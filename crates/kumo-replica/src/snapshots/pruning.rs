@@ -129,7 +129,7 @@ pub(crate) fn discard_damaged_history(
         .newest()
         .is_some_and(|newest| get_count(newest) >= missing.end);
     if is_replaceable
-        && history_repair.is_history_unobtainable(storage, peers, &missing)
+        && history_repair.is_history_unobtainable(storage, peers, env, &missing)
         && !storage.is_confirmer(&env.key())
     {
         storage.history().hide_checkpoints_before(missing.end);

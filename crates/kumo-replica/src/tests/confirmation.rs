@@ -28,7 +28,14 @@ fn run_confirmer(node: &mut Fixture, are_votes_synced: bool) -> u64 {
             &mut node.peers,
             &mut node.env,
         );
-        driver.advance(storage, peers, &writer, &node.readiness, env);
+        driver.advance(
+            storage,
+            peers,
+            &writer,
+            &node.readiness,
+            &Default::default(),
+            env,
+        );
         driver.save_state(storage, peers, &mut writer, env);
         while let Some(event) = env.poll_event() {
             let Event::SyncRequired { waiter, .. } = event else {

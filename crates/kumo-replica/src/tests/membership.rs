@@ -67,7 +67,7 @@ impl Admin {
             env,
             ..
         } = &mut self.node;
-        let reply = ProbeReply::sign(&get_keypair(signer), &env.database(), probe);
+        let reply = ProbeReply::sign(&get_keypair(signer), &env.database(), probe, &[]);
         self.membership
             .handle_probe_reply(get_running(storage), peers, env, reply);
     }

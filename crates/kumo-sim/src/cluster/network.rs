@@ -77,6 +77,14 @@ impl Cluster {
         self.network.stalled_senders.insert(sender);
     }
 
+    /// Sends `message` on every link of `sender`, as the holder of its key could.
+    pub fn inject_message(&mut self, sender: NodeId, message: &Message) {
+        let links = (self.network.links.iter()).filter(|(_, link)| link.nodes.contains(&sender));
+        for link in Vec::from_iter(links.map(|(id, _)| *id)) {
+            self.send_message(sender, link, message.lane(), message.encode());
+        }
+    }
+
     /// Ends all partitions. Links that have not timed out continue.
     pub fn heal_network(&mut self) {
         tracing::info!(now = ?self.now, "heal");

@@ -194,6 +194,9 @@ impl Node {
         let time = self.get_time(now);
         let mut replica = Replica::open(replica_config, storage, marker, view.clone(), time)?;
         replica.set_snapshot_config(config.snapshots);
+        if config.allows_growth_past_plan {
+            replica.allow_growth_past_plan();
+        }
         // Half of the processes treat nearly every batch and pack as large.
         if id % 2 == 1 {
             replica.set_min_job_entries(1);

@@ -12,7 +12,7 @@ use crate::support::*;
 const HUB: NodeId = 0;
 const RELAY: NodeId = 1;
 const DEVICE: NodeId = 2;
-const FIRST_SEGMENT: &str = "history/0000000000000000-";
+pub const FIRST_SEGMENT: &str = "history/0000000000000000-";
 
 /// Starts a cluster in which `DEVICE` reaches `HUB` only through `RELAY`.
 fn start_relayed_cluster(mut config: ClusterConfig) -> Result<Cluster, Violation> {
@@ -25,7 +25,7 @@ fn start_relayed_cluster(mut config: ClusterConfig) -> Result<Cluster, Violation
 }
 
 /// Nodes make and use snapshots after a few entries, and prune nothing.
-fn create_snapshot_config(hub_count: usize, device_count: usize) -> ClusterConfig {
+pub fn create_snapshot_config(hub_count: usize, device_count: usize) -> ClusterConfig {
     let mut config = ClusterConfig::new(hub_count, device_count);
     config.storage.history_segment_checkpoints = 2;
     config.snapshots.interval = 16;
@@ -36,7 +36,7 @@ fn create_snapshot_config(hub_count: usize, device_count: usize) -> ClusterConfi
     config
 }
 
-fn write_checkpoints(cluster: &mut Cluster) -> TestResult {
+pub fn write_checkpoints(cluster: &mut Cluster) -> TestResult {
     for _ in 0..20 {
         confirm_write(cluster, HUB)?;
     }
@@ -252,21 +252,21 @@ fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResul
             .get_first_index()
     };
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
-    // `former` has the only intact copy, and cannot send it. `HUB` still reports all history.
-    (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
+    // `HUB` reports all history, and neither it nor `former` can send it to the new confirmers.
     (2..4).for_each(|hub| cluster.block_direction(hub, former));
-    cluster.stall_bulk_lane(former);
+    cluster.stall_bulk_lane(HUB);
     let roles = [
         (former, ADMIN_ROLES),
         (2, CONFIRMER_ROLES),
         (3, CONFIRMER_ROLES),
     ];
-    // The new confirmers are ready only once they have found that no peer supplies the history.
-    let change = cluster.change_membership(HUB, build_changes(&cluster, &roles))?;
+    // The new confirmers are ready only once the operator has waived the history.
+    let change = cluster.change_membership(former, build_changes(&cluster, &roles))?;
     let state = wait_for_reply(&mut cluster, change)?;
     assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
     run_seconds(&mut cluster, 30)?;
-    confirm_roles(&mut cluster, HUB, &roles)?;
+    (2..4).try_for_each(|hub| cluster.trust_disk(hub))?;
+    confirm_roles(&mut cluster, former, &roles)?;
     run_seconds(&mut cluster, 30)?;
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
     assert_eq!(get_first_index(&cluster, former), 0);
@@ -317,7 +317,7 @@ fn new_confirmers_request_history_first_from_the_hub_that_advertises_it() -> Tes
 }
 
 /// Returns a founder with the only history, and two hubs that have fast-forwarded.
-fn start_founder_and_candidates() -> Result<Cluster, Violation> {
+pub fn start_founder_and_candidates() -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(ClusterConfig {
         confirmer_count: 1,
         ..create_snapshot_config(3, 0)

@@ -11,6 +11,7 @@ mod diagnosis;
 mod fast_forward;
 mod full_disk;
 mod history_repair;
+mod hub_changes;
 mod identity;
 mod ledger;
 mod lost_majority;

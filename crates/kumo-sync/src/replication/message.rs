@@ -289,14 +289,15 @@ pub struct ProbeReply {
     pub probe: Probe,
     /// Who answers.
     pub signer: PublicKey,
-    /// The signature of `probe`.
+    /// The signature of `probe` and of a tag, which is not sent, for the kind of answer.
     pub signature: Signature,
 }
 
 impl ProbeReply {
-    /// Answers `probe`.
-    pub fn sign(keypair: &Keypair, database: &DatabaseId, probe: Probe) -> Self {
-        let signature = keypair.sign(Domain::Probe, database, &codec::encode(&probe));
+    /// Answers `probe` with `tag`.
+    pub fn sign(keypair: &Keypair, database: &DatabaseId, probe: Probe, tag: &[u8]) -> Self {
+        let message = [&codec::encode(&probe), tag].concat();
+        let signature = keypair.sign(Domain::Probe, database, &message);
         Self {
             probe,
             signer: keypair.public_key(),
@@ -304,13 +305,13 @@ impl ProbeReply {
         }
     }
 
-    /// Whether the signature is `signer`'s.
+    /// Whether the signature is `signer`'s, with `tag`.
     #[must_use]
-    pub fn verify(&self, database: &DatabaseId) -> bool {
+    pub fn verify(&self, database: &DatabaseId, tag: &[u8]) -> bool {
         self.signer.verify(
             Domain::Probe,
             database,
-            &codec::encode(&self.probe),
+            &[&codec::encode(&self.probe), tag].concat(),
             &self.signature,
         )
     }
