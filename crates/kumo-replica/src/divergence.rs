@@ -53,6 +53,8 @@ pub(crate) struct DivergenceMonitor {
     links: BTreeMap<LinkId, LinkState>,
     /// When each fault was last seen with each peer.
     faults: BTreeMap<(ChainFault, PublicKey), Duration>,
+    /// Whether this node has no usable view, so that its chain may not name the present hubs.
+    is_bootstrapping: bool,
 }
 
 fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
@@ -117,7 +119,8 @@ impl DivergenceMonitor {
 
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
     pub fn record_fault(&mut self, now: Duration, peer: &Peer, fault: ChainFault) {
-        if peer.access == Access::Member || peer.kind == LinkKind::Upstream {
+        let blocks_bootstrap = fault == ChainFault::UnacceptedTakeover && self.is_bootstrapping;
+        if peer.access == Access::Member || peer.kind == LinkKind::Upstream || blocks_bootstrap {
             self.faults.insert((fault, peer.key), now);
             if self.faults.len() > MAX_FAULT_COUNT {
                 self.faults.pop_first();
@@ -127,6 +130,7 @@ impl DivergenceMonitor {
 
     /// Updates the faults, and tells each member this node's position and fault.
     pub fn advance(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &Environment) {
+        self.is_bootstrapping = peers.local_status().is_catching_up;
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
         let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {

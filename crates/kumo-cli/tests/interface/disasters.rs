@@ -2,6 +2,7 @@
 
 mod gateways;
 mod merged_members;
+mod reporting;
 
 use std::fs;
 

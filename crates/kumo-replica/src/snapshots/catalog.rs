@@ -1,7 +1,7 @@
 //! The certified snapshots that a node knows of, and the chunks that it stores.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -9,12 +9,12 @@ use std::{
 
 use bytes::Bytes;
 use kumo_chain::{ChainState, EpochProof};
-use kumo_log::Hash;
+use kumo_log::{Hash, codec};
 use kumo_store::{RemovedFiles, Storage, StoreError, snapshot::SnapshotStore};
 use kumo_sync::snapshot::SharedSnapshot;
-use kumo_view::ViewHandle;
+use kumo_view::{ConfirmedPoint, ViewHandle};
 
-use super::{RETRY_DELAY, get_count};
+use super::{RETRY_DELAY, get_count, screening::push_snapshot};
 
 use crate::{environment::Environment, group_commit::Waiter, storage::ChainStorage};
 
@@ -29,6 +29,8 @@ pub(crate) struct Catalog {
     is_committed_damaged: bool,
     /// The newest certified snapshot that this node knows of.
     newest: Option<SharedSnapshot>,
+    /// The snapshots that are known to be of another confirmed chain.
+    foreign: VecDeque<SharedSnapshot>,
     /// The rows of the newest snapshot that this node built or knows of.
     row_count: u64,
     /// The snapshot that a job is building or committing, if it is certified.
@@ -58,6 +60,7 @@ impl Catalog {
             newest: committed.clone(),
             committed,
             is_committed_damaged: false,
+            foreign: VecDeque::new(),
             row_count: 0,
             pending: None,
             is_job_running: false,
@@ -205,7 +208,58 @@ impl Catalog {
         self.newest.as_ref().map_or(0, get_count)
     }
 
-    /// Records a verified snapshot.
+    /// Whether [`Self::compare_with_chain`] has refused `snapshot`.
+    pub fn is_foreign(&self, snapshot: &SharedSnapshot) -> bool {
+        self.foreign
+            .iter()
+            .any(|other| other.manifest == snapshot.manifest)
+    }
+
+    /// Returns `false`, and forgets `snapshot`, if it contradicts the chain. A pruned or unreadable hash is no
+    /// contradiction.
+    pub fn compare_with_chain(
+        &mut self,
+        storage: &ChainStorage,
+        snapshot: &SharedSnapshot,
+    ) -> bool {
+        if self.is_foreign(snapshot) {
+            return false;
+        }
+        let manifest = &snapshot.manifest;
+        let find_difference = || {
+            if manifest.checkpoint_count > storage.checkpoint_count() {
+                return Some(
+                    !storage
+                        .chain()
+                        .can_lead_to(&self.store.read_chain_state(manifest).ok()?),
+                );
+            }
+            let point: ConfirmedPoint =
+                codec::decode("view metadata", &manifest.view_metadata).ok()?;
+            Some(
+                storage.find_checkpoint_hash(manifest.checkpoint_count.checked_sub(1)?)?
+                    != point.last_hash,
+            )
+        };
+        if find_difference() != Some(true) {
+            return true;
+        }
+        tracing::warn!(
+            checkpoint_count = manifest.checkpoint_count,
+            "ignoring a snapshot of another confirmed chain"
+        );
+        push_snapshot(&mut self.foreign, snapshot);
+        if self
+            .committed
+            .take_if(|other| other.manifest == *manifest)
+            .is_some()
+        {
+            (self.newest, self.is_committed_damaged) = (None, false);
+        }
+        false
+    }
+
+    /// Records a verified snapshot of this chain.
     pub fn learn_snapshot(&mut self, env: &mut Environment, snapshot: &SharedSnapshot) {
         if get_count(snapshot) > self.get_newest_count() {
             self.newest = Some(snapshot.clone());

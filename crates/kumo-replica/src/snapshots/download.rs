@@ -60,6 +60,10 @@ impl Downloader {
             .handle_offer(link, snapshot, supply, usable_at);
     }
 
+    pub fn cancel_download(&mut self, peers: &mut Peers) {
+        self.downloads.stop(peers);
+    }
+
     pub fn handle_refusal(&mut self, now: Duration, link: LinkId) {
         self.downloads.handle_refusal(now, link);
     }
@@ -209,7 +213,10 @@ impl Downloader {
             && !catalog.is_job_running()
             && let Some(snapshot) = downloads.stop(peers)
         {
-            catalog.commit_snapshot(storage, env, snapshot);
+            match catalog.compare_with_chain(storage, &snapshot) {
+                true => catalog.commit_snapshot(storage, env, snapshot),
+                false => env.wake_now(),
+            }
         }
         env.wake_at(deadline);
     }

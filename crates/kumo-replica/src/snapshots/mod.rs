@@ -13,6 +13,7 @@ pub(crate) mod installation;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod rows;
+mod screening;
 pub(crate) mod upload;
 mod view_rebuild;
 
@@ -47,6 +48,7 @@ use crate::{
         installation::Installation,
         outcomes::{OutcomeJobOutput, OutcomeRepair},
         pruning::{Pruning, discard_damaged_history},
+        screening::Screening,
         upload::Uploader,
         view_rebuild::ViewRebuild,
     },
@@ -130,6 +132,7 @@ pub(crate) struct SnapshotManager {
     installation: Installation,
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
+    screening: Screening,
     view_rebuild: ViewRebuild,
 }
 
@@ -149,6 +152,7 @@ impl SnapshotManager {
             installation: Installation::new(view.clone()),
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
+            screening: Screening::default(),
             view_rebuild: ViewRebuild::new(),
             catalog,
         }
@@ -171,6 +175,7 @@ impl SnapshotManager {
     pub fn remove_link(&mut self, link: LinkId) {
         self.downloader.remove_link(link);
         self.uploader.remove_link(link);
+        self.screening.remove_link(link);
         self.certification.remove_link(link);
     }
 
@@ -220,6 +225,8 @@ impl SnapshotManager {
         member_updates: &MemberUpdates,
         env: &mut Environment,
     ) {
+        self.screening
+            .advance(storage, peers, &mut self.catalog, &mut self.downloader, env);
         self.candidates.collect_candidates(&self.catalog, env);
         self.certification
             .advance(storage, peers, &mut self.catalog, &mut self.candidates, env);
@@ -317,13 +324,15 @@ impl SnapshotManager {
             .set_replication_state(get_replication_state(storage, peers, awaits_snapshot));
         self.uploader.encode_rows(peers, env);
         self.downloader.decode_rows(peers, &self.catalog, env);
-        let offers = select_offers(
+        let mut offers = select_offers(
             storage,
             &self.catalog,
             &self.candidates,
             &self.downloader,
             member_updates.get_version(storage.chain()),
         );
+        (offers.fast_forward_target)
+            .take_if(|target| !self.screening.is_matched(storage, &self.catalog, target));
         self.uploader.advance(
             storage,
             peers,
@@ -411,7 +420,7 @@ impl SnapshotManager {
             Offer { snapshot, supply } => {
                 match self.catalog.verify_snapshot(storage, env, snapshot) {
                     Ok(snapshot) => {
-                        self.catalog.learn_snapshot(env, &snapshot);
+                        self.screening.add_offer(link, &snapshot, supply);
                         let usable_at = member_updates.get_download_time(link);
                         self.downloader.add_offer(link, snapshot, supply, usable_at);
                     }
@@ -513,6 +522,7 @@ impl SnapshotManager {
                 }
             }
             Committed(Ok(snapshot)) => {
+                self.catalog.learn_snapshot(env, &snapshot);
                 let replaced = self.catalog.replace_committed(snapshot);
                 if let Some(replaced) = replaced.filter(|_| storage.is_confirmer(&env.key())) {
                     self.uploader.retain_snapshot(env.now(), replaced);

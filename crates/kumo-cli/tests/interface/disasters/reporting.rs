@@ -1,0 +1,123 @@
+//! Nodes that lack the checkpoint at which a peer's chain differs from theirs.
+
+use super::*;
+
+/// Returns a restored hub, a stopped device from before its backup, and a stopped, pruned device of the lost chain.
+fn create_pruned_second_chain() -> [TestNode; 3] {
+    let mut hub = TestNode::start_founder();
+    let [mut returning, mut pruned] =
+        ["returning", "pruned"].map(|name| hub.start_member(name, &["writer"]));
+    returning.wait_for_same_view(&hub);
+    assert!(returning.terminate() && pruned.terminate());
+    back_up_hub(&mut hub);
+    for _ in 0..40 {
+        confirm_write(&hub, build_receive("north", "rice", 1));
+    }
+    hub.write_until_snapshot();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    pruned.wait_for_same_view(&hub);
+    assert!(pruned.terminate());
+    start_second_chain(&mut hub);
+    [hub, returning, pruned]
+}
+
+#[test]
+fn the_snapshot_of_a_pruned_second_chain_is_reported_on_both_sides_and_not_stored() {
+    let [hub, mut returning, mut pruned] = create_pruned_second_chain();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    for node in [&hub, &pruned] {
+        wait_for_problem(node, "another confirmed chain");
+    }
+    let get_count = |node| get_status(node)["checkpoint_count"].as_u64().unwrap();
+    while get_count(&hub) <= get_count(&pruned) {
+        confirm_write(&hub, build_receive("south", "salt", 1));
+    }
+    assert_eq!(get_status(&hub)["snapshot_length"], 0);
+    restart_node(&mut returning, "returning", &[&hub.listen_address]);
+    returning.wait_for_same_view(&hub);
+}
+
+#[test]
+fn a_device_takes_no_write_from_a_device_of_a_longer_second_chain() {
+    let [hub, mut chosen, mut pruned] = create_pruned_second_chain();
+    restart_node(&mut chosen, "camp", &[&hub.listen_address]);
+    chosen.wait_for_same_view(&hub);
+    chosen.disconnect();
+    restart_node(&mut pruned, "camp", &[]);
+    let receipt = pruned.write(build_issue("north", "rice", 1));
+    restart_node(&mut pruned, "camp", &[&chosen.listen_address]);
+    wait_for_problem(&chosen, "another confirmed chain");
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    let lost_count = get_status(&pruned)["checkpoint_count"].as_u64();
+    pruned.kill();
+    chosen.reconnect(&hub);
+    while get_status(&hub)["checkpoint_count"].as_u64() <= lost_count {
+        confirm_write(&chosen, build_receive("south", "salt", 1));
+    }
+    chosen.wait_for_same_view(&hub);
+    assert_eq!(hub.get(&path).status, 404);
+}
+
+#[test]
+#[should_panic(expected = "the issue is confirmed before the receipt that it had seen")]
+fn known_issue_a_bundle_without_checkpoints_carries_a_write_to_the_other_chain() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    let receipt = tablet.write(build_issue("north", "rice", 1));
+    start_second_chain(&mut hub);
+    let get_count = |node| get_status(node)["checkpoint_count"].as_u64().unwrap();
+    while get_count(&hub) <= get_count(&tablet) {
+        confirm_write(&hub, build_receive("south", "salt", 1));
+    }
+    let path = export_bundle(&tablet);
+    tablet.run_json(&[
+        "bundle",
+        "export",
+        &path,
+        "--from-checkpoint",
+        &get_count(&hub).to_string(),
+    ]);
+    if hub
+        .run_command(&["bundle", "import", &path], b"")
+        .status
+        .success()
+    {
+        let id = receipt["id"].as_str().unwrap();
+        let path = format!("/v1/operations/{id}");
+        wait_until("the issue is confirmed", || {
+            hub.get(&path).body["status"] == "confirmed"
+        });
+        assert_eq!(
+            hub.get(&path).body["outcome"],
+            "applied",
+            "the issue is confirmed before the receipt that it had seen"
+        );
+    }
+}
+
+#[test]
+fn a_node_without_checkpoints_reports_an_unaccepted_takeover() {
+    let mut founder = TestNode::start_founder();
+    let mut survivor = founder.start_member("survivor", &["writer", "admin"]);
+    founder.kill();
+    assert!(survivor.terminate());
+    run_recovery(&survivor, &["takeover", "--confirmer", "survivor"]);
+    start_trusted_hub(&mut survivor);
+    let mut node = survivor.initialize_peer();
+    let key = node.identity["public_key"].as_str().unwrap();
+    survivor.run_json(&["member", "add", key, "--name", "new", "--role", "writer"]);
+    let arguments = [
+        "recover",
+        "follow",
+        "--peer",
+        &survivor.listen_address,
+        "--yes",
+    ];
+    node.assert_command_fails(&arguments, b"", "has not accepted the takeover");
+    start_node(&mut node, "new", &[&survivor.listen_address]);
+    wait_for_problem(&node, "has not accepted the takeover");
+}
