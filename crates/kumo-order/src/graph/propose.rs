@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use kumo_chain::{ChainState, Checkpoint, Cut, LogUpdate, MAX_CUTS};
 use kumo_log::{
-    Anchor, Entry, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Slice,
+    Anchor, Entry, Hash, Head, LogId, MAX_ENTRY_BYTES, MAX_HEADS, Payload, Slice,
     pack::{self, MAX_PACK_BYTES, MAX_PACK_ENTRIES, Pack},
 };
 
@@ -23,6 +23,13 @@ use crate::{
 const MAX_FRESH_LOG_ENTRIES: u64 = 256;
 /// The most fresh writes that one checkpoint takes ahead of the loose order.
 const MAX_FRESH_ENTRIES: usize = 1024;
+/// The most logs in a checkpoint. With the next limits, it keeps the headers of a full pipeline within one message.
+const MAX_LOGS: usize = 8192;
+/// No cut is added once the cuts have this many heads for each log, within [`CUT_HEAD_LIMITS`].
+const MAX_CUT_HEADS_PER_LOG: usize = 16;
+const CUT_HEAD_LIMITS: (usize, usize) = (2048, 32_768);
+/// No entry is added once the membership entries and fork proofs, whose effects a header repeats, have this size.
+const MAX_EFFECT_BYTES: usize = 64 << 10;
 
 /// Bounds on one checkpoint. Each is also capped by the limits of a pack and a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -264,6 +271,38 @@ struct OrderPrefix<'a> {
     cuts: Vec<Cut>,
     /// The logs whose entries past the current segment count as emitted.
     waived_logs: BTreeSet<LogId>,
+    header: HeaderSize,
+}
+
+/// What the entries of a prefix add to the header of its checkpoint.
+#[derive(Default)]
+struct HeaderSize {
+    /// By slot.
+    has_log: Vec<bool>,
+    log_count: usize,
+    cut_head_count: usize,
+    effect_bytes: usize,
+    /// The size of the effect of each loaded entry that may have one, by slot and index.
+    effect_sizes: BTreeMap<(u32, u64), usize>,
+}
+
+impl HeaderSize {
+    fn add_entry(&mut self, item: Item) {
+        let slot = LogSlot(item.key);
+        if self.has_log.len() <= slot.index() {
+            self.has_log.resize(slot.index() + 1, false);
+        }
+        self.log_count += usize::from(!std::mem::replace(&mut self.has_log[slot.index()], true));
+        self.effect_bytes += self.effect_sizes.get(&(item.key, item.index)).unwrap_or(&0);
+    }
+
+    fn is_full(&self) -> bool {
+        let max_head_count =
+            (MAX_CUT_HEADS_PER_LOG * self.log_count).clamp(CUT_HEAD_LIMITS.0, CUT_HEAD_LIMITS.1);
+        self.log_count >= MAX_LOGS
+            || self.cut_head_count >= max_head_count
+            || self.effect_bytes >= MAX_EFFECT_BYTES
+    }
 }
 
 impl<'a> OrderPrefix<'a> {
@@ -290,6 +329,7 @@ impl<'a> OrderPrefix<'a> {
             byte_count: 0,
             cuts: Vec::new(),
             waived_logs: BTreeSet::new(),
+            header: HeaderSize::default(),
         }
     }
 
@@ -297,6 +337,7 @@ impl<'a> OrderPrefix<'a> {
         self.items.len() >= self.limits.max_entries
             || self.byte_count >= self.limits.max_bytes
             || self.cuts.len() >= self.limits.max_cuts
+            || self.header.is_full()
     }
 
     fn add_segment(&mut self, cut: impl Iterator<Item = (LogSlot, u64)>) -> Result<(), LoadError> {
@@ -332,6 +373,7 @@ impl<'a> OrderPrefix<'a> {
         limits.max_entries = caps.max_entries.min(self.items.len() + limits.max_entries);
         limits.max_bytes = caps.max_bytes.min(self.byte_count + limits.max_bytes);
         limits.max_cuts = caps.max_cuts;
+        self.header = HeaderSize::default();
         self.waived_logs = waived_logs;
         self.emit_ranges(ranges)
     }
@@ -389,6 +431,7 @@ impl<'a> OrderPrefix<'a> {
         while !self.is_full()
             && let Some(item) = merger.emit_next(self)?
         {
+            self.header.add_entry(item);
             self.items.push(item);
             self.byte_count = earlier_byte_count + merger.emitted_byte_count();
         }
@@ -396,6 +439,7 @@ impl<'a> OrderPrefix<'a> {
         self.lengths
             .extend(cut.iter().map(|head| (head.log, Some(head.length))));
         if !cut.is_empty() {
+            self.header.cut_head_count += cut.len();
             self.cuts.push(cut);
         }
         Ok(())
@@ -456,7 +500,15 @@ impl EntrySource for OrderPrefix<'_> {
 
     #[inline]
     fn load_bytes(&mut self, key: u32, index: u64) -> Result<&[u8], LoadError> {
-        self.loader.load_bytes(key, index)
+        let window = self.loader.load_window(LogSlot(key), index)?;
+        let offset = (index - window.start) as usize;
+        if let Payload::Membership(body) | Payload::ForkProof(body) =
+            window.entries.get_payload(offset)
+        {
+            let byte_count = body.len() + size_of::<kumo_chain::Effect>();
+            self.header.effect_sizes.insert((key, index), byte_count);
+        }
+        Ok(window.entries.get_bytes(offset))
     }
 
     fn is_emitted_outside(&self, head: Head) -> bool {

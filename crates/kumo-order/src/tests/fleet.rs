@@ -195,7 +195,7 @@ pub struct Fleet {
     pub seen: BTreeMap<EntryId, Lengths>,
 }
 
-fn build_keypair(index: usize) -> Keypair {
+pub fn build_keypair(index: usize) -> Keypair {
     let mut seed = [1; 32];
     seed[..8].copy_from_slice(&(index as u64).to_le_bytes());
     Keypair::from_seed(seed)

@@ -1,10 +1,12 @@
-//! Backlogs just past the limits of one batch.
+//! Backlogs just past the limits of one batch or checkpoint.
 
 use std::collections::BTreeMap;
 
+use kumo_chain::{Change, Checkpoint};
 use kumo_log::{
     EntriesBuilder, EntryFields, Payload,
     batch::{Batch, MAX_BATCH_ENTRIES, MAX_BATCH_RUNS, split_runs},
+    codec,
 };
 
 use super::fleet::{Fleet, OPERATION};
@@ -73,4 +75,69 @@ fn the_runs_of_a_coded_batch_have_no_more_entries_than_a_batch() {
             .unwrap();
         assert_eq!(split_runs(&runs).count(), 1);
     }
+}
+
+/// Confirms all that node 0 holds, and returns the size of the largest header. Each must decode.
+fn measure_largest_header(fleet: &mut Fleet) -> usize {
+    let (node, mut max_bytes) = (&mut fleet.nodes[0], 0);
+    while node.graph.counts().held > 0 {
+        let chain = node.graph.chain().clone();
+        let proposal = node
+            .graph
+            .propose(&chain, &Default::default())
+            .unwrap()
+            .unwrap();
+        let header = codec::encode(&proposal.checkpoint);
+        codec::decode::<Checkpoint>("checkpoint", &header).unwrap();
+        max_bytes = max_bytes.max(header.len());
+        node.apply_checkpoint(&proposal);
+    }
+    max_bytes
+}
+
+#[test]
+fn many_membership_changes_are_divided_among_checkpoints() {
+    let mut fleet = Fleet::new(2, 1);
+    let pair = [
+        Change::Remove("node-1".into()),
+        Change::Put(super::fleet::build_member(1, false)),
+    ];
+    let changes = codec::encode(&vec![pair; 1500].concat());
+    for _ in 0..4 {
+        fleet.write_payload(0, &[0], Payload::Membership(&changes));
+    }
+    assert!((changes.len()..2 * changes.len()).contains(&measure_largest_header(&mut fleet)));
+}
+
+#[test]
+fn many_cuts_are_divided_among_checkpoints() {
+    let mut fleet = Fleet::new(9, 1);
+    for time in 0..600 {
+        for index in 1..9 {
+            let runs = fleet.nodes[index].sign(&[time], &[], OPERATION);
+            fleet.nodes[0].insert(Batch::encode(runs));
+        }
+        fleet.anchor(0, time).unwrap();
+    }
+    assert!(measure_largest_header(&mut fleet) < 48 << 10);
+}
+
+#[test]
+fn many_logs_are_divided_among_checkpoints() {
+    let mut fleet = Fleet::new(1, 1);
+    let entries = fleet.nodes[0]
+        .sign_in_new_log(OPERATION)
+        .remove(0)
+        .slice
+        .entries;
+    let keypair = super::fleet::build_keypair(0);
+    for nonce in 0..12_000_u128 {
+        let mut writer = kumo_log::LogWriter::new(
+            keypair.clone(),
+            *fleet.chain.database(),
+            nonce.to_le_bytes(),
+        );
+        fleet.nodes[0].insert(Batch::encode(writer.append(&entries)));
+    }
+    assert!(measure_largest_header(&mut fleet) < 1 << 20);
 }
