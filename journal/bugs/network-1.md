@@ -11,3 +11,5 @@
   of it, as `the_evidence_of_a_long_branch_reaches_the_confirmed_length` shows.
 - **Tests:** `kumo-order/src/tests/run_limits.rs`.
 - **Cost:** one transfer merges at most 12,000 stored runs.
+- **Old data:** for each of the three triggers, the nodes that 0dcaae3 had aborted opened with the fixed build, and the
+  last acknowledged write was confirmed.

@@ -14,3 +14,5 @@
 - **Cost:** a batch whose rows exceed the limit is loaded again in smaller parts.
 - **Still proportional to stored data:** the distinct rows that one entry uses, and those that one batch of checkpoints
   changes, are in memory together.
+- **Old data:** a hub that 0dcaae3 had aborted, and its device, confirmed all 600 entries with the fixed build, at a
+  peak of 59 MiB each.

@@ -17,12 +17,18 @@ const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 pub(crate) struct Budget {
     pub limit: usize,
     pub used: Cell<usize>,
+    /// Whether the contents of strings count. They cannot exceed the input.
+    pub charges_contents: bool,
 }
 
 impl Budget {
     pub fn new(limit: usize) -> Self {
         let used = Cell::new(0);
-        Self { limit, used }
+        Self {
+            limit,
+            used,
+            charges_contents: true,
+        }
     }
 
     /// Wraps a deserializer, or a value that serde passes to one or receives from one.
@@ -115,7 +121,8 @@ macro_rules! charge_strings {
     ($($method:ident($type:ty))*) => {$(
         #[inline]
         fn $method<E: Error>(self, string: $type) -> Result<Self::Value, E> {
-            self.budget.charge(ALLOCATION_OVERHEAD_BYTES + string.len())?;
+            let byte_count = if self.budget.charges_contents { string.len() } else { 0 };
+            self.budget.charge(ALLOCATION_OVERHEAD_BYTES + byte_count)?;
             self.inner.$method(string)
         }
     )*};

@@ -4,10 +4,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
 
-/// A decoded record may take this much heap memory, plus [`MEMORY_BYTES_PER_INPUT_BYTE`]. It leaves room
-/// for the densest valid records: 400,000 removals of members, or a million heads in a block's summary.
+/// A decoded record may take this much heap memory, plus [`MEMORY_BYTES_PER_INPUT_BYTE`].
 const BASE_MEMORY_BYTES: usize = 32 << 20;
 const MEMORY_BYTES_PER_INPUT_BYTE: usize = 2;
+const NON_MEMBER_MEMORY_BYTES: usize = 8 << 20;
+
+/// How much heap memory a decoded record may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryLimit {
+    /// 8 MiB, plus the contents of its strings. For bytes from a key that is no member.
+    NonMember,
+    /// 32 MiB, plus twice the size of its encoding.
+    Default,
+    /// For what this node has stored under a checksum, or a confirmer has sent. Refusing it would stop the node.
+    Unlimited,
+}
 
 /// Bytes from the network or the disk do not have the expected format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -58,7 +69,16 @@ pub fn decode<'a, T: Deserialize<'a>>(
     name: &'static str,
     bytes: &'a [u8],
 ) -> Result<T, DecodeError> {
-    match decode_prefix(name, bytes)? {
+    decode_within(name, bytes, MemoryLimit::Default)
+}
+
+/// Like [`decode`], with another memory limit.
+pub fn decode_within<'a, T: Deserialize<'a>>(
+    name: &'static str,
+    bytes: &'a [u8],
+    limit: MemoryLimit,
+) -> Result<T, DecodeError> {
+    match decode_prefix_within(name, bytes, limit)? {
         (value, []) => Ok(value),
         _ => Err(DecodeError::Invalid(name)),
     }
@@ -71,7 +91,25 @@ pub fn decode_prefix<'a, T: Deserialize<'a>>(
     name: &'static str,
     bytes: &'a [u8],
 ) -> Result<(T, &'a [u8]), DecodeError> {
-    let budget = Budget::new(BASE_MEMORY_BYTES + MEMORY_BYTES_PER_INPUT_BYTE * bytes.len());
+    decode_prefix_within(name, bytes, MemoryLimit::Default)
+}
+
+/// Like [`decode_prefix`], with another memory limit.
+pub fn decode_prefix_within<'a, T: Deserialize<'a>>(
+    name: &'static str,
+    bytes: &'a [u8],
+    limit: MemoryLimit,
+) -> Result<(T, &'a [u8]), DecodeError> {
+    let budget = match limit {
+        MemoryLimit::NonMember => Budget {
+            charges_contents: false,
+            ..Budget::new(NON_MEMBER_MEMORY_BYTES)
+        },
+        MemoryLimit::Default => {
+            Budget::new(BASE_MEMORY_BYTES + MEMORY_BYTES_PER_INPUT_BYTE * bytes.len())
+        }
+        MemoryLimit::Unlimited => Budget::new(usize::MAX),
+    };
     let mut deserializer = postcard::Deserializer::from_bytes(bytes);
     let value = T::deserialize(budget.wrap(&mut deserializer));
     check_limit("decoded_bytes", budget.used.get() as u64, budget.limit)?;

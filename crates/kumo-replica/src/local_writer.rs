@@ -36,9 +36,11 @@ pub const MAX_WRITE_BYTES: usize = kumo_log::batch::MAX_BATCH_BYTES;
 
 /// The age from which an idempotency key may be forgotten.
 const IDEMPOTENCY_LIFETIME_MS: i64 = 8 * 24 * 3600 * 1000;
-/// The number of idempotency keys that are kept whatever their age, since the clock may be wrong.
+/// The number of idempotency keys that are kept whatever their age.
 const MIN_IDEMPOTENCY_RECORDS: usize = 50_000;
 const IDEMPOTENCY_SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
+/// The most deletions in one write to storage.
+const MAX_DELETIONS_PER_WRITE: usize = 16_384;
 
 /// Selects one of a process's two incarnations.
 ///
@@ -72,6 +74,8 @@ pub(crate) struct LocalWriter {
     /// writes are, since any further entry is from a clone of this process, and is relayed like any other.
     durable_lengths: BTreeMap<LogId, u64>,
     sweep_at: Option<Duration>,
+    /// The idempotency clock less the monotonic one, once it has been read.
+    idempotency_offset_ms: Option<i64>,
 }
 
 impl LocalWriter {
@@ -85,6 +89,7 @@ impl LocalWriter {
             written_lengths: BTreeMap::new(),
             durable_lengths: BTreeMap::new(),
             sweep_at: None,
+            idempotency_offset_ms: None,
         }
     }
 
@@ -179,7 +184,7 @@ impl LocalWriter {
             _ => Vec::new(),
         };
         if let Some(Idempotency { key, body }) = idempotency {
-            let timestamp_ms = env.time().wall_clock_ms;
+            let timestamp_ms = self.read_idempotency_clock_ms(storage, env);
             let record = IdempotencyRecord {
                 body,
                 first,
@@ -292,6 +297,20 @@ impl LocalWriter {
         !is_closed && usable_length == length && is_in_view && !self.forked_logs.contains(&log)
     }
 
+    /// The clock of idempotency records. It continues from the newest record and counts only running time, so no
+    /// step of the wall clock changes their order or makes them older.
+    fn read_idempotency_clock_ms(&mut self, storage: &Storage, env: &Environment) -> i64 {
+        let now_ms = env.now().as_millis() as i64;
+        let offset_ms = self.idempotency_offset_ms.get_or_insert_with(|| {
+            let records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
+            let newest_ms = records.iter().map(|(_, record)| record.timestamp_ms).max();
+            newest_ms
+                .unwrap_or(env.time().wall_clock_ms)
+                .saturating_sub(now_ms)
+        });
+        now_ms.saturating_add(*offset_ms)
+    }
+
     /// Deletes the idempotency records that are both old and surplus.
     pub fn expire_idempotency_records(&mut self, storage: &mut Storage, env: &Environment) {
         let next_sweep_at = env.now() + IDEMPOTENCY_SWEEP_INTERVAL;
@@ -301,17 +320,18 @@ impl LocalWriter {
         self.sweep_at = Some(next_sweep_at);
         let mut records = RecordKind::Idempotency.read_all::<IdempotencyRecord>(storage);
         records.sort_by_key(|(_, record)| std::cmp::Reverse(record.timestamp_ms));
-        let oldest_kept_ms = env
-            .time()
-            .wall_clock_ms
-            .saturating_sub(IDEMPOTENCY_LIFETIME_MS);
-        let surplus = records.iter().skip(MIN_IDEMPOTENCY_RECORDS);
-        let expired = surplus.filter(|(_, record)| record.timestamp_ms < oldest_kept_ms);
-        let changes: Vec<_> = expired.map(|(key, _)| RecordChange::delete(key)).collect();
-        if !changes.is_empty()
-            && let Err(error) = storage.change_records(changes)
-        {
-            tracing::warn!("cannot delete expired idempotency records: {error}");
+        let Some((_, last_kept)) = records.get(MIN_IDEMPOTENCY_RECORDS - 1) else {
+            return;
+        };
+        let oldest_kept_ms = (self.read_idempotency_clock_ms(storage, env))
+            .saturating_sub(IDEMPOTENCY_LIFETIME_MS)
+            .min(last_kept.timestamp_ms);
+        records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
+        for expired in records.chunks(MAX_DELETIONS_PER_WRITE) {
+            let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));
+            if let Err(error) = storage.change_records(changes.collect()) {
+                return tracing::warn!("cannot delete expired idempotency records: {error}");
+            }
         }
     }
 

@@ -78,7 +78,7 @@ impl RecordKind {
     }
 
     fn decode_value<T: DeserializeOwned>(self, value: &[u8]) -> Option<T> {
-        codec::decode("record", value)
+        codec::decode_within("record", value, codec::MemoryLimit::Unlimited)
             .inspect_err(|error| {
                 tracing::warn!("ignoring a stored record of kind {self:?}: {error}")
             })

@@ -281,7 +281,11 @@ impl Tail {
         }
         let mut forks = Vec::new();
         if let (true, Some(block)) = (is_used, &block) {
-            let summary: BlockSummary = codec::decode("block summary", &block.summary)?;
+            let summary: BlockSummary = codec::decode_within(
+                "block summary",
+                &block.summary,
+                codec::MemoryLimit::Unlimited,
+            )?;
             if !summary.runs().iter().map(|(run, _)| run).eq(&directory) {
                 return Err(kumo_log::DecodeError::Invalid("block summary").into());
             }

@@ -492,8 +492,12 @@ fn encode_partial_pack(
     (count_bytes(&slices) <= full_byte_count / 2).then(|| pack::encode(&slices).bytes)
 }
 
+/// Membership changes count with their decoded size, which can be 30 times their encoding.
 fn estimate_header_bytes(record: &HistoryRecord) -> usize {
     let checkpoint = &record.checkpoint;
+    if !checkpoint.effects.is_empty() {
+        return 80 + checkpoint.estimate_memory_bytes();
+    }
     let head_count: usize = checkpoint.inner_cuts.iter().map(Vec::len).sum();
     80 + 52 * checkpoint.logs.len() + 20 * head_count
 }

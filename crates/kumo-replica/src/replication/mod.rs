@@ -524,20 +524,18 @@ impl Replicator {
         bytes: &[u8],
         is_next: bool,
     ) -> Option<MessageJob> {
-        let access = peers.get(link)?.access;
+        peers
+            .get(link)
+            .filter(|peer| peer.access == Access::Member)?;
         match Message::decode(bytes).ok()? {
-            Message::Batch(bytes) if access == Access::Member => {
+            Message::Batch(bytes) => {
                 prepare_batch(storage, env, link, bytes, is_next).map(MessageJob::Urgent)
             }
-            Message::CodedBatch { index, bytes }
-                if access == Access::Member && is_next && !bytes.is_empty() =>
-            {
+            Message::CodedBatch { index, bytes } if is_next && !bytes.is_empty() => {
                 prepare_coded_batch(&self.entry_intake, env, link, index, bytes)
                     .map(MessageJob::Urgent)
             }
-            Message::Checkpoints(items)
-                if is_next && access != Access::Unknown && self.subscriptions.is_source(link) =>
-            {
+            Message::Checkpoints(items) if is_next && self.subscriptions.is_source(link) => {
                 check_message_limits(&items).ok()?;
                 let job = prepare_checkpoints(storage, &self.checkpoint_intake, env, link, items)?;
                 let mut links = peers.iter().map(|(link, _)| link);
@@ -549,7 +547,7 @@ impl Replicator {
                 })
             }
             Message::CodedCheckpoint { index, item }
-                if is_next && access == Access::Member && self.subscriptions.is_source(link) =>
+                if is_next && self.subscriptions.is_source(link) =>
             {
                 prepare_coded_checkpoint(&self.checkpoint_intake, env, link, index, item?)
                     .map(MessageJob::Urgent)

@@ -105,3 +105,44 @@ fn a_write_restores_a_lost_or_stale_record_of_its_receivers() {
         assert_eq!(node.storage.get_record(&key), Some(&expected));
     }
 }
+
+#[test]
+fn idempotency_keys_expire_by_running_time_and_in_their_order() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (mut node, mut writer) = open_writer(DEVICE);
+    let set_clocks = |node: &mut Fixture, monotonic, wall_clock_days: i64| {
+        let wall_clock_ms = wall_clock_days * DAY.as_millis() as i64;
+        node.env.set_time(
+            Time {
+                monotonic,
+                wall_clock_ms,
+            },
+            Duration::MAX,
+        );
+    };
+    let write_key = |node: &mut Fixture, writer: &mut LocalWriter, byte| {
+        let (key, body) = (Hash([byte; 32]), Hash::default());
+        write_operation(node, writer, Some(Idempotency { key, body })).unwrap();
+        RecordKind::Idempotency.build_key(&key.0)
+    };
+    let oldest_key = write_key(&mut node, &mut writer, 1);
+    set_clocks(&mut node, DAY, 1);
+    let key = write_key(&mut node, &mut writer, 2);
+    let value = node.storage.get_record(&key).unwrap().clone();
+    let copies = (0..50_000_u32).map(|index| {
+        let key = RecordKind::Idempotency.build_key(&index.to_le_bytes());
+        kumo_store::RecordChange::put(&key, value.clone())
+    });
+    node.storage.change_records(copies.collect()).unwrap();
+    set_clocks(&mut node, 2 * DAY, -30);
+    let newest_key = write_key(&mut node, &mut writer, 3);
+
+    // After a restart, the wall clock is far ahead.
+    writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    for (day, is_oldest_kept) in [(2, true), (3, true), (4, true), (12, false)] {
+        set_clocks(&mut node, day * DAY, 1000);
+        writer.expire_idempotency_records(&mut node.storage, &node.env);
+        let are_kept = [&oldest_key, &newest_key].map(|key| node.storage.get_record(key).is_some());
+        assert_eq!(are_kept, [is_oldest_kept, true], "day {day}");
+    }
+}

@@ -102,3 +102,55 @@ fn a_checkpoint_is_committed_only_with_a_valid_certificate() {
     }
     assert!(matches!(node.take_events()[..], [Event::ChainChanged]));
 }
+
+#[test]
+fn membership_changes_count_towards_the_size_of_a_message() {
+    use kumo_chain::{Ballot, Certificate, Change, Vote};
+
+    let mut node = Fixture::new(HUB);
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    let storage = get_running(&mut node.storage);
+    let pair = [
+        Change::Put(create_member(9, &[Role::Reader])),
+        Change::Remove("9".into()),
+    ];
+    // The pack of these changes has about 100 bytes, and their header 39 KB.
+    let changes = kumo_log::codec::encode(&vec![pair; 1000].concat());
+    for index in 0..4 {
+        let payload = kumo_log::Payload::Membership(&changes);
+        writer
+            .write_control_entry(storage, &mut node.env, &[], payload)
+            .unwrap();
+        let chain = storage.chain().clone();
+        let proposal = storage
+            .graph_mut()
+            .propose(&chain, &Default::default())
+            .unwrap()
+            .unwrap();
+        let vote = Vote {
+            epoch: 0,
+            ballot: Ballot::default(),
+            index,
+            hash: proposal.checkpoint.compute_hash(),
+        };
+        let record = kumo_store::HistoryRecord {
+            checkpoint: proposal.checkpoint,
+            pack: proposal.pack.bytes,
+            certificate: Some(Certificate {
+                vote,
+                signatures: Vec::new(),
+            }),
+            audit_signatures: Vec::new(),
+        };
+        Storage::commit_checkpoints(storage, &[record]).unwrap();
+    }
+    let items = crate::replication::checkpoint_supply::read_checkpoint_items(
+        storage,
+        &Default::default(),
+        0..4,
+        None,
+        16 << 10,
+    )
+    .unwrap();
+    assert_eq!((items.len(), items[0].checkpoint.effects.len()), (1, 1));
+}

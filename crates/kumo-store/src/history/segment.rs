@@ -131,7 +131,7 @@ impl SegmentInfo {
 }
 
 pub(super) fn decode_header(payload: &[u8]) -> Option<CertifiedHeader> {
-    codec::decode("checkpoint header", payload).ok()
+    codec::decode_within("checkpoint header", payload, codec::MemoryLimit::Unlimited).ok()
 }
 
 /// Reads the header at `offset`, and returns it with the offset of its body.
@@ -161,7 +161,7 @@ pub(super) fn read_record(file: &FrameFile, offset: u64) -> Result<HistoryRecord
 pub(super) fn read_state(file: &FrameFile) -> Result<Option<ChainState>, StoreError> {
     match file.read_frame(0) {
         Ok((frame, payload)) if frame.kind == STATE_FRAME => {
-            Ok(codec::decode("chain state", &payload).ok())
+            Ok(codec::decode_within("chain state", &payload, codec::MemoryLimit::Unlimited).ok())
         }
         Ok(_) | Err(StoreError::Damaged { .. }) => Ok(None),
         Err(error) => Err(error),

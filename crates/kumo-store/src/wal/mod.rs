@@ -77,7 +77,11 @@ impl StoredBatch {
     pub fn read_content(&self) -> Result<(Option<BlockHeader>, Bytes), StoreError> {
         let (file, position) = self.location.lock().clone();
         let (_, payload) = file.read_frame(position.offset)?;
-        match codec::decode_prefix::<Write>("WAL write", &payload) {
+        match codec::decode_prefix_within::<Write>(
+            "WAL write",
+            &payload,
+            codec::MemoryLimit::Unlimited,
+        ) {
             Ok((write, bytes)) if write.batch_id == Some(self.id) => {
                 Ok((write.block, payload.slice_ref(bytes)))
             }

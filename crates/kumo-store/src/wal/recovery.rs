@@ -180,7 +180,11 @@ impl WalScan {
             let (segment, offset) = (number, header.offset);
             let payload = scanner.read_payload(&header)?.unwrap_or_default();
             if header.kind == WRITE_FRAME
-                && let Ok((mut write, _)) = codec::decode_prefix::<Write>("WAL write", payload)
+                && let Ok((mut write, _)) = codec::decode_prefix_within::<Write>(
+                    "WAL write",
+                    payload,
+                    codec::MemoryLimit::Unlimited,
+                )
                 && write.has_valid_batch_id()
             {
                 // Summaries are read again, one at a time.

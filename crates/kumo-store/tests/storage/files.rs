@@ -89,3 +89,16 @@ fn storage_survives_a_restart_on_the_real_file_system() {
         FIXTURE.records[3]
     );
 }
+
+#[test]
+fn a_write_beyond_the_memory_limit_of_a_message_is_read_back() {
+    let (disk, mut storage) = create_storage();
+    let mut changes = vec![kumo_store::RecordChange::delete(b"a"); 600_000];
+    changes.push(kumo_store::RecordChange::put(b"b", "value"));
+    storage.change_records(changes).unwrap();
+    save_entries(&mut storage, 0..2);
+    drop(storage);
+    let storage = open_storage(&disk);
+    assert_eq!(storage.list_losses(), [""; 0]);
+    assert_eq!(storage.get_record(b"b").unwrap(), "value");
+}
