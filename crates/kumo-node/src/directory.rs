@@ -208,9 +208,21 @@ pub fn is_valid_token(token: &str) -> bool {
     token.bytes().all(|byte| (b' '..=b'~').contains(&byte))
 }
 
-/// Creates `path` and its missing parents for this user only.
+/// Durably creates `path` and its missing parents for this user only.
 pub(crate) fn create_private_directory(path: &Path) -> Result<(), SetupError> {
-    kumo_platform::create_private_directory(path).map_err(SetupError::for_file(path))
+    create_directory_levels(path, sync_directory)
+}
+
+/// Calls `sync_parent` with each directory that has gained an entry.
+fn create_directory_levels(
+    path: &Path,
+    sync_parent: impl FnMut(&Path) -> Result<(), SetupError>,
+) -> Result<(), SetupError> {
+    let absolute_path = std::path::absolute(path).map_err(SetupError::for_file(path))?;
+    let levels = absolute_path.ancestors();
+    let missing_count = levels.take_while(|level| !level.exists()).count();
+    kumo_platform::create_private_directory(path).map_err(SetupError::for_file(path))?;
+    levels.skip(1).take(missing_count).try_for_each(sync_parent)
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), SetupError> {
@@ -247,6 +259,21 @@ mod tests {
         };
         directory.initialize(&identity, &settings).unwrap();
         (root, directory, identity)
+    }
+
+    #[test]
+    fn the_parent_of_each_created_level_is_synced() {
+        let (root, mut synced_paths) = (tempfile::tempdir().unwrap(), Vec::new());
+        let record_sync = |path: &Path| {
+            assert_eq!(fs::read_dir(path).unwrap().count(), 1);
+            synced_paths.push(path.to_owned());
+            Ok(())
+        };
+        create_directory_levels(&root.path().join("a/b/c"), record_sync).unwrap();
+        assert_eq!(
+            synced_paths,
+            ["a/b", "a", ""].map(|name| root.path().join(name))
+        );
     }
 
     #[test]
