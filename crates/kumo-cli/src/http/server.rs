@@ -39,9 +39,22 @@ impl ConnectionAuthentication {
 }
 
 /// Answers requests until `shutdown` completes, and then finishes the responses in progress.
-pub async fn serve_connections(mut listener: impl Listener, router: Router, shutdown: impl Future) {
+pub async fn serve_connections(listener: impl Listener, router: Router, shutdown: impl Future) {
+    let file_limit = kumo_platform::get_file_limit().unwrap_or(u64::MAX);
+    serve_within_file_limit(listener, router, shutdown, file_limit).await
+}
+
+/// Leaves a quarter of `file_limit` descriptors to the storage and the peers.
+async fn serve_within_file_limit(
+    mut listener: impl Listener,
+    router: Router,
+    shutdown: impl Future,
+    file_limit: u64,
+) {
+    let max_count = (file_limit / 4 * 3).min(MAX_CONNECTIONS as u64) as usize;
+    let max_unauthenticated_count = (max_count / 4 * 3).min(MAX_UNAUTHENTICATED_CONNECTIONS);
     let (connections, mut shutdown) = (GracefulShutdown::new(), pin!(shutdown));
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    let permits = Arc::new(Semaphore::new(max_count));
     let mut recent_evictions = VecDeque::<CancellationToken>::new();
     loop {
         let accept = async {
@@ -56,7 +69,7 @@ pub async fn serve_connections(mut listener: impl Listener, router: Router, shut
         };
         let eviction = CancellationToken::new();
         recent_evictions.push_back(eviction.clone());
-        if recent_evictions.len() > MAX_UNAUTHENTICATED_CONNECTIONS
+        if recent_evictions.len() > max_unauthenticated_count
             && let Some(oldest) = recent_evictions.pop_front()
         {
             oldest.cancel();
@@ -118,7 +131,10 @@ mod tests {
     use std::time::Duration;
 
     use axum::{Extension, routing::get};
-    use tokio::{io::AsyncWriteExt, time::Instant};
+    use tokio::{
+        io::{AsyncWriteExt, DuplexStream},
+        time::Instant,
+    };
 
     use super::*;
 
@@ -151,6 +167,45 @@ mod tests {
             evict
         );
         start.elapsed()
+    }
+
+    /// Accepts idle connections while its channel has room for the client's end of each.
+    struct IdleListener(tokio::sync::mpsc::Sender<DuplexStream>);
+
+    impl Listener for IdleListener {
+        type Io = DuplexStream;
+        type Addr = ();
+
+        async fn accept(&mut self) -> (DuplexStream, ()) {
+            let (client, stream) = tokio::io::duplex(64);
+            self.0.send(client).await.unwrap();
+            (stream, ())
+        }
+
+        fn local_addr(&self) -> std::io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn idle_connections_leave_file_descriptors_for_the_storage() {
+        let (sender, mut clients) = tokio::sync::mpsc::channel(200);
+        let shutdown = std::future::pending::<()>();
+        tokio::spawn(serve_within_file_limit(
+            IdleListener(sender),
+            Router::new(),
+            shutdown,
+            100,
+        ));
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let accepted = Vec::from_iter(std::iter::from_fn(|| clients.try_recv().ok()));
+        assert_eq!(accepted.len(), 200);
+        let mut open_count = 0;
+        for mut client in accepted {
+            let result = tokio::task::unconstrained(client.write_all(b"G")).await;
+            open_count += usize::from(result.is_ok());
+        }
+        assert!((1..=75).contains(&open_count), "{open_count}");
     }
 
     #[tokio::test(start_paused = true)]
