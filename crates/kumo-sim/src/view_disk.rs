@@ -17,6 +17,7 @@ struct Contents {
     current: MemoryViewStore,
     durable: MemoryViewStore,
     is_corrupt: bool,
+    is_full: bool,
 }
 
 impl ViewDisk {
@@ -27,6 +28,11 @@ impl ViewDisk {
     pub fn drop_unsynced_rows(&self) {
         let mut contents = self.0.lock();
         contents.current = contents.durable.clone();
+    }
+
+    /// Sets whether each ingestion of rows fails for lack of space.
+    pub fn set_full(&self, is_full: bool) {
+        self.0.lock().is_full = is_full;
     }
 
     /// Makes every read fail until the rows are replaced.
@@ -81,6 +87,9 @@ impl Ingestion for BufferedIngestion {
 
     fn commit(self: Box<Self>) -> Result<(), ViewStoreError> {
         let mut contents = self.disk.0.lock();
+        if contents.is_full && !self.rows.is_empty() {
+            return Err(std::io::Error::from(std::io::ErrorKind::StorageFull).into());
+        }
         let mut ingestion = contents.current.begin_ingestion(self.mode)?;
         for (key, value) in &self.rows {
             ingestion.write(key, value.as_deref())?;

@@ -258,22 +258,30 @@ impl Storage {
         })
     }
 
+    /// Checks that `chain` is a later state of the stored chain.
+    pub fn check_fast_forward(&self, chain: &ChainState) -> Result<(), StoreError> {
+        let stored = self.chain().ok_or(StoreError::NoGenesis)?;
+        let reason = if chain.checkpoint_count() <= stored.checkpoint_count() {
+            "the snapshot is not ahead of the history"
+        } else if !stored.can_lead_to(chain) {
+            "the snapshot is of another confirmed chain than the history"
+        } else {
+            return Ok(());
+        };
+        Err(StoreError::new_invalid_checkpoint(
+            chain.checkpoint_count(),
+            reason,
+        ))
+    }
+
     /// Fast-forwards to the later `chain` of a certified snapshot. The checkpoints in between are absent
     /// from the history, and every entry that is still unconfirmed is kept.
     pub fn install_chain_state(
         &mut self,
         chain: ChainState,
     ) -> Result<Vec<LosingBranch>, StoreError> {
+        self.check_fast_forward(&chain)?;
         self.change_tail(|tail, _, history| {
-            let checkpoint_count = chain.checkpoint_count();
-            if checkpoint_count <= tail.graph.chain().checkpoint_count() {
-                let reason = "the snapshot is not ahead of the history";
-                return Err(StoreError::new_invalid_checkpoint(checkpoint_count, reason));
-            }
-            if !tail.graph.chain().can_lead_to(&chain) {
-                let reason = "the snapshot is of another confirmed chain than the history";
-                return Err(StoreError::new_invalid_checkpoint(checkpoint_count, reason));
-            }
             history.restart_at(chain.clone())?;
             Ok(tail.graph.reset(&chain)?)
         })

@@ -32,6 +32,21 @@ pub enum ViewError {
     Load(String),
 }
 
+impl ViewError {
+    /// Describes the error for an operator, and names a full disk as such.
+    pub fn describe_cause(&self) -> String {
+        use std::io::ErrorKind::{QuotaExceeded, StorageFull};
+        match self {
+            Self::Store(ViewStoreError::Io(error))
+                if matches!(error.kind(), StorageFull | QuotaExceeded) =>
+            {
+                format!("the disk is full ({self})")
+            }
+            _ => self.to_string(),
+        }
+    }
+}
+
 impl From<kumo_order::LoadError> for ViewError {
     fn from(error: kumo_order::LoadError) -> Self {
         Self::Load(error.to_string())

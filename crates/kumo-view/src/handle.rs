@@ -50,6 +50,8 @@ pub struct ViewStatus {
     pub unsupported_rules_version: Option<u32>,
     /// The failure that the worker is retrying after.
     pub last_error: Option<String>,
+    /// Why the stores have refused a write, until a retry succeeds.
+    pub write_error: Option<String>,
 }
 
 /// A request that the worker runs between steps.
@@ -72,6 +74,8 @@ pub(crate) struct Inbox {
     pub is_target_seen: bool,
     pub replication: ReplicationState,
     pub commands: VecDeque<Command>,
+    /// See [`ViewHandle::set_snapshot_count`].
+    pub snapshot_count: u64,
     /// The sync that makes `target` and every local write so far durable.
     pub sync_number: u64,
     /// Views for the worker to free, since that may take long and delete files.
@@ -329,6 +333,12 @@ impl ViewHandle {
     /// snapshot's checkpoint count.
     pub fn install_snapshot(&self, import: SnapshotImport) {
         self.shared.push_command(Command::InstallSnapshot(import));
+    }
+
+    /// Says that the chain can fast-forward to `checkpoint_count`. A store that is ahead of the target, and not of
+    /// that, is kept: an earlier process may have installed a snapshot, and died before its chain followed.
+    pub fn set_snapshot_count(&self, checkpoint_count: u64) {
+        self.shared.inbox.lock().snapshot_count = checkpoint_count;
     }
 
     /// Writes `part` of a snapshot ahead of [`Self::install_snapshot`], which is then quick. The view does not

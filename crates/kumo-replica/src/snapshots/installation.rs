@@ -1,9 +1,17 @@
-//! Moving the chain, and then the view, to the committed snapshot.
+//! Moving the view, and then the chain, to the committed snapshot.
+//!
+//! The old view cannot follow a chain that has fast-forwarded. In this order, it keeps serving reads and writes
+//! for as long as the installation fails.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
+use kumo_chain::ChainState;
 use kumo_log::codec;
-use kumo_sync::snapshot::SharedSnapshot;
+use kumo_store::StoreError;
+use kumo_sync::{fetch::Backoff, snapshot::SharedSnapshot};
 use kumo_view::{SnapshotImport, SnapshotPart, ViewError, ViewHandle};
 
 use super::get_count;
@@ -16,6 +24,11 @@ use crate::{
     storage::ChainStorage,
 };
 
+/// The delay after a failed installation. Each attempt may fill the disk for a moment.
+const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(16));
+/// How often the view's progress is checked while a fast-forward waits for it.
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// The view's worker sets it, and then notifies its listener.
 type SharedResult = Arc<OnceLock<Result<(), ViewError>>>;
 
@@ -23,8 +36,11 @@ pub(crate) struct Installation {
     view: ViewHandle,
     /// The snapshot that the view's worker is reading, and the result once there is one.
     running: Option<(SharedSnapshot, SharedResult)>,
-    /// Whether the chain has fast-forwarded and the view has not.
-    is_view_behind: bool,
+    /// The chain state of the fast-forward that is in progress.
+    next_chain: Option<ChainState>,
+    /// The checkpoint count of the last snapshot that this process installed.
+    installed_count: u64,
+    failure: Option<Failure>,
     is_reinstallation_requested: bool,
     /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
     staged: Option<(SharedSnapshot, usize)>,
@@ -33,12 +49,21 @@ pub(crate) struct Installation {
     fast_forward_count: u64,
 }
 
+/// The consecutive failures of the installation.
+struct Failure {
+    cause: String,
+    retry_count: u32,
+    retry_at: Duration,
+}
+
 impl Installation {
     pub fn new(view: ViewHandle) -> Self {
         Self {
             view,
             running: None,
-            is_view_behind: false,
+            next_chain: None,
+            installed_count: 0,
+            failure: None,
             is_reinstallation_requested: false,
             staged: None,
             last_staged_count: 0,
@@ -51,7 +76,24 @@ impl Installation {
     }
 
     pub fn is_view_behind(&self) -> bool {
-        self.is_view_behind
+        self.next_chain.is_some()
+    }
+
+    /// Describes why the view cannot advance, or cannot be stored.
+    pub fn describe_problem(&self) -> Option<String> {
+        let status = self.view.get_status();
+        if let Some(Failure { cause, .. }) = &self.failure {
+            Some(format!(
+                "{cause}; the view does not advance until a snapshot is installed, which is retried"
+            ))
+        } else if let Some(cause) = status.last_error {
+            Some(format!("the view cannot advance, and is retried: {cause}"))
+        } else {
+            let cause = status.write_error?;
+            Some(format!(
+                "{cause}; changes of the view stay in memory until they can be stored"
+            ))
+        }
     }
 
     /// Has the view return to the committed snapshot, and replay the later checkpoints.
@@ -76,7 +118,7 @@ impl Installation {
     ) {
         let target = downloader.get_fast_forward_target(storage, catalog);
         match target {
-            _ if self.is_view_behind => {}
+            _ if self.is_view_behind() => {}
             Some(target) if get_count(&target) != self.last_staged_count => {
                 self.last_staged_count = get_count(&target);
                 self.staged = Some((target, 0));
@@ -114,30 +156,32 @@ impl Installation {
         downloader: &Downloader,
         env: &mut Environment,
     ) {
+        self.view.set_snapshot_count(catalog.get_intact_count());
         if !self.finish_installation(catalog, candidates, env) {
             return;
         }
         self.stage_stored_chunks(storage, catalog, downloader);
-        let Some(snapshot) = catalog.get_intact().cloned() else {
-            return;
-        };
-        if get_count(&snapshot) > storage.checkpoint_count()
-            && let Err(error) =
-                self.fast_forward_chain(storage, outcome_repair, catalog, env, &snapshot)
-        {
+        if let Err(error) = self.fast_forward_chain(storage, outcome_repair, catalog, env) {
             storage
                 .download_backoff_mut()
                 .record_write_failure(env.now(), &error);
             return catalog.postpone_snapshots(env, &error);
         }
+        let Some(snapshot) = catalog.get_intact().cloned() else {
+            self.failure = None;
+            return;
+        };
         let can_repair = candidates
             .get_repair_count()
             .is_some_and(|count| count <= get_count(&snapshot));
         let is_needed = can_repair
-            || self.is_view_behind
+            || self.is_view_behind()
             || self.is_reinstallation_requested
             || self.view.get_status().needs_snapshot;
+        self.failure.take_if(|_| !is_needed);
         if is_needed
+            && (self.failure.as_ref()).is_none_or(|failure| env.is_due(failure.retry_at))
+            && !self.is_waiting_for_replay(storage, env)
             && get_count(&snapshot) >= storage.history().get_first_index()
             && !outcome_repair.is_waiting_for_outcomes(env)
         {
@@ -145,24 +189,59 @@ impl Installation {
         }
     }
 
+    /// Begins a fast-forward if the committed snapshot is ahead of the chain, and finishes it once the view is there.
     fn fast_forward_chain(
         &mut self,
         storage: &mut ChainStorage,
         outcome_repair: &mut OutcomeRepair,
         catalog: &Catalog,
         env: &mut Environment,
-        snapshot: &SharedSnapshot,
-    ) -> Result<(), kumo_store::StoreError> {
-        let chain = catalog.store().read_chain_state(&snapshot.manifest)?;
-        storage.install_chain(env, chain.clone())?;
-        tracing::info!(
-            confirmed_length = chain.confirmed_length(),
-            "fast-forwarded to a snapshot"
-        );
-        self.fast_forward_count += 1;
-        self.is_view_behind = true;
-        outcome_repair.request_skipped_outcomes(env, &chain);
+    ) -> Result<(), StoreError> {
+        if let Some(chain) = &self.next_chain
+            && chain.checkpoint_count() > storage.checkpoint_count()
+            && self.is_view_at(chain.checkpoint_count())
+        {
+            storage.install_chain(env, chain.clone())?;
+            tracing::info!(
+                confirmed_length = chain.confirmed_length(),
+                "fast-forwarded to a snapshot"
+            );
+            self.fast_forward_count += 1;
+        }
+        let target = catalog.get_intact();
+        let target = target.filter(|target| get_count(target) > storage.checkpoint_count());
+        (self.next_chain).take_if(|chain| Some(chain.checkpoint_count()) != target.map(get_count));
+        if let Some(target) = target.filter(|_| self.next_chain.is_none()) {
+            let chain = catalog.store().read_chain_state(&target.manifest)?;
+            storage.check_fast_forward(&chain)?;
+            outcome_repair.request_skipped_outcomes(env, &chain);
+            self.next_chain = Some(chain);
+        }
         Ok(())
+    }
+
+    fn is_view_at(&self, checkpoint_count: u64) -> bool {
+        let applied_count = self.view.get_status().applied_checkpoint_count;
+        [self.installed_count, applied_count].contains(&checkpoint_count)
+    }
+
+    /// Whether a fast-forward waits for the view to reach the chain. Until then, the view lacks outcomes that an
+    /// earlier process may have shown, and that the installation must keep.
+    fn is_waiting_for_replay(&self, storage: &ChainStorage, env: &mut Environment) -> bool {
+        let Some(chain) = &self.next_chain else {
+            return false;
+        };
+        let status = self.view.get_status();
+        let is_replaying = status.applied_checkpoint_count < storage.checkpoint_count()
+            && !status.needs_snapshot
+            && status.last_error.is_none()
+            && status.unsupported_rules_version.is_none();
+        // A view that already has the snapshot needs no second installation.
+        let is_waiting = is_replaying || self.is_view_at(chain.checkpoint_count());
+        if is_waiting {
+            env.wake_at(env.now() + POLL_INTERVAL);
+        }
+        is_waiting
     }
 
     fn start_installation(
@@ -205,6 +284,12 @@ impl Installation {
         };
         self.running = None;
         if let Err(error) = result {
+            let retry_count = self.failure.as_ref().map_or(0, |last| last.retry_count + 1);
+            self.failure = Some(Failure {
+                cause: error.describe_cause(),
+                retry_count,
+                retry_at: env.now() + RETRY_DELAY.compute_delay(retry_count),
+            });
             catalog.postpone_snapshots(env, error);
             return false;
         }
@@ -212,7 +297,7 @@ impl Installation {
             row_count = snapshot.manifest.row_count,
             "installed a snapshot in the view"
         );
-        self.is_view_behind = false;
+        (self.installed_count, self.failure) = (get_count(&snapshot), None);
         self.is_reinstallation_requested = false;
         candidates.record_installation(get_count(&snapshot));
 

@@ -212,6 +212,7 @@ impl SnapshotManager {
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
         let problems = [
             self.candidates.describe_problem(),
+            self.installation.describe_problem(),
             self.outcome_repair.describe_problem(),
         ];
         problems.into_iter().flatten()

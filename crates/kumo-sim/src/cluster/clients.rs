@@ -195,7 +195,6 @@ impl Cluster {
                         "{write:?} is both {first} and {expected}"
                     );
                 }
-                (self.nodes[node].recent_writes).insert(write, self.now);
                 if is_change {
                     self.check_majority_contact(&request)?;
                     (self.nodes[node].shown).extend_lengths([(first.log, first.index + 1)]);

@@ -1,7 +1,6 @@
 //! Damage to files, what a node may forget because of it, and the check that it reports a loss.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use kumo_store::FileSystem;
 use rand::{RngExt, seq::IndexedRandom, seq::IteratorRandom};
@@ -11,9 +10,6 @@ use crate::violation::ensure;
 use crate::{Defect, Violation, WriteId};
 
 const WAL_PREFIX: &str = "wal/";
-const INTEGRITY_PREFIX: &str = "integrity/";
-/// The time after a write within which `docs/guarantees.md` allows a power loss to hide its loss.
-const SYNC_RECORD_DELAY: Duration = Duration::from_secs(1);
 /// Part of the problem that reports lost writes, and of no other.
 const LOSS_TEXT: &str = "enter this node's missing writes again";
 /// The same for writes that are intact, and follow lost confirmed entries of their log.
@@ -118,7 +114,6 @@ impl Cluster {
         };
         let state = &mut self.nodes[node];
         state.is_damaged = true;
-        state.may_lack_sync_record |= path.starts_with(INTEGRITY_PREFIX);
         state.latent_damage = state.latent_damage.max(Some(damage));
         self.record_latent_damage(node);
     }
@@ -154,21 +149,7 @@ impl Cluster {
         state.lost_state_at = Some(self.checker.chain().checkpoint_count());
     }
 
-    /// Forgets the writes whose record the running `node` has had the time to sync.
-    pub(super) fn expire_recent_writes(&mut self, node: NodeId) {
-        // The sync may wait for an earlier one, and each has a delay before and after it runs.
-        let sync_duration = 2 * self.config.max_sync_delay + self.sync_delay.unwrap_or_default().1;
-        let state = &mut self.nodes[node];
-        if state.is_responsive() && !state.is_disk_failing {
-            (state.recent_writes)
-                .retain(|_, time| self.now <= *time + SYNC_RECORD_DELAY + 2 * sync_duration);
-        }
-    }
-
     /// P1: the just started `node` stores each saved, unconfirmed write, or reports that it lost writes.
-    ///
-    /// The record of a sync is durable [`SYNC_RECORD_DELAY`] after it. If an earlier power loss drops that
-    /// record, and the synced bytes are damaged before the next start, the disk equals one whose sync never completed.
     pub(super) fn check_losses_are_reported(&mut self, node: NodeId) -> Result<(), Violation> {
         let ledger = &self.checker.ledger;
         let is_lost = |(write, end): &(WriteId, _)| {
@@ -177,22 +158,6 @@ impl Cluster {
                 && !self.nodes[node].is_stored(*end)
         };
         let lost_writes: Vec<_> = ledger.iter_saved(node).filter(is_lost).collect();
-        let state = &self.nodes[node];
-        let lacks_record = |(write, _): &(WriteId, _)| {
-            state.may_lack_sync_record
-                || (state.has_lost_power && state.recent_writes.contains_key(write))
-        };
-        let is_torn = state.latent_damage.is_some() && lost_writes.iter().all(lacks_record);
-        let storage = self.get_process(node).replica.storage();
-        if is_torn && !storage.recovery_report().has_lost_state() && !lost_writes.is_empty() {
-            self.statistics
-                .count_event("damage that looks like a torn write");
-            self.record_disk_loss(node, &BTreeSet::new());
-            for (write, _) in lost_writes {
-                self.checker.ledger.writes[write.0].is_expected_on_disk = false;
-            }
-            return Ok(());
-        }
         for (write, end) in lost_writes {
             let replica = &self.get_process(node).replica;
             let is_detached = replica.storage().find_recoverable_end(&end.log) >= Some(end.length);

@@ -35,7 +35,6 @@ impl Cluster {
     /// Kills the process of `node`. A power loss also drops unsynced data and the boot marker.
     pub fn stop_node(&mut self, node: NodeId, is_power_loss: bool) {
         tracing::info!(now = ?self.now, "stop node {node}, power loss: {is_power_loss}");
-        self.expire_recent_writes(node);
         let state = &mut self.nodes[node];
         for (_, request) in state
             .process
@@ -55,7 +54,6 @@ impl Cluster {
                 state.view_disk.drop_unsynced_rows();
             }
             state.marker.clear_marker();
-            state.has_lost_power = true;
             state.shown.is_marker_lost = true;
             if let Some(disks) = state.disks_at_start.take() {
                 (state.disk, state.view_disk) = disks;
@@ -73,7 +71,6 @@ impl Cluster {
     /// Suspends the process of `node`. Its clock keeps running.
     pub fn pause_node(&mut self, node: NodeId) {
         tracing::info!(now = ?self.now, "pause node {node}");
-        self.expire_recent_writes(node);
         if let Some(process) = &mut self.nodes[node].process {
             process.backlog.get_or_insert_default();
         }
@@ -83,9 +80,6 @@ impl Cluster {
     pub fn resume_node(&mut self, node: NodeId) -> Result<(), Violation> {
         let process = self.nodes[node].process.as_mut();
         let backlog = process.and_then(|process| process.backlog.take());
-        if backlog.is_some() {
-            (self.nodes[node].recent_writes.values_mut()).for_each(|time| *time = self.now);
-        }
         backlog
             .into_iter()
             .flatten()
@@ -167,6 +161,11 @@ impl Cluster {
         self.nodes[node].is_disk_full = free_bytes.is_some();
     }
 
+    /// Sets whether the view store of `node` lacks space for new rows.
+    pub fn set_view_store_full(&mut self, node: NodeId, is_full: bool) {
+        self.nodes[node].view_disk.set_full(is_full);
+    }
+
     /// Makes the next fsync of `node` fail.
     pub fn fail_next_sync(&mut self, node: NodeId) {
         tracing::info!(now = ?self.now, "the next fsync of node {node} fails");
@@ -246,13 +245,7 @@ impl Cluster {
                 self.start_router(node);
                 if !self.nodes[node].disk.has_crashed() {
                     self.check_losses_are_reported(node)?;
-                    let state = &mut self.nodes[node];
-                    (state.latent_damage, state.may_lack_sync_record) = (None, false);
-                    state.has_lost_power = false;
-                    state
-                        .recent_writes
-                        .values_mut()
-                        .for_each(|time| *time = self.now);
+                    self.nodes[node].latent_damage = None;
                 }
             }
             Err(_) if state.disk.has_crashed() => {}

@@ -44,13 +44,6 @@ pub(crate) struct Node {
     pub is_damaged: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
-    /// Whether damage since then may have destroyed the record of the last syncs.
-    pub may_lack_sync_record: bool,
-    /// Whether the node has lost power since then.
-    pub has_lost_power: bool,
-    /// The saved writes whose sync may have no durable record yet, each with the time since which the process
-    /// could sync one.
-    pub recent_writes: BTreeMap<WriteId, Duration>,
     /// The writes whose loss the node has reported. It must keep doing so, unless it is damaged again.
     pub reported_losses: BTreeSet<WriteId>,
     /// Whether the disk was restored or cloned, so that peers may have later entries of its own logs.
@@ -114,9 +107,6 @@ impl Node {
             lost_state_at: None,
             is_damaged: false,
             latent_damage: None,
-            may_lack_sync_record: false,
-            has_lost_power: false,
-            recent_writes: BTreeMap::new(),
             reported_losses: BTreeSet::new(),
             is_copy: false,
             is_disk_full: false,

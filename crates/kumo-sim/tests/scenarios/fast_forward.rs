@@ -239,3 +239,73 @@ fn overlapping_ranges_from_every_peer_are_applied_once_while_snapshots_are_built
     assert!((0..7).all(|node| sum_stock(&cluster, node, "north") == 4 * 7 * 3));
     Ok(())
 }
+
+#[test]
+fn a_device_without_space_for_a_snapshot_reports_that_and_keeps_its_view() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    let confirmed_write = confirm_write(&mut cluster, DEVICE)?;
+    cluster.converge()?;
+    disconnect_node(&mut cluster, DEVICE)?;
+    write_history(&mut cluster, 40)?;
+    cluster.set_view_store_full(DEVICE, true);
+    cluster.heal_network();
+    run_seconds(&mut cluster, 40)?;
+    let problems = get_status(&cluster, DEVICE).problems.concat();
+    assert!(problems.contains("the disk is full"), "{problems}");
+
+    disconnect_node(&mut cluster, DEVICE)?;
+    restart_node(&mut cluster, DEVICE, false)?;
+    assert!(find_receipt(&cluster, DEVICE, confirmed_write).is_some());
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    cluster.set_view_store_full(DEVICE, false);
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_status(&cluster, DEVICE).problems, [""; 0]);
+    Ok(())
+}
+
+#[test]
+fn a_flush_that_lacks_space_is_reported_until_it_succeeds() -> TestResult {
+    let mut config = ClusterConfig::new(1, 0);
+    config.view.unflushed_bytes = 1;
+    let mut cluster = start_cluster_with(config)?;
+    for is_full in [true, false] {
+        cluster.set_view_store_full(0, is_full);
+        confirm_write(&mut cluster, 0)?;
+        run_seconds(&mut cluster, 100)?;
+        let problems = get_status(&cluster, 0).problems.concat();
+        assert_eq!(problems.contains("the disk is full"), is_full, "{problems}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_crash_during_a_fast_forward_keeps_the_confirmed_receipts() -> TestResult {
+    for delay_ms in (0..400).step_by(20) {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            view: kumo_view::ViewConfig::default(),
+            ..create_config(1)
+        })?;
+        let write = confirm_write(&mut cluster, DEVICE)?;
+        cluster.converge()?;
+        let expected = find_receipt(&cluster, DEVICE, write);
+        disconnect_node(&mut cluster, DEVICE)?;
+        write_history(&mut cluster, 40)?;
+        cluster.set_view_delay(DEVICE, Duration::from_millis(50));
+        cluster.set_sync_delay(DEVICE, Duration::from_millis(100));
+        cluster.heal_network();
+        cluster.run_until(TIMEOUT, |cluster| {
+            get_status(cluster, DEVICE).snapshot_length > 0
+        })?;
+        cluster.isolate_nodes(&[DEVICE]);
+        cluster.run_for(Duration::from_millis(delay_ms))?;
+        restart_node(&mut cluster, DEVICE, true)?;
+        run_seconds(&mut cluster, 10)?;
+        assert!(read_view(&cluster, DEVICE).confirmed_length() >= INTERVAL);
+        assert_eq!(
+            find_receipt(&cluster, DEVICE, write),
+            expected,
+            "{delay_ms} ms"
+        );
+    }
+    Ok(())
+}

@@ -46,7 +46,11 @@ impl ViewWorker {
         let is_behind = point.checkpoint_count < chain.checkpoint_count();
         self.status.needs_snapshot =
             is_behind && point.checkpoint_count < self.shared.history.first_index();
-        if self.status.needs_snapshot || chain.checkpoint_count() < self.maintenance.installed_count
+        let awaits_fast_forward = chain.checkpoint_count() < point.checkpoint_count
+            && point.checkpoint_count <= self.shared.inbox.lock().snapshot_count;
+        if self.status.needs_snapshot
+            || awaits_fast_forward
+            || chain.checkpoint_count() < self.maintenance.installed_count
         {
             return Ok(self.retry_later(now));
         }

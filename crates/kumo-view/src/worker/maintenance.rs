@@ -170,6 +170,8 @@ impl ViewWorker {
                 poll_time = Some(now + SYNC_POLL_INTERVAL);
             } else if self.start_write(now, is_idle)? {
                 return Ok(Step::Busy);
+            } else if !self.overlay.disk_mut().has_queued_writes() {
+                self.status.write_error = None;
             }
         }
         let timers = [idle_time, self.maintenance.write_retry_deadline];
@@ -328,7 +330,8 @@ impl ViewWorker {
         now: Duration,
     ) -> Result<(), ViewError> {
         match result {
-            Err(ViewError::Store(ViewStoreError::Io(error))) => {
+            Err(error @ ViewError::Store(ViewStoreError::Io(_))) => {
+                self.status.write_error = Some(error.describe_cause());
                 tracing::warn!(%error, "cannot write the view store; changes stay in memory");
                 self.maintenance.record_write_failure(now);
                 Ok(())
