@@ -2,6 +2,8 @@
 //!
 //! A peer's claim of a difference has no proof, so it affects only its own link and the status.
 
+mod view_comparison;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use kumo_chain::{CertificateError, SnapshotError};
@@ -10,8 +12,10 @@ use kumo_sync::{
     replication::{Access, ChainRelation, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
 };
+use kumo_view::{Digest, ViewHandle};
 use serde::{Deserialize, Serialize};
 
+use self::view_comparison::ViewComparison;
 use crate::{environment::Environment, event::Event, storage::ChainStorage};
 
 /// How long a fault stays in the status after the link that showed it has closed.
@@ -37,6 +41,8 @@ enum Comparison {
     Result { is_diverged: bool },
     /// The fault between the sender and another node, for devices that depend on the sender as their relay.
     Report(Option<ChainFault>),
+    /// The confirmed view of the sending confirmer. Earlier releases ignore it.
+    View(Digest),
 }
 
 #[derive(Default)]
@@ -55,6 +61,7 @@ pub(crate) struct DivergenceMonitor {
     faults: BTreeMap<(ChainFault, PublicKey), Duration>,
     /// Whether this node has no usable view, so that its chain may not name the present hubs.
     is_bootstrapping: bool,
+    pub views: ViewComparison,
 }
 
 fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
@@ -75,6 +82,7 @@ pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: Sn
 impl DivergenceMonitor {
     pub fn remove_link(&mut self, link: LinkId) {
         self.links.remove(&link);
+        self.views.remove_link(link);
     }
 
     pub fn handle_comparison(
@@ -108,6 +116,7 @@ impl DivergenceMonitor {
             Ok(Comparison::Report(fault)) if is_member => {
                 return state.received_report = fault.zip(Some(key));
             }
+            Ok(Comparison::View(digest)) => return self.views.handle_digest(link, digest),
             _ => return,
         };
         if is_diverged {
@@ -129,7 +138,13 @@ impl DivergenceMonitor {
     }
 
     /// Updates the faults, and tells each member this node's position and fault.
-    pub fn advance(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &Environment) {
+    pub fn advance(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        env: &mut Environment,
+    ) {
         self.is_bootstrapping = peers.local_status().is_catching_up;
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
@@ -156,6 +171,8 @@ impl DivergenceMonitor {
                 }
             }
         }
+        let digests = self.views.advance(storage, peers, view, env).into_iter();
+        messages.extend(digests.map(|(link, digest)| (link, Comparison::View(digest))));
         for (link, message) in messages {
             send_comparison(peers, link, message);
         }

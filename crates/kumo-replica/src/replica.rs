@@ -423,7 +423,9 @@ impl Replica {
                 &self.readiness,
                 env,
             ),
-            (Step::CompareChains, Running(storage)) => self.divergence.advance(storage, peers, env),
+            (Step::CompareChains, Running(storage)) => {
+                self.divergence.advance(storage, peers, &self.view, env)
+            }
             (Step::SendMemberUpdates, Running(storage)) => {
                 self.member_updates
                     .send_member_updates(storage, peers, &self.snapshots, env)

@@ -341,6 +341,7 @@ impl StatusSources<'_> {
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));
         problems.extend(self.snapshots.describe_problems());
+        problems.extend(self.divergence.views.describe_problem(storage));
         problems.extend(self.replicator.describe_problems(storage.graph()));
         problems.extend(self.forks.iter_proofs().map(|proof| {
             let name = storage.find_name(&proof.header.writer).unwrap_or_default();

@@ -408,3 +408,22 @@ fn a_device_whose_view_stays_behind_the_newest_snapshot_prunes() -> TestResult {
     cluster.set_view_delay(3, Duration::ZERO);
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn confirmers_whose_views_differ_report_it_without_a_snapshot() -> TestResult {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        defect: Some(Defect::DivergentApplication),
+        ..ClusterConfig::new(3, 0)
+    })?;
+    cluster.write_operations(1, &vec![format_stock_operation("receive", 1); 3], false)?;
+    for _ in 0..20 {
+        if let Err(violation) = run_seconds(&mut cluster, 1) {
+            assert_eq!(violation.property, Property::IdenticalViews);
+        }
+    }
+    for hub in 0..3 {
+        let problems = get_status(&cluster, hub).problems.concat();
+        assert!(problems.contains("the view differs from that of the hubs"));
+    }
+    Ok(())
+}
