@@ -470,3 +470,29 @@ fn an_interrupted_download_continues_before_the_next_hub_has_made_its_offer() {
         Some(create_snapshot(500))
     );
 }
+
+#[test]
+fn a_peer_that_compares_no_chain_gets_its_next_checkpoint_before_a_snapshot() {
+    let (mut supplier, snapshot) = (Supplier::default(), create_snapshot(500));
+    let peers = &mut supplier.peers;
+    peers.insert(
+        Duration::ZERO,
+        DEVICE,
+        PublicKey([2; 32]),
+        LinkKind::Downstream,
+        Access::Member,
+        1,
+    );
+    peers.handle_status(
+        DEVICE,
+        Status {
+            checkpoint_count: 5,
+            ..Status::default()
+        },
+    );
+    assert_eq!(supplier.offer(&snapshot), []);
+    for (next_index, expected) in [(5, vec![]), (6, vec![(500, Supply::Recommended)])] {
+        (supplier.subscriptions).handle_subscribe(&mut supplier.peers, DEVICE, next_index, true);
+        assert_eq!(supplier.offer(&snapshot), expected);
+    }
+}

@@ -82,6 +82,8 @@ struct Upload {
     /// The snapshot that the peer downloads, or was first told to. Its chunks are kept meanwhile.
     lease: Option<SharedSnapshot>,
     is_streaming: bool,
+    /// The index from which the peer first subscribed to checkpoints.
+    subscribed_index: Option<u64>,
     requested: Vec<Hash>,
 }
 
@@ -258,6 +260,18 @@ impl Uploads {
             };
             let offer = upload.select_offer(peer, peer_count, inventory, limits, &estimate_bytes);
             let is_fast_forward = offer.is_some_and(|(_, supply)| supply != Supply::Available);
+            // Release 0.1.0 installs any certified snapshot, but closes the link at a checkpoint that does not
+            // extend its chain. It is therefore sent its next checkpoint before any chunk.
+            upload.subscribed_index = upload.subscribed_index.or(next_index);
+            if is_fast_forward
+                && peer.protocol_version < 2
+                && peer_count > 0
+                && upload.offer.is_none()
+                && next_index == upload.subscribed_index
+                && estimate_bytes(peer_count..peer_count + 1).is_some_and(|bytes| bytes > 0)
+            {
+                continue;
+            }
             upload.is_streaming |= !is_fast_forward && next_index.is_some();
             upload
                 .lease
