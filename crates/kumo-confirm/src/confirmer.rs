@@ -379,6 +379,7 @@ impl Confirmer {
             Body::Certified(certificate) => self.handle_certificate(certificate, host),
             Body::Probe(probe) => self.send_to([index], Body::ProbeReply(probe)),
             Body::ProbeReply(probe) => self.handle_probe_reply(sender, probe),
+            Body::PromisePending { ballot } => self.handle_pending_promise(sender, ballot),
             Body::NewerEpoch => {}
             Body::Resign { ballot } => self.handle_resign(ballot),
             Body::SlowLinks { ballot, reply_age } => {

@@ -241,6 +241,16 @@ impl Confirmer {
         }
     }
 
+    pub(crate) fn handle_pending_promise(&mut self, sender: Sender, ballot: Ballot) {
+        if let Role::Electing(election) = &mut self.role
+            && election.ballot == ballot
+            && election.phase == Phase::Elect
+            && !election.promises.contains_key(&sender.index)
+        {
+            election.progressed_at = self.now;
+        }
+    }
+
     /// Only the promises from before validation count. If one of their senders has become unreachable, a
     /// later promise can replace it only in a new ballot, which need not wait for the phase to time out.
     pub(crate) fn handle_validated(&mut self, sender: Sender, ballot: Ballot) {

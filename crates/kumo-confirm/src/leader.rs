@@ -37,6 +37,8 @@ pub(crate) struct Leader {
     proposed_at: Option<Duration>,
     /// When the certified chain last grew, or the pipeline last ceased to be empty.
     progressed_at: Duration,
+    /// When a proposal was last reported to be in transit.
+    transferred_at: Duration,
     heartbeat_at: Duration,
     disk_lag: DiskLag,
     link_monitor: LinkMonitor,
@@ -88,10 +90,18 @@ impl Confirmer {
             is_last_proposal_full: false,
             proposed_at: None,
             progressed_at: self.now,
+            transferred_at: Duration::ZERO,
             heartbeat_at: self.now,
             disk_lag: DiskLag::new(sampling_starts_at.max(self.resignation_cooldown_ends_at)),
             link_monitor: LinkMonitor::new(self.now),
         }));
+    }
+
+    /// Reports that a confirmer which lacks a proposal is still receiving it, so the leader has not stalled.
+    pub fn on_proposal_in_transit(&mut self) {
+        if let Role::Leading(leader) = &mut self.role {
+            leader.transferred_at = self.now;
+        }
     }
 
     /// Drops the proposals that `chain` contains. If it has any other checkpoint, a higher ballot
@@ -241,7 +251,8 @@ impl Confirmer {
         let quorum_seen_at = times[self.confirmers.majority() - 1];
         self.quorum_seen_at = self.quorum_seen_at.max(quorum_seen_at);
         let timeout = self.timing.get_reply_timeout();
-        let stalled_at = leader.progressed_at + timeout * STALL_TIMEOUT_COUNT;
+        let stalled_at =
+            leader.progressed_at.max(leader.transferred_at) + timeout * STALL_TIMEOUT_COUNT;
         let is_idle = leader.uncertified.is_empty();
         // The cause may be this node's links, so its candidacy must not displace a successor.
         if quorum_seen_at.is_none_or(|seen_at| self.has_timed_out(seen_at + timeout))

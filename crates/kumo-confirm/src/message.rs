@@ -115,7 +115,7 @@ pub struct Message {
 impl Message {
     /// The message for a confirmer of protocol version 1, which has no [`DiskState::Lost`]. It would
     /// count such a sender towards an election, so it gets no pre-vote reply or promise from one.
-    /// It has no [`Body::SlowLinks`] either.
+    /// It has no [`Body::SlowLinks`] either, and ignores a [`Body::PromisePending`].
     pub fn to_version_1(&self) -> Option<Self> {
         let disk_state = match (self.disk_state, &self.body) {
             (_, Body::SlowLinks { .. }) => return None,
@@ -227,5 +227,10 @@ pub enum Body {
         ballot: Ballot,
         /// The mean time since the leader sent the newest message that a majority had answered.
         reply_age: Duration,
+    },
+    /// Replaces a `Promise` while an earlier copy is in transit, so that the candidate waits for that one.
+    PromisePending {
+        /// The candidate's ballot.
+        ballot: Ballot,
     },
 }

@@ -378,7 +378,9 @@ pub(crate) fn handle_history_request(
         };
         let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
         has_certificate |= record.certificate.is_some();
-        byte_count += record.pack.len() + kumo_log::codec::encode(&record.checkpoint).len();
+        byte_count += record.pack.len()
+            + size_of::<CheckpointItem>()
+            + record.checkpoint.estimate_memory_bytes();
         items.push(CheckpointItem {
             checkpoint: record.checkpoint,
             pack: record.pack,

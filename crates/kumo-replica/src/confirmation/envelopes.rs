@@ -3,12 +3,17 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kumo_log::{PublicKey, codec};
+use kumo_confirm::Body;
+use kumo_log::{
+    PublicKey,
+    codec::{self, MemoryLimit},
+};
 use kumo_sync::{
     replication::{Envelope, Message, Peers},
-    topology::{LinkId, LinkKind},
+    topology::{Lane, LinkId, LinkKind},
 };
 
+use super::header_transfers::HeaderTransfers;
 use crate::{environment::Environment, storage::ChainStorage};
 
 /// A message for this node's state machine, whose sender is authenticated.
@@ -21,6 +26,7 @@ pub(crate) struct OpenedEnvelope {
 pub(crate) struct EnvelopeRouter {
     /// For each confirmer, the peer that relayed its latest relayed message, and so has a link to it.
     relays: BTreeMap<PublicKey, PublicKey>,
+    transfers: HeaderTransfers,
 }
 
 impl EnvelopeRouter {
@@ -40,13 +46,20 @@ impl EnvelopeRouter {
             && recipient != env.key()
         {
             let is_relayed = sender == peer && storage.is_confirmer(&sender) && may_relay;
-            if let Some(link) = peers.find_link(&recipient).filter(|_| is_relayed) {
-                peers.send(link, &Message::Confirmer(envelope));
+            let message = Message::Confirmer(envelope);
+            if let Some(link) = peers.find_link(&recipient).filter(|_| is_relayed)
+                && (message.lane() == Lane::Control || peers.get(link)?.has_reply_capacity())
+            {
+                peers.send(link, &message);
             }
             return None;
         }
         let (sender, body) = envelope.open(&env.database(), peer)?;
-        let message = codec::decode("confirmer message", &body).ok()?;
+        let limit = match storage.is_confirmer(&sender) {
+            true => MemoryLimit::Unlimited,
+            false => MemoryLimit::Default,
+        };
+        let message = codec::decode_within("confirmer message", &body, limit).ok()?;
         if sender != peer && storage.is_confirmer(&sender) && storage.is_confirmer(&peer) {
             self.relays.insert(sender, peer);
         }
@@ -54,49 +67,84 @@ impl EnvelopeRouter {
     }
 
     /// Sends `message` to each recipient in a form that it can read. Without a link, its version is unknown.
+    ///
+    /// Returns whether it is a proposal that some recipient is still receiving, and is therefore not sent again.
     pub fn send_to_confirmers(
         &mut self,
         peers: &mut Peers,
         env: &mut Environment,
         recipients: &[PublicKey],
         message: &kumo_confirm::Message,
-    ) {
+    ) -> bool {
+        let (receiving, recipients): (Vec<PublicKey>, Vec<_>) =
+            (recipients.iter()).partition(|key| {
+                self.transfers
+                    .is_in_transit(env.now(), peers, **key, &message.body)
+            });
+        if let (Body::Promise { ballot, .. }, [_, ..]) = (&message.body, &receiving[..]) {
+            let body = Body::PromisePending { ballot: *ballot };
+            self.send_to_confirmers(
+                peers,
+                env,
+                &receiving,
+                &kumo_confirm::Message { body, ..*message },
+            );
+        }
         let (upgraded, others): (Vec<_>, Vec<_>) = recipients.iter().partition(|key| {
             let peer = peers.find_link(key).and_then(|link| peers.get(link));
             peer.is_some_and(|peer| peer.protocol_version >= 2)
         });
-        self.send_envelopes(peers, env, &upgraded, codec::encode(message).into());
+        self.send_envelopes(peers, env, &upgraded, message);
         if !others.is_empty()
             && let Some(message) = message.to_version_1()
         {
-            self.send_envelopes(peers, env, &others, codec::encode(&message).into());
+            self.send_envelopes(peers, env, &others, &message);
         }
+        !receiving.is_empty() && matches!(message.body, Body::Propose { .. })
     }
 
-    /// Sends `body` to each recipient directly or, if there is no link, through two other confirmers.
+    /// Sends `message` to each recipient directly or, if there is no link, through two other confirmers.
     fn send_envelopes(
         &mut self,
         peers: &mut Peers,
         env: &mut Environment,
         recipients: &[PublicKey],
-        body: Bytes,
+        message: &kumo_confirm::Message,
     ) {
+        if recipients.is_empty() {
+            return;
+        }
+        let body = Bytes::from(codec::encode(message));
         let direct = Message::Confirmer(Envelope::Direct(body.clone()));
         let (lane, bytes) = (direct.lane(), direct.encode());
         for recipient in recipients {
-            if let Some(link) = peers.find_link(recipient) {
+            let direct_link = peers.find_link(recipient);
+            let links = match (direct_link, lane) {
+                (Some(link), _) => vec![link],
+                // Heartbeats find the relay. A large message for a hub that is down would only delay the others.
+                (None, Lane::Bulk) => Vec::from_iter(
+                    self.relays
+                        .get(recipient)
+                        .and_then(|relay| peers.find_link(relay)),
+                ),
+                (None, Lane::Control) => self.choose_relays(peers, env, recipient),
+            };
+            if let Some(link) = direct_link {
                 peers.send_encoded(link, lane, bytes.clone());
-                continue;
-            }
-            let relays = self.choose_relays(peers, env, recipient);
-            if !relays.is_empty() {
+            } else if !links.is_empty() {
                 let (keypair, database) = (env.keypair(), &env.database());
                 let relayed =
                     Message::Confirmer(Envelope::sign(keypair, database, *recipient, body.clone()));
-                relays
-                    .into_iter()
-                    .for_each(|link| peers.send(link, &relayed));
+                links.iter().for_each(|link| peers.send(*link, &relayed));
             }
+            self.transfers.record_message(
+                env.now(),
+                peers,
+                *recipient,
+                &message.body,
+                (lane, bytes.len()),
+                &links,
+            );
         }
     }
 

@@ -3,6 +3,7 @@
 mod backlog_pacing;
 mod chain_proofs;
 pub(crate) mod envelopes;
+mod header_transfers;
 pub(crate) mod healing;
 mod host;
 pub mod operator_requests;
@@ -397,8 +398,13 @@ impl ConfirmationDriver {
                 {
                     env.counters_mut().acknowledgment_count += recipients.len() as u64;
                 }
-                self.envelopes
-                    .send_to_confirmers(peers, env, &recipients, &message);
+                if self
+                    .envelopes
+                    .send_to_confirmers(peers, env, &recipients, &message)
+                    && let Some(machine) = &mut self.machine
+                {
+                    machine.on_proposal_in_transit();
+                }
             }
             Output::Persist(record) => self.unsaved_vote = Some(record),
             Output::AppendFreshEntry => self.needs_fresh_entry = true,

@@ -27,6 +27,7 @@ pub(crate) struct Network {
     pub blocked_pairs: BTreeSet<(NodeId, NodeId)>,
     /// The senders whose bulk messages stay queued.
     stalled_senders: BTreeSet<NodeId>,
+    lane_bytes_per_second: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -75,6 +76,11 @@ impl Cluster {
     /// Delivers no bulk message from `sender` until the network heals. Its control messages pass.
     pub fn stall_bulk_lane(&mut self, sender: NodeId) {
         self.network.stalled_senders.insert(sender);
+    }
+
+    /// Limits the rate of each lane of every link, or with `None` removes the limit.
+    pub fn set_lane_rate(&mut self, bytes_per_second: Option<u32>) {
+        self.network.lane_bytes_per_second = bytes_per_second;
     }
 
     /// Sends `message` on every link of `sender`, as the holder of its key could.
@@ -185,9 +191,15 @@ impl Cluster {
                 }
             }
         }
-        let time = self.now + self.draw_network_delay();
+        let mut time = self.now + self.draw_network_delay();
         if let Some(state) = self.network.links.get_mut(&link) {
             let queue = &mut state.queues[end][lane as usize];
+            if let Some(rate) = self.network.lane_bytes_per_second {
+                time = queue
+                    .back()
+                    .map_or(time, |(previous, _)| time.max(*previous))
+                    + Duration::from_secs(bytes.len() as u64) / rate;
+            }
             queue.extend(std::iter::repeat_n((time, bytes.clone()), copy_count));
         }
         self.schedule_at(time, Event::Deliver(link, Packet::Queued { end, lane }));

@@ -18,6 +18,8 @@ const DRAIN_TIMES: Range<Duration> = Duration::from_secs(1)..Duration::from_secs
 pub(super) struct BulkQueue {
     pub byte_count: usize,
     pub limit_bytes: usize,
+    /// The bytes of all messages that were ever queued.
+    pub total_bytes: u64,
     /// When the queue became full, and how many of the bytes that it had then remain.
     measurement: Option<(Duration, usize)>,
     /// Since when the queue has had bytes that the estimate does not count yet.
@@ -31,6 +33,7 @@ impl Default for BulkQueue {
         Self {
             byte_count: 0,
             limit_bytes: INITIAL_LIMIT_BYTES,
+            total_bytes: 0,
             measurement: None,
             busy_since: Duration::ZERO,
             drained_count: 0,
@@ -44,6 +47,7 @@ impl BulkQueue {
             self.busy_since = now;
         }
         self.byte_count += byte_count;
+        self.total_bytes += byte_count as u64;
         if self.byte_count >= self.limit_bytes {
             self.measurement.get_or_insert((now, self.byte_count));
         }

@@ -18,6 +18,9 @@ pub const PROTOCOL_VERSION: u8 = 1;
 /// The newest link protocol version. Version 1 has the messages up to `CompactCheckpoints`.
 pub const LINK_PROTOCOL_VERSION: u8 = 2;
 
+/// A larger message between confirmers takes the bulk lane, so that heartbeats overtake it.
+const MAX_CONTROL_ENVELOPE_BYTES: usize = 16 << 10;
+
 /// A message between two replicas.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -137,6 +140,11 @@ impl Message {
             }
             | Self::Pack(_) => Lane::Bulk,
             Self::History(items) if !items.is_empty() => Lane::Bulk,
+            Self::Confirmer(Envelope::Direct(body) | Envelope::Relayed { body, .. })
+                if body.len() > MAX_CONTROL_ENVELOPE_BYTES =>
+            {
+                Lane::Bulk
+            }
             Self::Snapshot(message) => message.lane(),
             _ => Lane::Control,
         }
@@ -153,9 +161,14 @@ impl Message {
     }
 
     /// Parses the bytes of one message.
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, DecodeError> {
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_within(bytes, codec::MemoryLimit::Default)
+    }
+
+    /// Like [`decode`](Self::decode), with the memory limit of the sender.
+    pub fn decode_within(mut bytes: &[u8], limit: codec::MemoryLimit) -> Result<Self, DecodeError> {
         match codec::read_byte(&mut bytes)? {
-            PROTOCOL_VERSION => match codec::decode("message", bytes)? {
+            PROTOCOL_VERSION => match codec::decode_within("message", bytes, limit)? {
                 Self::CompactCheckpoints(bytes) => {
                     compact_checkpoints::decode(&bytes).map(Self::Checkpoints)
                 }

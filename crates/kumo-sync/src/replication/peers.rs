@@ -129,6 +129,12 @@ impl Peer {
         self.bulk_queue.byte_count
     }
 
+    /// The offsets of the queued bytes among all bulk bytes of the link.
+    pub fn get_queued_offsets(&self) -> std::ops::Range<u64> {
+        let end = self.bulk_queue.total_bytes;
+        end - self.bulk_queue.byte_count as u64..end
+    }
+
     /// Whether every bulk message for the peer has left the queue.
     pub fn is_drained(&self) -> bool {
         self.bulk_queue.byte_count == 0
