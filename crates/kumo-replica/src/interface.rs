@@ -371,6 +371,16 @@ pub enum RequestError {
         "no entry on this hub waits for a lost entry of log {0}; `kumo status` lists the missing logs"
     )]
     LogNotMissing(LogId),
+    /// A site has announced the missing entries of the log.
+    #[error(
+        "the entries of log {log} are not lost: the upload of member {name:?} was interrupted; connect that member again, or remove it if its device is destroyed"
+    )]
+    UploadInterrupted {
+        /// The log to be waived.
+        log: LogId,
+        /// Its writer.
+        name: String,
+    },
     /// Some confirmer may refuse the checkpoint that applies a waiver.
     #[error(
         "a waiver needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs"

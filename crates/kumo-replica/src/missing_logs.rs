@@ -6,7 +6,7 @@ use std::{
 };
 
 use kumo_chain::Role;
-use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey, codec};
+use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey};
 use kumo_order::build_waiver_heads;
 use kumo_sync::{
     fetch::Backoff,
@@ -14,18 +14,14 @@ use kumo_sync::{
 };
 
 use crate::{
-    Reply, RequestError, confirmation::ConfirmerRole, environment::Environment, forks::Forks,
-    local_writer::LocalWriter, records::RecordKind, storage::ChainStorage,
+    Reply, RequestError, confirmation::ConfirmerRole, environment::Environment,
+    fleet::FleetMonitor, forks::Forks, local_writer::LocalWriter, storage::ChainStorage,
 };
 
 /// The time between two scans, which grows while the staged count is constant.
 const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// The wait before another writer's entry is reported, since its dependency is usually in transit.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
-/// How long a confirmer in a working majority waits for a missing entry before it waives the log.
-const DEFAULT_WAIVER_TIMEOUT: Duration = Duration::from_secs(30 * 24 * 3600);
-/// The waiting time after which it is stored again, and after which a waiver without effect is repeated.
-const RECORD_INTERVAL: Duration = Duration::from_secs(3600);
 /// The most missing logs that are tracked for the entries of one writer.
 const MAX_LOGS_PER_WRITER: usize = 2048;
 /// The first link protocol version whose confirmers acknowledge a checkpoint that applies a waiver.
@@ -43,18 +39,42 @@ pub struct BlockedWriter {
     pub entry_count: u64,
     /// The logs whose missing entries they wait for.
     pub missing_logs: Vec<LogId>,
+    remedy: Remedy,
+}
+
+/// What ends the wait for a missing entry.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Remedy {
+    Waiver,
+    /// A site has announced this member's entry, and has not sent it.
+    Upload(String),
+    /// A device cannot tell whether the hubs have what another writer's entries wait for.
+    Download,
 }
 
 impl BlockedWriter {
     pub(crate) fn describe_problem(&self) -> String {
         let logs: Vec<_> = self.missing_logs.iter().map(LogId::to_string).collect();
         let logs = logs.join(" ");
+        let remedy = match &self.remedy {
+            Remedy::Waiver => format!(
+                "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
+            ),
+            Remedy::Upload(name) => format!(
+                "The upload of member {name:?} was interrupted; connect that member or its site again"
+            ),
+            Remedy::Download => "Connect this node to a hub, or to a node that has them".to_owned(),
+        };
         format!(
             "{} saved entries of member {:?} cannot be confirmed: they depend on missing entries of \
-             log {logs}, which no linked peer offers. Connect a node that has them or, if no copy is \
-             left, run `kumo log waive {logs}` on an admin's node",
+             log {logs}, which no linked peer offers. {remedy}",
             self.entry_count, self.name
         )
+    }
+
+    /// Whether this node knows of no copy of the missing entries, and so proposes a waiver.
+    pub fn is_waivable(&self) -> bool {
+        self.remedy == Remedy::Waiver
     }
 }
 
@@ -72,6 +92,7 @@ pub(crate) fn explain_blocked_entries(writers: &[BlockedWriter]) -> Option<Strin
 pub(crate) struct EntrySources<'a> {
     pub exchange: &'a EntryExchange,
     pub forks: &'a Forks,
+    pub fleet: &'a FleetMonitor,
 }
 
 impl EntrySources<'_> {
@@ -82,9 +103,8 @@ impl EntrySources<'_> {
 }
 
 /// How long each missing entry has been waited for.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct MissingLogs {
-    waiver_timeout: Duration,
     scanned_at: Duration,
     /// The scans since the staged count last changed.
     scan_count: u32,
@@ -92,25 +112,9 @@ pub(crate) struct MissingLogs {
     staged_count: u64,
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
-    /// The wait for each entry while this node confirmed, earlier processes included.
-    confirming_waits: BTreeMap<EntryId, Duration>,
-    unrecorded_wait: Duration,
 }
 
 impl MissingLogs {
-    /// `record` is the last result of [`Self::take_record`] in an earlier process.
-    pub fn new(record: Option<BTreeMap<EntryId, Duration>>) -> Self {
-        Self {
-            waiver_timeout: DEFAULT_WAIVER_TIMEOUT,
-            scanned_at: Duration::ZERO,
-            scan_count: 0,
-            staged_count: 0,
-            first_missed_at: BTreeMap::new(),
-            confirming_waits: record.unwrap_or_default(),
-            unrecorded_wait: Duration::ZERO,
-        }
-    }
-
     /// When the next scan is due, now that `staged_count` entries are staged.
     fn schedule_scan(&mut self, staged_count: u64) -> Duration {
         if std::mem::replace(&mut self.staged_count, staged_count) != staged_count {
@@ -119,58 +123,20 @@ impl MissingLogs {
         self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)
     }
 
-    fn record_scan(&mut self, now: Duration, missing: &MissingEntries, is_confirming: bool) {
-        // Only the planned interval counts, so a pause of the process adds no waiting time.
-        let interval = SCAN_INTERVAL.compute_delay(self.scan_count);
-        assert!(now >= self.scanned_at + interval, "the scan is not due");
+    fn record_scan(&mut self, now: Duration, missing: &MissingEntries) {
         self.scanned_at = now;
         self.scan_count += 1;
         let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
         self.first_missed_at = missing.values().flatten().map(get_time).collect();
-        self.confirming_waits
-            .retain(|id, _| self.first_missed_at.contains_key(id));
-        if is_confirming && !missing.is_empty() {
-            self.unrecorded_wait += interval;
-            for id in self.first_missed_at.keys() {
-                *self.confirming_waits.entry(*id).or_default() += interval;
-            }
-        }
     }
 
     fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
     }
 
-    /// The logs whose wait has reached the timeout. One that stays missing is returned again later.
-    fn take_expired_logs(&mut self) -> BTreeSet<LogId> {
-        let mut logs = BTreeSet::new();
-        for (id, wait) in &mut self.confirming_waits {
-            if *wait >= self.waiver_timeout && logs.len() < MAX_HEADS {
-                *wait = self.waiver_timeout.saturating_sub(RECORD_INTERVAL);
-                logs.insert(id.log);
-            }
-        }
-        logs
-    }
-
-    /// The encoded waits, if they are due to be stored.
-    fn take_record(&mut self) -> Option<Vec<u8>> {
-        (self.unrecorded_wait >= RECORD_INTERVAL).then(|| {
-            self.unrecorded_wait = Duration::ZERO;
-            codec::encode(&self.confirming_waits)
-        })
-    }
-
-    pub fn set_waiver_timeout(&mut self, timeout: Duration) {
-        self.waiver_timeout = timeout;
-    }
-
     pub fn advance(
         &mut self,
-        role: ConfirmerRole,
-        storage: &mut ChainStorage,
-        peers: &Peers,
-        writer: &mut LocalWriter,
+        storage: &ChainStorage,
         sources: &EntrySources<'_>,
         env: &mut Environment,
     ) {
@@ -183,27 +149,8 @@ impl MissingLogs {
             return;
         }
         let (now, missing) = (env.now(), find_missing_entries(storage, sources));
-        let is_confirming = role.is_confirming;
-        self.record_scan(now, &missing, is_confirming);
+        self.record_scan(now, &missing);
         env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
-        let key = RecordKind::MissingEntryWaits.build_key(&[]);
-        if let Some(record) = self.take_record()
-            && let Err(error) = storage.put_record(&key, record)
-        {
-            tracing::debug!("cannot store the waits for missing entries: {error}");
-        }
-        if role.is_leader && can_apply_waivers(storage, peers, env) {
-            let logs = self.take_expired_logs();
-            if !logs.is_empty() {
-                let result = writer.write_control_entry(
-                    storage,
-                    env,
-                    &build_waiver_heads(&logs),
-                    Payload::Empty,
-                );
-                tracing::warn!(?logs, ?result, "waiving logs after the waiver timeout");
-            }
-        }
     }
 
     /// The dependencies of an own entry were stored here, so their absence is reported at once.
@@ -213,18 +160,42 @@ impl MissingLogs {
         sources: &EntrySources<'_>,
         env: &Environment,
     ) -> Vec<BlockedWriter> {
-        let describe_writer = |(writer, mut ids): (PublicKey, BTreeSet<EntryId>)| {
-            ids.retain(|id| writer == env.key() || self.is_reportable(env.now(), id));
-            let graph = (!ids.is_empty()).then(|| storage.graph())?;
-            let logs = (graph.iter_logs()).filter(|(_, header, _)| header.writer == writer);
-            Some(BlockedWriter {
-                name: graph.chain().membership().get_member(&writer)?.name.clone(),
-                entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held)).sum(),
-                missing_logs: ids.iter().map(|id| id.log).collect(),
-            })
-        };
-        let missing = find_missing_entries(storage, sources);
-        missing.into_iter().filter_map(describe_writer).collect()
+        let announced = std::cell::LazyCell::new(|| sources.fleet.collect_announced_logs(storage));
+        let mut writers = Vec::new();
+        for (writer, mut ids) in find_missing_entries(storage, sources) {
+            let is_own = writer == env.key();
+            ids.retain(|id| is_own || self.is_reportable(env.now(), id));
+            let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
+            for id in ids {
+                let remedy = match find_announced_writer(&announced, id) {
+                    Some(name) => Remedy::Upload(name),
+                    None if is_own || storage.is_confirmer(&env.key()) => Remedy::Waiver,
+                    None => Remedy::Download,
+                };
+                logs_by_remedy.entry(remedy).or_default().push(id.log);
+            }
+            writers.extend(
+                logs_by_remedy
+                    .into_iter()
+                    .filter_map(|(remedy, missing_logs)| {
+                        let logs = (storage.graph().iter_logs())
+                            .filter(|(_, header, _)| header.writer == writer);
+                        Some(BlockedWriter {
+                            name: storage
+                                .chain()
+                                .membership()
+                                .get_member(&writer)?
+                                .name
+                                .clone(),
+                            entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held))
+                                .sum(),
+                            missing_logs,
+                            remedy,
+                        })
+                    }),
+            );
+        }
+        writers
     }
 }
 
@@ -251,6 +222,16 @@ pub(crate) fn write_waiver(
     // Only a confirmer is sent the staged entries, and linked to the other confirmers.
     if role.is_confirmer {
         let missing = find_missing_entries(storage, sources);
+        let announced = sources.fleet.collect_announced_logs(storage);
+        for id in missing
+            .values()
+            .flatten()
+            .filter(|id| logs.contains(&id.log))
+        {
+            if let Some(name) = find_announced_writer(&announced, *id) {
+                return Err(RequestError::UploadInterrupted { log: id.log, name });
+            }
+        }
         let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
         // Another node also lists the logs that are staged here, since it is not sent them.
         if !logs.is_disjoint(&missing) {
@@ -304,50 +285,8 @@ fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> M
     missing
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::test_support::{HONEST, get_keypair};
-
-    const LOG: LogId = LogId([9; 16]);
-
-    /// Scans for `duration` while the entry `index` of [`LOG`] is missing.
-    fn run_scans(logs: &mut MissingLogs, index: u64, duration: Duration, is_confirming: bool) {
-        let ids = BTreeSet::from([EntryId { log: LOG, index }]);
-        let missing = MissingEntries::from([(get_keypair(HONEST).public_key(), ids)]);
-        let end = logs.scanned_at + duration;
-        while logs.scanned_at < end {
-            let now = logs.schedule_scan(1);
-            logs.record_scan(now, &missing, is_confirming);
-        }
-    }
-
-    fn create_missing_logs(record: Option<Vec<u8>>) -> MissingLogs {
-        MissingLogs {
-            waiver_timeout: 2 * RECORD_INTERVAL,
-            ..MissingLogs::new(record.map(|bytes| codec::decode("record", &bytes).unwrap()))
-        }
-    }
-
-    #[test]
-    fn the_wait_counts_only_in_a_majority_and_survives_a_restart() {
-        let mut logs = create_missing_logs(None);
-        run_scans(&mut logs, 0, RECORD_INTERVAL, true);
-        run_scans(&mut logs, 0, 3 * RECORD_INTERVAL, false);
-        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
-
-        let mut logs = create_missing_logs(logs.take_record());
-        run_scans(&mut logs, 0, RECORD_INTERVAL, true);
-        assert_eq!(logs.take_expired_logs(), BTreeSet::from([LOG]));
-        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
-    }
-
-    #[test]
-    fn the_wait_restarts_when_the_log_grows() {
-        let mut logs = create_missing_logs(None);
-        for index in 0..3 {
-            run_scans(&mut logs, index, RECORD_INTERVAL, true);
-        }
-        assert_eq!(logs.take_expired_logs(), BTreeSet::new());
-    }
+/// The name of the writer of the entry `id`, if that is within the `announced` length of its log.
+fn find_announced_writer(announced: &BTreeMap<LogId, (u64, &str)>, id: EntryId) -> Option<String> {
+    let (length, name) = announced.get(&id.log)?;
+    (id.index < *length).then(|| (*name).to_owned())
 }

@@ -36,8 +36,7 @@ pub(crate) enum RecordKind {
     WrittenChain = b'k',
     /// The confirmers and the removed members of that chain.
     Receivers = b'e',
-    /// How long a confirmer has waited for each missing entry.
-    MissingEntryWaits = b'g',
+    // Earlier releases stored records with the prefix `g`, so it is not reused.
     /// Present once the node has caught up for the first time.
     HasView = b'r',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.

@@ -112,7 +112,7 @@ impl Replica {
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),
-            missing_logs: MissingLogs::new(RecordKind::MissingEntryWaits.read(&storage, &[])),
+            missing_logs: MissingLogs::default(),
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length),
             recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
@@ -147,11 +147,6 @@ impl Replica {
     /// Replaces the default settings. Call it before the view's worker runs.
     pub fn set_snapshot_config(&mut self, config: SnapshotConfig) {
         self.snapshots.set_config(config);
-    }
-
-    /// Replaces the wait after which a leader waives a missing log. The simulator makes it short.
-    pub fn set_waiver_timeout(&mut self, timeout: Duration) {
-        self.missing_logs.set_waiver_timeout(timeout);
     }
 
     /// Lets promotions exceed the plan, as earlier releases did. The simulator also checks such databases.
@@ -389,11 +384,9 @@ impl Replica {
                     .search_forks(storage, peers, &self.forks, env)
             }
             (Step::ScanMissingLogs, Running(storage)) => self.missing_logs.advance(
-                self.confirmation.get_role(env),
                 storage,
-                peers,
-                &mut self.writer,
                 &EntrySources {
+                    fleet: &self.fleet,
                     exchange: self.replicator.exchange(),
                     forks: &self.forks,
                 },
@@ -833,6 +826,7 @@ impl Replica {
                     peers,
                     &mut self.writer,
                     &EntrySources {
+                        fleet: &self.fleet,
                         exchange: self.replicator.exchange(),
                         forks: &self.forks,
                     },

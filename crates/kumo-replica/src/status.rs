@@ -162,6 +162,7 @@ impl StatusSources<'_> {
         status.blocked_writers = self.missing_logs.list_blocked_writers(
             storage,
             &EntrySources {
+                fleet: self.fleet,
                 exchange: self.replicator.exchange(),
                 forks: self.forks,
             },

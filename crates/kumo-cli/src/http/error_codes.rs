@@ -46,7 +46,9 @@ impl From<RequestError> for ApiError {
                 );
             }
             RequestError::EntryTooLarge { .. } => return Self::too_large(error),
-            RequestError::LogNotMissing(_) => (StatusCode::CONFLICT, "log_not_missing"),
+            RequestError::LogNotMissing(_) | RequestError::UploadInterrupted { .. } => {
+                (StatusCode::CONFLICT, "log_not_missing")
+            }
             RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
             RequestError::PlanExceeded { .. } => (StatusCode::CONFLICT, "plan_exceeded"),

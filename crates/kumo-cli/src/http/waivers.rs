@@ -5,17 +5,23 @@ use std::collections::BTreeSet;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
+use bytes::Bytes;
+use kumo_chain::Role;
 use kumo_log::LogId;
+use kumo_node::{Node, RequestError, Status};
 use serde::Deserialize;
 use utoipa::ToSchema;
 
 use super::error::{ApiError, ApiResult};
-use super::limits::MAX_JSON_BYTES;
+use super::limits::{MAX_JSON_BYTES, MEMBERSHIP_TIMEOUT};
 use super::members::{ChangeQuery, respond_when_confirmed};
 use super::operations::Receipt;
 use super::read::WithLengths;
 use super::request::{Parameters, parse_json};
 use super::state::ApiState;
+
+/// Asks a hub for the logs that it would waive. The answer is a JSON array.
+pub const MISSING_LOGS_QUERY: &str = r#""MissingLogs1""#;
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +43,24 @@ pub async fn post_waiver(
     parameters: Parameters<ChangeQuery>,
     body: Body,
 ) -> ApiResult {
-    let WaiverRequest { logs } = parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    let WaiverRequest { mut logs } =
+        parse_json(&state.bodies.read_body(body, MAX_JSON_BYTES).await?)?;
+    let status = state.node.get_status().await?;
+    // Only a hub is sent the waiting entries.
+    let needs_hub = status.has_quorum
+        && status.roles.contains(Role::Admin)
+        && !status.roles.contains(Role::Confirmer);
+    if needs_hub {
+        let missing = query_missing_logs(&state.node).await?;
+        let own_missing = list_missing_logs(&status);
+        // This node also lists logs that the hubs store, and that wait for a missing one.
+        if !logs.is_disjoint(&missing) {
+            logs.retain(|log| missing.contains(log) || !own_missing.contains(log));
+        }
+        if let Some(log) = logs.difference(&missing).next() {
+            return Err(RequestError::LogNotMissing(*log).into());
+        }
+    }
     let id = state.node.waive_logs(logs.clone()).await?;
     let response = respond_when_confirmed(&state, id, &parameters.read).await?;
     let mut writers = state.node.get_status().await?.blocked_writers;
@@ -54,4 +77,32 @@ pub async fn post_waiver(
         )),
         _ => Ok(response),
     }
+}
+
+/// The logs for which `status` proposes a waiver.
+fn list_missing_logs(status: &Status) -> BTreeSet<LogId> {
+    let writers = status
+        .blocked_writers
+        .iter()
+        .filter(|writer| writer.is_waivable());
+    writers
+        .flat_map(|writer| writer.missing_logs.iter().copied())
+        .collect()
+}
+
+async fn query_missing_logs(node: &Node) -> ApiResult<BTreeSet<LogId>> {
+    let answer = node
+        .query_hub(MISSING_LOGS_QUERY.into(), MEMBERSHIP_TIMEOUT)
+        .await?;
+    let answer = answer.ok_or_else(|| {
+        let message = "this node's hub did not list the missing logs; upgrade the hubs, or run the command on a hub";
+        ApiError::new(StatusCode::CONFLICT, "waiver_unsupported", message)
+    })?;
+    serde_json::from_slice(&answer).map_err(ApiError::internal)
+}
+
+/// Answers [`MISSING_LOGS_QUERY`] on a hub.
+pub async fn answer_missing_logs_query(node: &Node) -> Option<Bytes> {
+    let logs = list_missing_logs(&node.get_status().await.ok()?);
+    serde_json::to_vec(&logs).ok().map(Bytes::from)
 }

@@ -28,7 +28,18 @@ fn list_confirmed_ids(node: &TestNode) -> Vec<Value> {
 
 #[test]
 fn writes_whose_dependency_is_lost_are_reported_and_confirmed_by_a_waiver() {
+    check_waiver(false);
+}
+
+#[test]
+fn an_admin_that_is_no_hub_waives_only_a_missing_log() {
+    check_waiver(true);
+}
+
+fn check_waiver(has_laptop: bool) {
     let mut hub = TestNode::start_founder();
+    let mut laptop = has_laptop.then(|| hub.start_member("laptop", &["admin"]));
+    laptop.iter_mut().for_each(TestNode::kill);
     let [mut lost, mut blocked] =
         ["lost", "blocked"].map(|name| hub.start_member(name, &["writer"]));
     lost.wait_for_same_view(&hub);
@@ -55,11 +66,22 @@ fn writes_whose_dependency_is_lost_are_reported_and_confirmed_by_a_waiver() {
         });
     }
     blocked.assert_command_fails(&["log", "waive", log], b"", "admin role");
-    let response = hub.post("/v1/waivers", &json!({"logs": ["0".repeat(32)]}));
+    if let Some(laptop) = &mut laptop {
+        laptop.start(&["--site", "laptop", "--peer", &hub.listen_address]);
+        laptop.wait_for_same_view(&hub);
+        wait_until("the laptop has a quorum", || {
+            laptop.get("/v1/status").body["quorum"] == true
+        });
+    }
+    let admin = laptop.as_ref().unwrap_or(&hub);
+    let response = admin.post("/v1/waivers", &json!({"logs": ["0".repeat(32)]}));
     response.assert_error(409, "log_not_missing", "kumo status");
     assert_eq!(list_confirmed_ids(&hub).len(), 0);
 
-    assert_eq!(hub.run_json(&["log", "waive", log])["status"], "confirmed");
+    assert_eq!(
+        admin.run_json(&["log", "waive", log])["status"],
+        "confirmed"
+    );
     blocked.wait_for_same_view(&hub);
     let mut expected_ids = list_confirmed_ids(&blocked);
     assert_eq!(expected_ids.len(), WRITE_COUNT);

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use kumo_chain::Member;
-use kumo_log::PublicKey;
+use kumo_log::{LogId, PublicKey};
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
 use crate::{environment::Environment, storage::ChainStorage};
@@ -97,6 +97,19 @@ impl FleetMonitor {
             .members()
             .map(describe_member)
             .collect()
+    }
+
+    /// The length and the writer's name of each log of a current member that a site has announced for upload.
+    pub fn collect_announced_logs<'a>(
+        &self,
+        storage: &'a ChainStorage,
+    ) -> BTreeMap<LogId, (u64, &'a str)> {
+        let members = storage.chain().membership().members();
+        let logs = members.flat_map(|member| {
+            let heads = self.table.get_backlog(&member.key).iter();
+            heads.map(|head| (head.log, (head.length, member.name.as_str())))
+        });
+        logs.collect()
     }
 
     /// This node's merge, then those with the largest remaining uploads, then the slowest.

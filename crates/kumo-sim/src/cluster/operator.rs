@@ -34,11 +34,6 @@ impl Cluster {
             .map(drop))
     }
 
-    /// Sets the wait after which the running `node` waives a missing log.
-    pub fn set_waiver_timeout(&mut self, node: NodeId, timeout: Duration) {
-        self.get_process(node).replica.set_waiver_timeout(timeout);
-    }
-
     /// Gives `batch` to the running `node` as a record of a bundle, and returns the reply.
     pub fn import_batch(
         &mut self,

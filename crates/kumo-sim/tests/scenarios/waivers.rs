@@ -1,7 +1,5 @@
 //! Entries whose dependency is lost.
 
-use std::time::Duration;
-
 use kumo_chain::Role;
 use kumo_log::{EntriesBuilder, EntryFields, Head, LogWriter, Payload, batch::Batch};
 use kumo_replica::RequestError;
@@ -98,14 +96,68 @@ fn a_waiver_confirms_the_waiting_entries_and_no_later_one() -> TestResult {
 }
 
 #[test]
-fn the_leader_waives_a_missing_log_after_the_timeout() -> TestResult {
+fn entries_wait_for_a_missing_log_until_it_arrives() -> TestResult {
     let mut cluster = start_cluster(HUBS.len(), 1)?;
-    HUBS.for_each(|hub| cluster.set_waiver_timeout(hub, Duration::from_secs(100)));
-    let (blocked, ..) = deliver_blocked_log(&mut cluster)?;
-    run_seconds(&mut cluster, 80)?;
+    let (blocked, lost, lost_batches) = deliver_blocked_log(&mut cluster)?;
+    HUBS.for_each(|hub| cluster.set_clock_offset(hub, 365 * 86_400_000));
+    run_seconds(&mut cluster, 180)?;
     assert!(!is_confirmed(&cluster, blocked));
-    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked))?;
-    finish_scenario(&mut cluster)
+    (lost_batches.iter()).try_for_each(|batch| deliver_batch(&mut cluster, batch))?;
+    finish_scenario(&mut cluster)?;
+    assert!(is_confirmed(&cluster, lost) && is_confirmed(&cluster, blocked));
+    Ok(())
+}
+
+#[test]
+fn an_interrupted_upload_can_be_waived_only_after_its_writer_is_removed_or_wiped() -> TestResult {
+    for is_wiped in [false, true] {
+        let mut cluster = start_cluster(HUBS.len(), 1)?;
+        let (mut announced, mut blocked) = (
+            open_log(&cluster, 0),
+            LogWriter::new(
+                cluster.get_keypair(1).clone(),
+                *cluster.chain().database(),
+                [0; 16],
+            ),
+        );
+        cluster.isolate_nodes(&[DEVICE]);
+        run_seconds(&mut cluster, 30)?;
+        for _ in 0..300 {
+            let batch = sign_operation(&mut announced, &[], b"announced");
+            assert_eq!(cluster.import_batch(DEVICE, &batch)?, Ok(()));
+        }
+        cluster.heal_network();
+        cluster.stall_bulk_lane(DEVICE);
+        run_seconds(&mut cluster, 15)?;
+        cluster.stop_node(DEVICE, false);
+        let batch = sign_operation(&mut blocked, &[announced.head()], b"blocked");
+        assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+        run_seconds(&mut cluster, 40)?;
+        let (log, name) = (announced.head().log, format!("node-{DEVICE}"));
+        for hub in HUBS {
+            let problems = get_status(&cluster, hub).problems.concat();
+            assert!(
+                problems.contains("interrupted") && !problems.contains("waive"),
+                "{problems}"
+            );
+            let error = RequestError::UploadInterrupted {
+                log,
+                name: name.clone(),
+            };
+            assert_eq!(cluster.waive_logs(hub, &[log])?, Err(error));
+        }
+
+        if is_wiped {
+            cluster.wipe_disk(DEVICE);
+            restart_node(&mut cluster, DEVICE, false)?;
+            run_seconds(&mut cluster, 10)?;
+        } else {
+            confirm_roles(&mut cluster, 0, &[(DEVICE, &[])])?;
+        }
+        assert_eq!(cluster.waive_logs(0, &[log])?, Ok(()));
+        cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked.head()))?;
+    }
+    Ok(())
 }
 
 #[test]

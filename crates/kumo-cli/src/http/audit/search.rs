@@ -18,6 +18,7 @@ use super::writer::WriterSearch;
 use crate::http::error::{ApiError, ApiResult};
 use crate::http::history::explain_history_error;
 use crate::http::read::run_scan;
+use crate::http::waivers;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a hub waits until its view has a device's confirmed prefix.
@@ -111,6 +112,9 @@ pub async fn serve_searches(node: Node) {
 }
 
 async fn answer_query(node: &Node, query: Bytes) -> Option<Bytes> {
+    if query == waivers::MISSING_LOGS_QUERY {
+        return waivers::answer_missing_logs_query(node).await;
+    }
     let HubQuery::Version1 {
         search,
         confirmed_length,
