@@ -187,7 +187,7 @@ impl Replica {
                 self.replicator.recheck_offers();
             }
             Input::LinkDown { link } => self.remove_link(link),
-            Input::Message { link, bytes } => match Message::decode(&bytes) {
+            Input::Message { link, bytes } => match self.decode_message(link, &bytes) {
                 Ok(message) => self.route_message(link, message),
                 Err(error) => self.env.close_link(link, &error),
             },
@@ -613,6 +613,20 @@ impl Replica {
     }
 
     /// Any peer may supply what verifies itself. Everything else is taken from members only.
+    fn decode_message(&self, link: LinkId, bytes: &[u8]) -> Result<Message, kumo_log::DecodeError> {
+        use kumo_log::codec::MemoryLimit;
+
+        let limit = match (self.peers.get(link), self.storage.phase()) {
+            (Some(peer), _) if peer.access != Access::Member => MemoryLimit::NonMember,
+            (Some(peer), Running(storage)) if storage.is_confirmer(&peer.key) => {
+                MemoryLimit::Unlimited
+            }
+            (Some(_), _) => MemoryLimit::Default,
+            (None, _) => MemoryLimit::NonMember,
+        };
+        Message::decode_within(bytes, limit)
+    }
+
     fn route_message(&mut self, link: LinkId, message: Message) {
         let (peers, env) = (&mut self.peers, &mut self.env);
         let Some((key, access)) = peers.get(link).map(|peer| (peer.key, peer.access)) else {

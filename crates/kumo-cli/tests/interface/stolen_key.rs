@@ -290,9 +290,10 @@ fn the_largest_message_of_a_non_member_is_refused_within_bounded_memory() {
     let message = encode_checkpoint_with_changes(MAX_MESSAGE_BYTES / 2 - 100);
     MockPeer::connect(&generate_identity(&hub), &hub).send_invalid_message(message);
 
-    // The message, the decoder's budget of 72 MiB, and the copies that a growing list leaves behind.
+    // The message, the decoder's budget of 8 MiB, and the copies that a growing list leaves behind.
     let growth_bytes = read_status_count(&hub, "peak_rss_bytes") - initial_bytes;
-    assert!(growth_bytes < 256 << 20, "growth_bytes is {growth_bytes}");
+    println!("growth_bytes is {growth_bytes}");
+    assert!(growth_bytes < 64 << 20, "growth_bytes is {growth_bytes}");
     hub.write_confirmed(&[build_receive("north", "rice", 1)]);
 }
 
