@@ -97,6 +97,9 @@ pub enum ChangeError {
     /// The rules' version would not increase.
     #[error("rules_version {0} is not above the current one")]
     RulesVersion(u32),
+    /// The admin's node could not apply entries under this version.
+    #[error("rules_version {0} is above the version that this node's application implements")]
+    UnsupportedRulesVersion(u32),
 }
 
 /// The history of every key's roles. Cloning is O(1).

@@ -286,6 +286,27 @@ impl ChainState {
         &self,
         entries: impl IntoIterator<Item = (EntryId, PublicKey, Entry<'a>)>,
     ) -> Vec<Effect> {
+        self.derive_effects_with_rules(self.rules_version(), entries)
+    }
+
+    /// Whether a leader may have derived `effects` from `entries`, as in [`Self::derive_effects`].
+    ///
+    /// A leader of an earlier release makes only the checks of version 2, whatever the application's
+    /// version. Its accepted checkpoints must stay valid, since every later leader adopts them.
+    pub fn verify_effects<'a>(
+        &self,
+        entries: impl Iterator<Item = (EntryId, PublicKey, Entry<'a>)> + Clone,
+        effects: &[Effect],
+    ) -> bool {
+        self.derive_effects(entries.clone()) == effects
+            || (self.rules_version() > 2 && self.derive_effects_with_rules(2, entries) == effects)
+    }
+
+    fn derive_effects_with_rules<'a>(
+        &self,
+        rules_version: u32,
+        entries: impl IntoIterator<Item = (EntryId, PublicKey, Entry<'a>)>,
+    ) -> Vec<Effect> {
         let mut membership = self.membership.clone();
         let mut effects: Vec<Effect> = Vec::new();
         for (
@@ -303,7 +324,12 @@ impl ChainState {
                     let Ok(changes) = decode_changes(body) else {
                         continue;
                     };
-                    if self.has_unseen_change(&membership, &changes, checkpoint_count) {
+                    if self.has_unseen_change(
+                        rules_version,
+                        &membership,
+                        &changes,
+                        checkpoint_count,
+                    ) {
                         continue;
                     }
                     (changes, None)
@@ -338,11 +364,12 @@ impl ChainState {
     /// version 2 only that no removed key returns.
     fn has_unseen_change(
         &self,
+        rules_version: u32,
         membership: &Membership,
         changes: &[Change],
         checkpoint_count: u64,
     ) -> bool {
-        match self.rules_version() {
+        match rules_version {
             ..=1 => false,
             2 => changes.iter().any(|change| {
                 matches!(change, Change::Put(member) if membership.is_removed_after(&member.key, checkpoint_count))

@@ -26,17 +26,25 @@ pub async fn download_first_view(
         settings,
         ..NodeOptions::default()
     };
+    let application_name = application.name();
     let node = Node::start(directory, application, options)?;
-    let result = wait_for_membership(&node).await;
+    let result = wait_for_membership(&node, application_name).await;
     node.shutdown().await?;
     result
 }
 
-async fn wait_for_membership(node: &Node) -> Result<(), InvitationError> {
+async fn wait_for_membership(
+    node: &Node,
+    application_name: &'static str,
+) -> Result<(), InvitationError> {
     let key = node.public_key();
     let is_member = |reader: &ViewReader| reader.chain().membership().get_member(&key).is_some();
     let mut linked_at = Instant::now();
     while linked_at.elapsed() < NO_LINK_TIMEOUT {
+        if let Some(expected) = node.get_status().await?.expected_application {
+            let actual = application_name;
+            return Err(crate::SetupError::Application { expected, actual }.into());
+        }
         match node
             .wait_for_view(ViewKind::Latest, LINK_CHECK_INTERVAL, is_member)
             .await

@@ -146,7 +146,10 @@ pub(crate) fn verify_cuts_and_effects(
     if order.len() != count_entries(slices) {
         return Err(SliceError::NotClosed(checkpoint.index));
     }
-    if derive_effects(base, &checkpoint.logs, slices, &order) != checkpoint.effects {
+    if !base.verify_effects(
+        iter_entries(base, &checkpoint.logs, slices, &order),
+        &checkpoint.effects,
+    ) {
         return Err(SliceError::Effects(checkpoint.index));
     }
     Ok(())
@@ -159,12 +162,22 @@ pub(crate) fn derive_effects(
     slices: &[Slice],
     order: &[EntryLocation],
 ) -> Vec<Effect> {
+    base.derive_effects(iter_entries(base, logs, slices, order))
+}
+
+/// The entries at `order`, with their writers. `slices` correspond to `logs`.
+fn iter_entries<'a>(
+    base: &ChainState,
+    logs: &[LogUpdate],
+    slices: &'a [Slice],
+    order: &[EntryLocation],
+) -> impl Iterator<Item = (EntryId, kumo_log::PublicKey, kumo_log::Entry<'a>)> + Clone {
     let headers: Vec<_> = logs.iter().map(|log| find_header(base, log)).collect();
-    base.derive_effects(order.iter().filter_map(|location| {
+    order.iter().filter_map(move |location| {
         let (slice, offset) = (&slices[location.slice as usize], location.offset as usize);
         let writer = headers[location.slice as usize]?.writer;
         Some((slice.get_id(offset), writer, slice.entries.get(offset)))
-    }))
+    })
 }
 
 /// Whether the checkpoints of `chain` satisfy a dependency on `head`.

@@ -236,14 +236,16 @@ impl MembershipChanges {
                 continue;
             };
             let probed_count = request.probes.len();
-            let result = advance_request(
-                storage,
-                writer,
-                env,
-                &mut self.own_changes,
-                self.planned_count,
-                &mut request,
-            );
+            let result = check_rules_version(view, &request.changes).and_then(|()| {
+                advance_request(
+                    storage,
+                    writer,
+                    env,
+                    &mut self.own_changes,
+                    self.planned_count,
+                    &mut request,
+                )
+            });
             if let Ok(Some(entry)) = result {
                 (self.own_changes).record_entry(storage, entry, &request.changes);
                 self.cancel_promotions(env, &request.changes);
@@ -437,6 +439,16 @@ impl MembershipChanges {
         };
         self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
     }
+}
+
+/// A version cannot be lowered, and a node that does not implement it refuses every write.
+fn check_rules_version(view: &ViewHandle, changes: &[Change]) -> Result<(), RequestError> {
+    changes.iter().try_for_each(|change| match *change {
+        Change::SetRulesVersion(version) if version > view.application().rules_version() => {
+            Err(kumo_chain::ChangeError::UnsupportedRulesVersion(version).into())
+        }
+        _ => Ok(()),
+    })
 }
 
 /// Takes the request's next step. Returns the membership entry once it is appended.

@@ -68,6 +68,8 @@ pub struct Status {
     pub staged_entry_count: u64,
     /// The writers whose staged entries wait for missing ones.
     pub blocked_writers: Vec<BlockedWriter>,
+    /// The database's application, if this node runs another one.
+    pub expected_application: Option<String>,
     /// The wall-clock time at which this node last had a route to a confirmer.
     pub last_hub_contact_ms: Option<i64>,
     /// The linked peers.
@@ -150,6 +152,16 @@ impl StatusSources<'_> {
             .confirmation
             .machine()
             .filter(|_| storage.is_confirmer(&self.env.key()));
+        let (expected, actual) = (
+            &storage.chain().genesis().application,
+            self.view.application().name(),
+        );
+        if expected != actual {
+            status.problems.push(format!(
+                "the database belongs to application {expected:?}, not {actual:?}; run this directory with that application"
+            ));
+            status.expected_application = Some(expected.clone());
+        }
         status.name = storage.find_name(&self.env.key());
         status.roles = storage.get_roles(&self.env.key());
         status.is_candidate = self.snapshots.catalog().is_candidate(self.env);

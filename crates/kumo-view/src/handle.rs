@@ -233,7 +233,11 @@ impl ViewHandle {
 
     /// Asks for the view of `target`: its chain, whose checkpoints must be in the history, and its
     /// unconfirmed entries. It replaces any target that the worker has not started on.
+    /// The entries of another application's database are never applied, so its view stays unavailable.
     pub fn set_target(&self, target: TailSnapshot) {
+        if target.chain().genesis().application != self.application().name() {
+            return;
+        }
         self.shared.signal_worker(|inbox| {
             inbox.is_target_seen = false;
             inbox.target.replace(target)

@@ -194,7 +194,8 @@ impl<'a> WriteGuard<'a> {
         if let Some(prepared) = &prepared {
             self.load_slots(prepared)?;
         }
-        let payload = wrap_operation(prepared.as_deref().unwrap_or(operation));
+        let operation = prepared.as_deref().unwrap_or(operation);
+        let payload = wrap_operation(operation);
         let (declared, writer) = (self.declared.iter_slots(0), &self.writer);
         let code =
             self.executor

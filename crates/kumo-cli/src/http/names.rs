@@ -23,12 +23,12 @@ pub fn resolve_operation_names(node: &Node, operation: &mut Vec<u8>) -> ApiResul
     Ok(())
 }
 
-/// Returns the name of the member that has this spelling, or else the clean name for a new one.
+/// Returns the name of the present or removed member that has this spelling, or else the clean name for a new one.
 pub fn resolve_member_name(node: &Node, name: &str) -> String {
     let name: String = name.nfc().collect();
     let is_member = || {
         let reader = node.read_stored_view(ViewKind::Latest);
-        reader.is_some_and(|reader| reader.chain().membership().find_member(&name).is_some())
+        reader.is_some_and(|reader| reader.chain().membership().count_keys_named(&name) > 0)
     };
     match clean_name(&name) {
         cleaned if cleaned != name && !is_member() => cleaned.into_owned(),

@@ -112,4 +112,13 @@ fn a_removed_member_with_an_unclean_stored_name_is_readmitted_by_either_spelling
         hub.post("/v1/members?readmit=true", &member).expect_ok();
         assert_eq!(hub.get_items("/v1/members")[1]["name"], "tablet-7 ");
     }
+    let key = kumo_node::generate_keypair().public_key();
+    let member = json!({"name": "tablet-7", "public_key": key, "roles": ["reader"]});
+    hub.post("/v1/members", &member).expect_ok();
+    hub.run_json(&["member", "remove", "tablet-7 "]);
+    hub.assert_command_fails(
+        &["member", "remove", "tablet-7 "],
+        b"",
+        "no member is named",
+    );
 }

@@ -118,3 +118,42 @@ fn a_change_applies_exactly_if_its_admin_saw_the_state_that_it_changes() {
         "{outcome_counts:?}"
     );
 }
+
+#[test]
+fn a_confirmer_accepts_the_effects_that_a_leader_of_an_earlier_release_derives() {
+    let admin = create_member(99, "admin".into(), &Role::ALL);
+    let [earlier, current] = [2, 3].map(|rules_version| {
+        let (application, members) = ("test".into(), vec![admin.clone()]);
+        ChainState::new(Genesis {
+            nonce: [0; 16],
+            application,
+            rules_version,
+            members,
+        })
+        .unwrap()
+    });
+    let mut builder = EntriesBuilder::default();
+    for role in [Role::Writer, Role::Reader] {
+        let changes = vec![Change::Put(create_member(0, "tablet".into(), &[role]))];
+        builder.push(&EntryFields {
+            timestamp_ms: 0,
+            checkpoint_count: 0,
+            heads: &[],
+            payload: Payload::Membership(&codec::encode(&changes)),
+        });
+    }
+    let (entries, log) = (builder.finish(), LogId::default());
+    let entries = Vec::from_iter(
+        (0..)
+            .zip(entries.iter())
+            .map(|(index, entry)| (EntryId { log, index }, admin.key, entry)),
+    );
+    let effects = earlier.derive_effects(entries.clone());
+    assert_eq!(current.derive_effects(entries.clone()), effects[..1]);
+    for (range, is_valid) in [(0..2, true), (0..1, true), (1..2, false), (0..0, false)] {
+        assert_eq!(
+            current.verify_effects(entries.iter().copied(), &effects[range]),
+            is_valid
+        );
+    }
+}

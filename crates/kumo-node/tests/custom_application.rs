@@ -1,0 +1,125 @@
+//! Nodes with an application other than the ledger.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use kumo_chain::{Change, Role};
+use kumo_node::{
+    DataDirectory, Identity, InvitationError, Node, Settings, SetupError, WriteOptions,
+    download_first_view,
+};
+use kumo_view::{Application, Context, KeyList, Outcome, Reason, Transaction, ViewKind};
+use tempfile::TempDir;
+
+const PREPARED_BYTES: &[u8] = b"prepared";
+const REASONS: &[Reason] = &[Reason::new(64, "refused")];
+
+/// Rejects every operation, and records the arguments of `may_use_escrow`.
+#[derive(Clone, Default)]
+struct RecordingApplication(Arc<Mutex<Vec<Vec<u8>>>>);
+
+impl Application for RecordingApplication {
+    fn name(&self) -> &'static str {
+        "recording"
+    }
+
+    fn rules_version(&self) -> u32 {
+        1
+    }
+
+    fn reasons(&self) -> &'static [Reason] {
+        REASONS
+    }
+
+    fn declare_keys(&self, _: &[u8], _: &mut KeyList) {}
+
+    fn apply(&self, _: &[u8], _: &Context<'_>, _: &mut dyn Transaction) -> Outcome {
+        Outcome::Rejected(REASONS[0])
+    }
+
+    fn prepare(&self, _: &[u8], _: &Context<'_>, _: &mut dyn Transaction) -> Option<Vec<u8>> {
+        Some(PREPARED_BYTES.to_vec())
+    }
+
+    fn may_use_escrow(&self, operation: &[u8]) -> bool {
+        self.0.lock().unwrap().push(operation.to_vec());
+        true
+    }
+}
+
+fn create_directory(root: &TempDir, name: &str) -> DataDirectory {
+    DataDirectory::new(root.path().join(name)).with_runtime_directory(root.path())
+}
+
+fn create_settings() -> Settings {
+    Settings {
+        listen: Some(([127, 0, 0, 1], 0).into()),
+        discovery: Some(false),
+        ..Settings::default()
+    }
+}
+
+async fn start_founder(application: RecordingApplication) -> (TempDir, Node) {
+    let root = tempfile::tempdir().unwrap();
+    let directory = create_directory(&root, "hub");
+    let identity = Identity::generate_founder("hub", &application).unwrap();
+    directory.initialize(&identity, &create_settings()).unwrap();
+    let node = Node::start(&directory, application, Default::default()).unwrap();
+    node.wait_for_view(ViewKind::Latest, Duration::from_secs(60), |_| true)
+        .await
+        .unwrap();
+    (root, node)
+}
+
+#[tokio::test]
+async fn a_node_never_applies_the_entries_of_another_application() {
+    let (root, hub) = start_founder(Default::default()).await;
+    let directory = create_directory(&root, "device");
+    let invitation =
+        hub.create_invitation("device", [Role::Writer].into(), Duration::from_secs(600));
+    invitation
+        .unwrap()
+        .join_database(&directory, create_settings())
+        .await
+        .unwrap();
+    let result = download_first_view(&directory, kumo_ledger::Ledger).await;
+    assert!(
+        matches!(
+            result,
+            Err(InvitationError::Setup(SetupError::Application { .. }))
+        ),
+        "{result:?}"
+    );
+    download_first_view(&directory, RecordingApplication::default())
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn may_use_escrow_gets_the_prepared_bytes() {
+    let application = RecordingApplication::default();
+    let (_root, hub) = start_founder(application.clone()).await;
+    let options = WriteOptions {
+        precheck: false,
+        ..Default::default()
+    };
+    hub.write_operations(vec![b"request".to_vec()], options)
+        .await
+        .unwrap();
+    let mut arguments = application.0.lock().unwrap().clone();
+    arguments.dedup();
+    assert_eq!(arguments, [PREPARED_BYTES]);
+}
+
+#[tokio::test]
+async fn a_rules_version_that_the_application_lacks_is_refused() {
+    let (_root, hub) = start_founder(Default::default()).await;
+    let error = hub
+        .change_membership(vec![Change::SetRulesVersion(2)])
+        .await
+        .unwrap_err();
+    assert!(
+        error.to_string().contains("rules_version 2 is above"),
+        "{error}"
+    );
+}
