@@ -334,6 +334,14 @@ impl Node {
         tokio::time::timeout(timeout, wait).await.ok().flatten()
     }
 
+    /// Waits until the node has stopped saving because stored data is damaged. Call [`shutdown`](Self::shutdown)
+    /// and [`start`](Self::start) then: a start recovers the intact data, and reports the rest.
+    pub async fn wait_until_restart_needed(&self) {
+        let mut needs_restart = self.shared().needs_restart.subscribe();
+        // `self` keeps the sender alive.
+        let _ = needs_restart.wait_for(|is_needed| *is_needed).await;
+    }
+
     /// Waits until the node stops. An error means that it stopped by itself.
     pub async fn wait_until_stopped(&self) -> Result<(), NodeError> {
         let mut run_state = self.shared().run_state.subscribe();

@@ -107,8 +107,8 @@ impl GroupCommit {
         };
         for (_, waiter) in std::mem::take(&mut self.waiters) {
             if let Waiter::Reply(id, _) = waiter {
-                let cause = cause.to_owned();
-                let reply = Err(StoreError::Stopped { cause }.into());
+                let (cause, is_damage) = (cause.to_owned(), storage.is_stopped_by_damage());
+                let reply = Err(StoreError::Stopped { cause, is_damage }.into());
                 env.emit_event(Event::WaiterReleased(Waiter::Reply(id, reply)));
             }
         }

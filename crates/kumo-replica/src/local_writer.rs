@@ -167,7 +167,11 @@ impl LocalWriter {
             storage.get_roles(&env.key()),
         ];
         if !roles.iter().all(|roles| roles.contains(Role::Writer)) {
-            return Err(RequestError::NotWriter);
+            // The role may have been granted in a checkpoint that damage has taken.
+            return Err(match storage.lacks_lost_checkpoints() {
+                true => RequestError::CatchingUp,
+                false => RequestError::NotWriter,
+            });
         }
 
         let heads = self.compute_write_heads(storage, &guard, head)?;

@@ -2,9 +2,9 @@
 
 use std::io;
 
-use kumo_chain::{ChainState, Genesis};
+use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
-use kumo_store::Storage;
+use kumo_store::{Storage, blob::create_flag_file};
 use kumo_sync::replication::{Access, Peers};
 use kumo_view::{ViewHandle, ViewKind};
 
@@ -19,6 +19,9 @@ use crate::{
     records::RecordKind,
     storage::ChainStorage,
 };
+
+/// A copy of [`RecordKind::HasView`] outside the WAL, where one damaged frame can take every record.
+const VIEW_FLAG_PATH: &str = "has-view";
 
 /// The result of [`inspect_disk`].
 pub(crate) struct DiskReport {
@@ -54,10 +57,7 @@ pub(crate) fn inspect_disk(
         sync_record(storage, RecordKind::DataLoss);
     }
     marker.write_votes(marker.votes().filter(|_| !is_damaged))?;
-    // An operation is written only on a view, so its record replaces a damaged `HasView`.
-    let has_view =
-        RecordKind::HasView.is_present(storage) || RecordKind::LastLog.is_present(storage);
-    let origin = if stored_length.is_some() && has_view {
+    let origin = if has_usable_view(config, storage)? {
         Origin::View
     } else if config.genesis.is_some() && marker.is_unused_key() {
         Origin::NewKey
@@ -69,6 +69,39 @@ pub(crate) fn inspect_disk(
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
         has_lost_data: has_lost_data || RecordKind::DataLoss.is_present(storage),
     })
+}
+
+/// Whether an earlier process has caught up with this disk, and the chain still has this node's roles.
+fn has_usable_view(config: &ReplicaConfig, storage: &Storage) -> io::Result<bool> {
+    let Some(chain) = storage.chain() else {
+        if has_view_flag(storage) {
+            storage.file_system().remove_file(VIEW_FLAG_PATH)?;
+            storage.file_system().sync_directory("")?;
+        }
+        return Ok(false);
+    };
+    // An operation is written only on a view, and only by a writer.
+    let has_written = RecordKind::LastLog.is_present(storage);
+    let (membership, key) = (chain.membership(), config.keypair.public_key());
+    let lacks_role = membership.get_member(&key).is_none()
+        || (has_written && !membership.get_roles(&key).contains(Role::Writer));
+    Ok(
+        (has_written || RecordKind::HasView.is_present(storage) || has_view_flag(storage))
+            && !(lacks_role && storage.lacks_lost_checkpoints()),
+    )
+}
+
+fn has_view_flag(storage: &Storage) -> bool {
+    storage.file_system().open_file(VIEW_FLAG_PATH).is_ok()
+}
+
+/// Creates the flag of a view. The history of that view must be durable.
+fn create_view_flag(storage: &Storage) {
+    if !has_view_flag(storage)
+        && let Err(error) = create_flag_file(&**storage.file_system(), VIEW_FLAG_PATH)
+    {
+        tracing::warn!("cannot record that the node has a view: {error}");
+    }
 }
 
 /// A node starts even on a full disk. The confirmation driver repeats a failed record of a data loss.
@@ -121,6 +154,7 @@ pub(crate) fn advance_readiness(
         if let Err(error) = RecordKind::HasView.set_present(storage, true) {
             tracing::warn!("cannot record that the node has a view: {error}");
         }
+        create_view_flag(storage);
         match transition {
             Transition::BecameWritable => env.emit_event(Event::MembersChanged),
             Transition::BecameReady => env.defer_until_durable(storage, Waiter::Readable),

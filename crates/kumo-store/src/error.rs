@@ -22,6 +22,8 @@ pub enum StoreError {
     Stopped {
         /// The message of the first error.
         cause: String,
+        /// Whether that was damage to stored data, and not a failed write.
+        is_damage: bool,
     },
     /// Stored bytes do not match their checksum, or cannot be decoded.
     #[error("{path} is damaged at offset {offset}")]
@@ -89,14 +91,25 @@ impl StoreError {
     /// Turns the error into one that ends all writes.
     pub(crate) fn into_stopped(self) -> Self {
         let cause = self.to_string();
-        Self::Stopped { cause }
+        let is_damage = matches!(
+            self,
+            Self::Damaged { .. }
+                | Self::Stopped {
+                    is_damage: true,
+                    ..
+                }
+        );
+        Self::Stopped { cause, is_damage }
     }
 }
 
 impl From<kumo_order::LoadError> for StoreError {
     fn from(error: kumo_order::LoadError) -> Self {
         let cause = error.to_string();
-        Self::Stopped { cause }
+        Self::Stopped {
+            cause,
+            is_damage: true,
+        }
     }
 }
 

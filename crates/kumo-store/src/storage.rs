@@ -78,6 +78,7 @@ pub struct Storage {
     syncing_sequence: u64,
     durable: SyncPoint,
     stop_cause: Option<String>,
+    is_stopped_by_damage: bool,
 }
 
 impl Storage {
@@ -137,6 +138,7 @@ impl Storage {
             syncing_sequence: 0,
             durable,
             stop_cause: None,
+            is_stopped_by_damage: false,
         };
         storage.record_losses();
         // Recovered writes may be shown from now on, so the synced end must cover them. After a loss, the caller syncs.
@@ -328,8 +330,12 @@ impl Storage {
     pub fn abandon_history(&mut self, index: u64) -> StoreError {
         let result = self.run_write(|storage| storage.history.invalidate_from(index));
         let cause = format!("checkpoint {index} is damaged, and no peer has its certificate");
+        self.is_stopped_by_damage |= result.is_ok();
         self.stop_cause.get_or_insert(cause.clone());
-        result.err().unwrap_or(StoreError::Stopped { cause })
+        result.err().unwrap_or(StoreError::Stopped {
+            cause,
+            is_damage: true,
+        })
     }
 
     /// Removes checkpoints before `first_index`, in whole segments.
@@ -379,6 +385,11 @@ impl Storage {
     /// The error that ended all writes, if there was one.
     pub fn stop_cause(&self) -> Option<&str> {
         self.stop_cause.as_deref()
+    }
+
+    /// Whether writes ended because of damage, which opening the storage again works around.
+    pub fn is_stopped_by_damage(&self) -> bool {
+        self.is_stopped_by_damage
     }
 
     /// Whether there are changes that no sync job covers. Disk space is reclaimed only by syncs,
@@ -538,10 +549,12 @@ impl Storage {
         write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
     ) -> Result<T, StoreError> {
         if let Some(cause) = self.stop_cause.clone() {
-            return Err(StoreError::Stopped { cause });
+            let is_damage = self.is_stopped_by_damage;
+            return Err(StoreError::Stopped { cause, is_damage });
         }
         write(self).inspect_err(|error| {
-            if let StoreError::Stopped { cause } = error {
+            if let StoreError::Stopped { cause, is_damage } = error {
+                self.is_stopped_by_damage = *is_damage;
                 self.stop_cause = Some(cause.clone());
             }
         })

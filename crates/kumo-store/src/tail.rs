@@ -258,7 +258,10 @@ impl Tail {
     /// Fails if a block could not be read.
     pub fn check_blocks(&self) -> Result<(), StoreError> {
         match self.load_failure.get().cloned() {
-            Some(cause) => Err(StoreError::Stopped { cause }),
+            Some(cause) => Err(StoreError::Stopped {
+                cause,
+                is_damage: true,
+            }),
             None => Ok(()),
         }
     }

@@ -214,9 +214,42 @@ fn configure_stream(stream: &tokio::net::TcpStream) -> std::io::Result<()> {
     limit_unsent_bytes(stream, MAX_UNSENT_BYTES)
 }
 
-async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool) -> Result<()> {
-    let shutdown_request = kumo_platform::listen_for_shutdown()?;
-    let node = Node::start(directory, Ledger, options)?;
+/// Runs the node, and starts it again on the same addresses whenever damage has stopped its storage.
+async fn run_node(
+    directory: &DataDirectory,
+    mut options: NodeOptions,
+    mut is_json: bool,
+) -> Result<()> {
+    /// Lets the transport close its sockets, and limits the rate of restarts.
+    const RESTART_DELAY: Duration = Duration::from_secs(2);
+    let mut shutdown_request = std::pin::pin!(kumo_platform::listen_for_shutdown()?);
+    while run_until_stopped(
+        directory,
+        &mut options,
+        std::mem::take(&mut is_json),
+        &mut shutdown_request,
+    )
+    .await?
+    {
+        tracing::warn!("stored data is damaged; starting the node again to recover");
+        if tokio::time::timeout(RESTART_DELAY, &mut shutdown_request)
+            .await
+            .is_ok()
+        {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Stores the bound addresses in `options`. Returns whether the node needs a restart.
+async fn run_until_stopped(
+    directory: &DataDirectory,
+    options: &mut NodeOptions,
+    is_json: bool,
+    shutdown_request: impl Future,
+) -> Result<bool> {
+    let node = Node::start(directory, Ledger, options.clone())?;
     let (address, server) = serve_api(&node, directory)?;
     // A node with data is readable within milliseconds, so its first requests wait instead of failing.
     let _ = node
@@ -228,14 +261,17 @@ async fn run_node(directory: &DataDirectory, options: NodeOptions, is_json: bool
         print_json(&json!({"api_url": api_url, "listen": node.listen_address()}))?;
     }
     let server = tokio::spawn(server);
-    tokio::select! {
-        _ = shutdown_request => {}
-        _ = node.wait_until_stopped() => {}
-    }
+    (options.settings.api, options.settings.listen) = (Some(address), Some(node.listen_address()));
+    let needs_restart = tokio::select! {
+        _ = shutdown_request => false,
+        _ = node.wait_until_stopped() => false,
+        _ = node.wait_until_restart_needed() => true,
+    };
     let result = node.shutdown().await;
     let _ = tokio::time::timeout(DRAIN_TIMEOUT, server).await;
     tracing::info!("node stopped");
-    Ok(result?)
+    result?;
+    Ok(needs_restart)
 }
 
 #[cfg(all(test, target_os = "linux"))]

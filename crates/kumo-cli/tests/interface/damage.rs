@@ -134,3 +134,31 @@ fn a_read_of_damaged_history_waits_for_its_repair() {
         assert_eq!(device.get_items(path), hub.get_items(path));
     }
 }
+
+#[test]
+fn a_running_node_resumes_writes_after_it_meets_a_damaged_block_of_its_wal() {
+    let mut hub = TestNode::start_founder();
+    let device = hub.start_member("device", &["writer"]);
+    hub.kill();
+    // Unconfirmed entries beyond 32 MiB are read from the WAL.
+    let build_put = |value: &str| json!({"type": "kv.put", "key": "k", "value": value});
+    let lines = format_lines(&vec![build_put(&"v".repeat(60_000)); 100]);
+    for _ in 0..12 {
+        device.post_lines("", lines.clone()).expect_ok();
+    }
+    for entry in fs::read_dir(device.data_directory().join("data/wal")).unwrap() {
+        // Compaction may have removed the segment.
+        if let Ok(mut file) = fs::File::options().write(true).open(entry.unwrap().path()) {
+            let zeros = vec![0; file.metadata().unwrap().len() as usize];
+            std::io::Write::write_all(&mut file, &zeros).unwrap();
+        }
+    }
+    hub.start(&[]);
+    wait_until("the device reports the loss", || {
+        let request = device.build_request(reqwest::Method::GET, "/v1/status");
+        let text = request.send().and_then(|response| response.text());
+        text.is_ok_and(|text| text.contains("acknowledge-loss"))
+    });
+    device.wait_until_ready();
+    device.write(build_put("later"));
+}

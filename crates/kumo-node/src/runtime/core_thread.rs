@@ -218,6 +218,9 @@ impl Core {
     fn advance_replica(&mut self) {
         self.replica.advance(self.shared.clock.read_time());
         self.dispatch_outputs();
+        if self.replica.storage().is_stopped_by_damage() {
+            self.shared.needs_restart.send_replace(true);
+        }
     }
 
     /// A send to another thread fails only while the node stops, so such failures are ignored.

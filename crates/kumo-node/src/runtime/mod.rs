@@ -51,6 +51,8 @@ pub(crate) struct Shared {
     pub history: HistoryReader,
     /// Whether the replica allows reads of the published view.
     pub is_readable: AtomicBool,
+    /// Whether damage has stopped the storage.
+    pub needs_restart: watch::Sender<bool>,
     /// Signals each published view, and each change of `is_readable` or `run_state`.
     pub changes: watch::Sender<()>,
     pub run_state: watch::Sender<RunState>,

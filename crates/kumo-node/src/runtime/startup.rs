@@ -164,6 +164,7 @@ fn open_shared_state(
         view,
         history: storage.history().clone(),
         is_readable: false.into(),
+        needs_restart: watch::Sender::new(false),
         changes: watch::Sender::new(()),
         run_state: watch::Sender::new(RunState::Running),
     });

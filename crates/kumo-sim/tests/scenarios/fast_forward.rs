@@ -293,9 +293,11 @@ fn a_crash_during_a_fast_forward_keeps_the_confirmed_receipts() -> TestResult {
         cluster.set_view_delay(DEVICE, Duration::from_millis(50));
         cluster.set_sync_delay(DEVICE, Duration::from_millis(100));
         cluster.heal_network();
-        cluster.run_until(TIMEOUT, |cluster| {
-            get_status(cluster, DEVICE).snapshot_length > 0
-        })?;
+        let deadline = cluster.now() + TIMEOUT;
+        while get_status(&cluster, DEVICE).snapshot_length == 0 {
+            assert!(cluster.now() < deadline, "no snapshot is stored");
+            cluster.run_for(Duration::from_micros(50))?;
+        }
         cluster.isolate_nodes(&[DEVICE]);
         cluster.run_for(Duration::from_millis(delay_ms))?;
         restart_node(&mut cluster, DEVICE, true)?;

@@ -176,3 +176,51 @@ fn a_device_with_a_full_disk_refuses_writes_and_still_starts_and_serves_reads() 
     assert!(find_receipt(&cluster, 1, saved).is_some());
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn an_offline_device_keeps_working_after_its_wal_has_lost_every_record() -> TestResult {
+    let (mut cluster, device) = (start_cluster(1, 1)?, 1);
+    confirm_write(&mut cluster, device)?;
+    cluster.converge()?;
+    cluster.isolate_nodes(&[device]);
+    cluster.delete_file(device, "wal/");
+    restart_node(&mut cluster, device, false)?;
+    save_operations(&mut cluster, device, &[PUT])?;
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_whose_history_has_lost_its_writer_role_catches_up_first() -> TestResult {
+    use kumo_chain::Role::{Reader, Writer};
+    for was_reader in [false, true] {
+        let mut config = kumo_sim::ClusterConfig::new(1, 0);
+        (
+            config.spare_count,
+            config.storage.history_segment_checkpoints,
+        ) = (1, 2);
+        let (mut cluster, device) = (start_cluster_with(config)?, 1);
+        if was_reader {
+            confirm_roles(&mut cluster, 0, &[(device, &[Reader])])?;
+            cluster.converge()?;
+        }
+        for _ in 0..20 {
+            confirm_write(&mut cluster, 0)?;
+        }
+        confirm_roles(&mut cluster, 0, &[(device, &[Writer])])?;
+        cluster.converge()?;
+        cluster.isolate_nodes(&[device]);
+        save_operations(&mut cluster, device, &[PUT])?;
+        for index in u64::from(was_reader)..cluster.chain().checkpoint_count() {
+            cluster.delete_file(device, &format!("history/{index:016x}-"));
+        }
+        cluster.start_node(device)?;
+        run_seconds(&mut cluster, 10)?;
+        assert!(cluster.get_view(device).is_none());
+        let write = cluster.write_operations(device, &[PUT], false)?;
+        let expected = WriteState::Refused(RequestError::CatchingUp);
+        assert_eq!(wait_for_reply(&mut cluster, write)?, expected);
+        cluster.converge()?;
+        confirm_write(&mut cluster, device)?;
+    }
+    Ok(())
+}
