@@ -148,7 +148,7 @@ impl Catalog {
         self.store.remove_chunks(unused)
     }
 
-    /// Reads a compressed chunk for a peer. One that cannot be read counts as lost.
+    /// Reads a compressed chunk for a peer. One that is damaged or missing counts as lost.
     ///
     /// A peer that rejects a chunk asks for it again, and may have no other source. The second read therefore
     /// verifies the hash, which the file's checksum does not if the bytes were bad when they were written.
@@ -159,9 +159,11 @@ impl Catalog {
         let result = verification
             .transpose()
             .and_then(|_| self.store.read_compressed(&hash));
-        if result.is_err() {
-            self.list_chunks();
-            self.stored_chunks.remove(&hash);
+        if let Err(error) = &result {
+            // A shortage of file descriptors fails the listing too, and says nothing about the chunk.
+            if self.try_list_chunks().is_ok() || !matches!(error, StoreError::Io { .. }) {
+                self.stored_chunks.remove(&hash);
+            }
         }
         result
     }
@@ -175,13 +177,24 @@ impl Catalog {
 
     /// Reads which chunks are on disk, after a job or a failure has changed that.
     pub fn list_chunks(&mut self) {
-        self.stored_chunks = self.store.list_chunks().unwrap_or_default();
+        if let Err(error) = self.try_list_chunks() {
+            tracing::warn!("{error}");
+        }
+    }
+
+    /// Keeps the previous list after an error.
+    fn try_list_chunks(&mut self) -> Result<(), StoreError> {
+        let result = self
+            .store
+            .list_chunks()
+            .map(|hashes| self.stored_chunks = hashes);
         self.chunk_read_counts
             .retain(|hash, _| self.stored_chunks.contains(hash));
         self.is_committed_damaged = self
             .committed
             .as_ref()
             .is_some_and(|snapshot| !self.has_chunks(snapshot));
+        result
     }
 
     pub fn has_chunks(&self, snapshot: &SharedSnapshot) -> bool {
@@ -369,5 +382,26 @@ impl Catalog {
             });
         }
         Some(proofs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kumo_store::{MemoryFileSystem, StorageConfig};
+
+    use super::*;
+
+    #[test]
+    fn chunks_stay_stored_while_no_file_can_be_opened() {
+        let disk = MemoryFileSystem::new();
+        let storage = Storage::open(Arc::new(disk.clone()), StorageConfig::default()).unwrap();
+        let mut catalog = Catalog::open(&storage);
+        let hash = Hash::default();
+        catalog.store().write_compressed(&hash, &[7]).unwrap();
+        catalog.add_chunks(&[hash]);
+        disk.crash_after_calls(0);
+        assert!(storage.probe_free_space(8).is_err());
+        assert!(catalog.read_chunk(hash).is_err());
+        assert!(catalog.stored_chunks().contains(&hash));
     }
 }

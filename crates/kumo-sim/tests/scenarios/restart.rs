@@ -224,3 +224,45 @@ fn a_device_whose_history_has_lost_its_writer_role_catches_up_first() -> TestRes
     }
     Ok(())
 }
+
+/// Starts an offline device whose view store is corrupt, after `checkpoint_count` checkpoints and the deletion of the
+/// history segment with `deleted_prefix`. It must serve the same view, and save a write.
+fn check_offline_rebuild(checkpoint_count: u64, deleted_prefix: Option<&str>) -> TestResult {
+    let mut config = crate::snapshots::create_config(1);
+    config.snapshots.device_delay = std::time::Duration::ZERO;
+    config.snapshots.retained_entry_count = u64::MAX;
+    let (mut cluster, device) = (start_cluster_with(config)?, 3);
+    for _ in 0..checkpoint_count {
+        confirm_write(&mut cluster, device)?;
+    }
+    run_seconds(&mut cluster, 10)?;
+    cluster.isolate_nodes(&[device]);
+    let expected = read_view(&cluster, device).digest();
+    cluster.stop_node(device, false);
+    if let Some(prefix) = deleted_prefix {
+        cluster.delete_file(device, prefix);
+    }
+    cluster.corrupt_view(device);
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 60)?;
+    assert!(
+        cluster.get_view(device).is_some(),
+        "the offline device has no view"
+    );
+    assert_eq!(read_view(&cluster, device).digest(), expected);
+    save_operations(&mut cluster, device, &[PUT]).map(drop)
+}
+
+const FIRST_SEGMENT_PREFIX: &str = "history/0000000000000000-";
+
+#[test]
+fn an_offline_device_rebuilds_its_view_from_its_history_or_its_snapshot() -> TestResult {
+    check_offline_rebuild(12, None)?;
+    check_offline_rebuild(2 * crate::snapshots::INTERVAL, Some(FIRST_SEGMENT_PREFIX))
+}
+
+#[test]
+#[should_panic(expected = "the offline device has no view")]
+fn known_issue_an_offline_device_that_must_replay_a_lost_checkpoint_has_no_view() {
+    check_offline_rebuild(12, Some(FIRST_SEGMENT_PREFIX)).unwrap();
+}

@@ -88,12 +88,16 @@ impl SnapshotStore {
         }
     }
 
-    /// Makes `snapshot` and its chunks durable, and replaces the committed one. If a chunk is damaged,
-    /// it is removed and the call fails.
+    /// Makes `snapshot` and its chunks durable, and replaces the committed one. If chunks are damaged,
+    /// they are all removed and the call fails.
     pub fn commit(&self, snapshot: &CertifiedSnapshot) -> Result<(), StoreError> {
         self.create_directory()?;
+        let mut verification = Ok(());
         for hash in snapshot.manifest.iter_chunks() {
-            self.read_compressed(hash)?;
+            verification = verification.and(self.read_compressed(hash).map(drop));
+        }
+        verification?;
+        for hash in snapshot.manifest.iter_chunks() {
             self.sync_chunk(hash)?;
         }
         self.file_system
@@ -154,6 +158,7 @@ impl SnapshotStore {
     pub fn read_compressed(&self, hash: &Hash) -> Result<Bytes, StoreError> {
         match FrameFile::open(&*self.file_system, &format_path(hash))?.read_frame(0) {
             Ok((_, bytes)) => Ok(bytes),
+            Err(error @ StoreError::Io { .. }) => Err(error),
             Err(error) => self.remove_chunk(hash).and(Err(error)),
         }
     }

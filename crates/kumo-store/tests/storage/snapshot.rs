@@ -190,3 +190,15 @@ fn a_damaged_chunk_is_removed_and_prevents_a_commit() {
     assert!(store.commit(&snapshot).is_err());
     assert!(!store.list_chunks().unwrap().contains(&hash));
 }
+
+#[test]
+fn one_commit_removes_every_chunk_that_a_power_loss_has_emptied() {
+    let disk = MemoryFileSystem::new();
+    let store = SnapshotStore::new(Arc::new(disk.clone()));
+    let snapshot = write_snapshot(&store, 1).unwrap();
+    for hash in snapshot.manifest.iter_chunks() {
+        disk.truncate_file(&format!("snapshot/{hash}"), Some(0));
+    }
+    assert!(store.commit(&snapshot).is_err());
+    assert_eq!(store.list_chunks().unwrap(), BTreeSet::new());
+}
