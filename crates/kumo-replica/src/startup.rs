@@ -38,7 +38,7 @@ pub(crate) fn inspect_disk(
     marker: &mut MarkerState,
 ) -> io::Result<DiskReport> {
     let stored_length = storage.chain().map(ChainState::confirmed_length);
-    let is_damaged = storage.recovery_report().has_lost_state();
+    let is_damaged = storage.has_unhandled_loss();
     if marker.is_first_since_boot {
         storage.record_power_loss();
     }
@@ -57,6 +57,10 @@ pub(crate) fn inspect_disk(
         sync_record(storage, RecordKind::DataLoss);
     }
     marker.write_votes(marker.votes().filter(|_| !is_damaged))?;
+    if is_damaged && RecordKind::DataLoss.is_present(storage) {
+        // If this fails, the next process recovers once more.
+        let _ = storage.mark_loss_handled();
+    }
     let origin = if has_usable_view(config, storage)? {
         Origin::View
     } else if config.genesis.is_some() && marker.is_unused_key() {

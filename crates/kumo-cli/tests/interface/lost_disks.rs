@@ -298,6 +298,38 @@ fn a_restore_of_only_the_changed_files_counts_as_lost_data() {
     }
 }
 
+#[test]
+fn failed_starts_do_not_hide_a_truncated_wal() {
+    let mut hub = TestNode::start_founder();
+    assert!(hub.terminate());
+    // A truncation between two frames leaves no damaged frame, so only the synced end shows it.
+    let path = hub.data_directory().join("data/wal/0000000000000000.wal");
+    let first_frames = fs::read(&path).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    power_off(&mut hub);
+    fs::write(path, first_frames).unwrap();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let serve = [
+        "serve",
+        "--no-discovery",
+        "--api=127.0.0.1:0",
+        "--listen",
+        &address,
+    ];
+    (0..20).for_each(|_| hub.assert_command_fails(&serve, b"", &address));
+    hub.start(&[]);
+    let status = get_status(&hub);
+    assert!(
+        status["confirmation_wait"]
+            .to_string()
+            .contains("lost data: hub"),
+        "{status}"
+    );
+}
+
 fn check_leftover_marker(is_marker_used: bool, lose_disk: fn(&TestNode)) {
     let mut founder = match is_marker_used {
         true => TestNode::start_founder(),

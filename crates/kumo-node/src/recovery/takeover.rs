@@ -90,7 +90,7 @@ impl DataDirectory {
         let path = self.prepare_data_path()?;
         let file_system = DiskFileSystem::open(&path).map_err(SetupError::for_file(&path))?;
         let storage = Storage::open(Arc::new(file_system), StorageConfig::default())?;
-        match storage.recovery_report().has_lost_state() {
+        match storage.has_unhandled_loss() {
             true => Err(SetupError::invalid_file(
                 &path,
                 "it is damaged; start the node, read `kumo status`, and stop it again",

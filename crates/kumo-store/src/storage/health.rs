@@ -10,6 +10,8 @@ use crate::wal::RecordChange;
 
 /// The record that holds the [`Losses`].
 const LOSSES_KEY: &[u8] = b"\0losses";
+/// Present from the first write after a loss until the caller has acted on that loss.
+const UNHANDLED_LOSS_KEY: &[u8] = b"\0unhandled-loss";
 /// Further losses are not listed.
 const MAX_LOSS_COUNT: usize = 16;
 const UNVERIFIED_END_DESCRIPTION: &str = "the disk lost synced history, and may also have lost the last \
@@ -25,6 +27,9 @@ pub(super) struct Losses {
     has_lost_wal_data: bool,
     /// The greatest checkpoint count that the history had before a loss.
     checkpoint_count: u64,
+    /// Whether [`UNHANDLED_LOSS_KEY`] is saved together with this record.
+    #[serde(skip)]
+    is_unhandled: bool,
 }
 
 impl Losses {
@@ -69,6 +74,18 @@ impl Storage {
     /// Whether the chain is shorter than it was before damage to the history.
     pub fn lacks_lost_checkpoints(&self) -> bool {
         self.history().checkpoint_count() < self.losses.checkpoint_count
+    }
+
+    /// Whether this or an earlier open found a loss that no process has acted on. The writes of an open that
+    /// is followed by a failed start can hide the loss from the next recovery report.
+    pub fn has_unhandled_loss(&self) -> bool {
+        self.report.has_lost_state() || self.get_record(UNHANDLED_LOSS_KEY).is_some()
+    }
+
+    /// Ends [`has_unhandled_loss`](Self::has_unhandled_loss) for later processes.
+    pub fn mark_loss_handled(&mut self) -> Result<(), StoreError> {
+        self.losses.is_unhandled = false;
+        self.delete_record(UNHANDLED_LOSS_KEY)
     }
 
     /// Empties [`list_losses`](Self::list_losses).
@@ -129,7 +146,8 @@ impl Storage {
         let previous_count = self.durable.checkpoint_count + self.report.lost_checkpoint_count;
         losses.checkpoint_count = losses.checkpoint_count.max(previous_count);
         // The sync of this record also ends the report of the same damage at each start.
-        self.has_unsaved_losses = self.report.has_lost_state();
+        losses.is_unhandled = self.report.has_lost_state();
+        self.has_unsaved_losses = losses.is_unhandled;
         if let Err(error) = self.save_losses() {
             tracing::warn!("cannot record the loss yet: {error}");
         }
@@ -141,8 +159,11 @@ impl Storage {
 
     pub(super) fn save_losses(&mut self) -> Result<(), StoreError> {
         if self.has_unsaved_losses {
-            let change = RecordChange::put(LOSSES_KEY, codec::encode(&self.losses));
-            self.run_write(|storage| storage.wal.change_records(vec![change]))?;
+            let mut changes = vec![RecordChange::put(LOSSES_KEY, codec::encode(&self.losses))];
+            if self.losses.is_unhandled {
+                changes.push(RecordChange::put(UNHANDLED_LOSS_KEY, Vec::new()));
+            }
+            self.run_write(|storage| storage.wal.change_records(changes))?;
             self.sequence += 1;
             self.has_unsaved_losses = false;
         }
