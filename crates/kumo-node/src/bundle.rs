@@ -2,18 +2,24 @@
 //!
 //! The file's checksums only detect damage. The replica verifies each record like a peer's message.
 
-use std::io;
+mod record_stack;
 
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
 use kumo_log::{DatabaseId, batch::Batch};
 use kumo_replica::{Reply, Request, encode_batch_record};
 use kumo_transport::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Node, NodeError};
+use self::record_stack::RecordStack;
+use crate::{Node, NodeError, RequestError};
 
 const MAGIC: [u8; 8] = *b"KUMOBNDL";
 const FORMAT_VERSION: u8 = 1;
+const BACKFILL_RETRY_DELAY: Duration = Duration::from_millis(10);
 
 /// A bundle could not be written or read.
 #[derive(Debug, thiserror::Error)]
@@ -107,23 +113,48 @@ impl Node {
     /// Verifies and saves a bundle's records, and returns their number. What the node already has is
     /// skipped, so a repeated or interrupted import is harmless.
     pub async fn import_bundle(&self, input: impl AsyncRead + Unpin) -> Result<u64, BundleError> {
+        self.send_request(Request::BeginImport).await?;
         let mut bundle = BundleReader::open(input, self.database()).await?;
-        let mut is_chain_imported = false;
+        let (mut is_chain_imported, mut backfills) = (false, RecordStack::new(self.data_path()));
         while let Some(record) = bundle.read_record().await? {
-            let reply = self
-                .send_request(Request::ImportRecord(record.into()))
-                .await?;
-            is_chain_imported |= matches!(
-                reply,
-                Reply::Imported {
-                    has_checkpoints: true
-                }
-            );
+            let record = Bytes::from(record);
+            let Reply::Imported {
+                has_checkpoints,
+                needs_backfill,
+            } = self
+                .send_request(Request::ImportRecord(record.clone()))
+                .await?
+            else {
+                unreachable!("the reply to ImportRecord is Imported");
+            };
+            is_chain_imported |= has_checkpoints;
+            if needs_backfill {
+                backfills.push_record(&record).await?;
+            }
         }
-        if is_chain_imported {
-            self.send_request(Request::FinishImport).await?;
+        while let Some(record) = backfills.pop_record().await? {
+            self.backfill_record(record).await?;
         }
+        self.send_request(Request::FinishImport {
+            has_checkpoints: is_chain_imported,
+        })
+        .await?;
         Ok(bundle.record_count)
+    }
+
+    /// Stores the missing checkpoints of `record`, once no history from a peer is being stored.
+    async fn backfill_record(&self, record: Bytes) -> Result<(), NodeError> {
+        loop {
+            match self
+                .send_request(Request::BackfillRecord(record.clone()))
+                .await
+            {
+                Err(NodeError::Request(RequestError::Overloaded)) => {
+                    tokio::time::sleep(BACKFILL_RETRY_DELAY).await
+                }
+                result => return result.map(drop),
+            }
+        }
     }
 }
 

@@ -23,6 +23,18 @@ const API_ADDRESS_FILE: &str = "api-address";
 pub struct DataDirectory {
     path: PathBuf,
     runtime_directory: PathBuf,
+    pub(crate) run_mode: RunMode,
+}
+
+/// What a node may do with its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RunMode {
+    /// Everything that its roles permit.
+    Member,
+    /// It neither votes nor appends entries.
+    Observer,
+    /// It is an observer on a second directory, which the key's markers and growth record do not describe.
+    Download,
 }
 
 impl DataDirectory {
@@ -31,6 +43,7 @@ impl DataDirectory {
         Self {
             path: path.into(),
             runtime_directory: marker::get_default_runtime_directory(),
+            run_mode: RunMode::Member,
         }
     }
 
@@ -41,6 +54,10 @@ impl DataDirectory {
             runtime_directory: runtime_directory.into(),
             ..self
         }
+    }
+
+    pub(crate) fn with_run_mode(self, run_mode: RunMode) -> Self {
+        Self { run_mode, ..self }
     }
 
     /// The directory's path.

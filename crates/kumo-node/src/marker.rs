@@ -193,15 +193,17 @@ fn format_durable_name(identity: &Identity) -> String {
     format!("{}.marker", identity.public_key())
 }
 
-/// Deletes the marker at `path` and its durable copy, so that the next start is as after a reboot.
+/// Deletes the marker at `path`, its durable copy and the growth record, so that the next start is as after a reboot.
 pub(crate) fn remove_markers(
     path: &Path,
     identity: &Identity,
     durable_directory: Option<&Path>,
 ) -> Result<(), SetupError> {
     let durable_path = durable_directory.map(|path| path.join(format_durable_name(identity)));
+    let growth_path = find_growth_path(identity);
     for path in [path]
         .into_iter()
+        .chain(growth_path.as_deref())
         .chain(durable_path.as_deref())
         .filter(|path| path.exists())
     {

@@ -205,10 +205,18 @@ pub enum Request {
         /// The index of the first checkpoint to export. The default is the first one stored.
         first_checkpoint: Option<u64>,
     },
+    /// Reports that a bundle is about to be read. It is unfinished until [`Request::FinishImport`].
+    BeginImport,
     /// Verifies and stores one record of a bundle. Answered with [`Reply::Imported`] once durable.
     ImportRecord(Bytes),
-    /// Reports that every record of a bundle with checkpoints was imported.
-    FinishImport,
+    /// Stores the checkpoints that an imported record left missing. Send such records after the bundle's end, the
+    /// last one first, and repeat one that is answered with [`RequestError::Overloaded`].
+    BackfillRecord(Bytes),
+    /// Reports that every record of a bundle was imported.
+    FinishImport {
+        /// Whether one of them had checkpoints.
+        has_checkpoints: bool,
+    },
     /// Sends a query to the nearest confirmer. Answered with [`Reply::Answer`].
     QueryHub(Bytes),
     /// Gives the answer, if any, to the previous [`Reply::Query`]. Answered with the next one.
@@ -249,8 +257,10 @@ pub enum Reply {
     },
     /// A record of a bundle is stored.
     Imported {
-        /// Whether it had checkpoints, so that [`Request::FinishImport`] must follow the last record.
+        /// Whether it had checkpoints.
         has_checkpoints: bool,
+        /// Whether some of them are not stored yet, so that [`Request::BackfillRecord`] must follow.
+        needs_backfill: bool,
     },
     /// The number of further confirmers that must approve.
     MissingApprovals(usize),
@@ -389,6 +399,12 @@ pub enum RequestError {
     /// The disk is full or failed. After a failed sync, the write may or may not have been saved.
     #[error("{0}")]
     Storage(String),
+    /// An export needs the checkpoints at these indexes.
+    #[error(
+        "checkpoints {start} to {last} are pruned, missing or damaged on this node; export on a hub that has them, or pass --from-checkpoint {end} to leave them out",
+        start = .0.start, last = .0.end - 1, end = .0.end
+    )]
+    HistoryMissing(std::ops::Range<u64>),
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),

@@ -52,7 +52,7 @@ mod test_support;
 mod tests;
 
 pub use change_guards::ChangeOptions;
-pub use confirmation::operator_requests::OperatorRequest;
+pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};
 pub use divergence::ChainFault;
 pub use fleet::{FleetMember, MemberProfile, MergeProgress, SiteMerge, Transfer, TransferUnit};
 pub use interface::{

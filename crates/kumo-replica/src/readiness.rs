@@ -83,8 +83,8 @@ pub(crate) struct Readiness {
     state: State,
     /// The confirmed length that the node had reached since boot, before this process.
     previous_confirmed_length: u64,
-    /// Whether the last bundle with checkpoints has yet to end, or was truncated or refused.
-    is_import_unfinished: bool,
+    /// The bundles since the last whole one with checkpoints that have yet to end, or were truncated or refused.
+    unfinished_import_count: u64,
     started_at: Duration,
     chain_changed_at: Duration,
 }
@@ -98,7 +98,7 @@ impl Readiness {
                 Origin::View => State::Writable,
             },
             previous_confirmed_length,
-            is_import_unfinished: false,
+            unfinished_import_count: 0,
             started_at: now,
             chain_changed_at: now,
         }
@@ -113,7 +113,7 @@ impl Readiness {
     }
 
     pub fn is_import_unfinished(&self) -> bool {
-        self.is_import_unfinished
+        self.unfinished_import_count > 0
     }
 
     /// When [`Self::poll_transition`] is due without a new observation.
@@ -125,21 +125,26 @@ impl Readiness {
         self.chain_changed_at = now;
     }
 
-    /// Reports a record of checkpoints from a bundle.
+    /// Reports the end of a bundle without checkpoints, which does not replace an unfinished one.
+    pub fn finish_entry_import(&mut self) {
+        self.unfinished_import_count = self.unfinished_import_count.saturating_sub(1);
+    }
+
+    /// Reports the start of a bundle, or a record of its checkpoints.
     pub fn begin_import(&mut self) {
-        self.is_import_unfinished = true;
+        self.unfinished_import_count += 1;
     }
 
     /// Reports the end of that bundle, after which the chain has `checkpoint_count` checkpoints.
     pub fn finish_import(&mut self, checkpoint_count: u64) {
-        self.is_import_unfinished = false;
+        self.unfinished_import_count = 0;
         self.fix_target(checkpoint_count);
     }
 
     /// Continues from the stored chain of `size`, on the operator's word.
     pub fn accept_stored_chain(&mut self, size: ChainSize) {
         assert!(
-            !self.is_import_unfinished,
+            !self.is_import_unfinished(),
             "the chain of {size:?} is part of a bundle"
         );
         self.previous_confirmed_length = size.confirmed_length;
@@ -194,7 +199,7 @@ impl Readiness {
         let reported_count =
             (reports.member_checkpoint_count.unwrap_or(0)).max(reports.non_member_checkpoint_count);
         let requires_proof = now >= self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT;
-        !self.is_import_unfinished
+        !self.is_import_unfinished()
             && now >= self.started_at + search_timeout
             && size.confirmed_length >= self.previous_confirmed_length
             && size.checkpoint_count >= reports.proven_checkpoint_count

@@ -29,7 +29,7 @@ use crate::{
     hub_changes::has_required_checkpoints,
     hub_queries::HubQueries,
     jobs::JobOutput,
-    lag::CheckpointLag,
+    lag::{CheckpointLag, get_known_checkpoint_count},
     links::{LinkMonitor, handle_genesis, request_genesis},
     local_writer::{LocalWriter, Write},
     maintenance::StorageMaintenance,
@@ -43,7 +43,8 @@ use crate::{
     removed_upload::RemovedUpload,
     replication::{
         Replicator,
-        bundle::{BundleRecord, export_records, to_invalid_record},
+        bundle::history::{backfill_checkpoints, compare_checkpoints, lacks_checkpoint},
+        bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
     snapshots::SnapshotManager,
     startup::{advance_readiness, check_database, inspect_disk},
@@ -58,6 +59,8 @@ pub struct Replica {
     storage: ReplicaStorage,
     peers: Peers,
     view: ViewHandle,
+    /// See [`Self::become_observer`].
+    is_observer: bool,
 
     anchoring: Anchoring,
     confirmation: ConfirmationDriver,
@@ -124,6 +127,7 @@ impl Replica {
             storage: ReplicaStorage::new(storage),
             peers: Peers::default(),
             view,
+            is_observer: false,
         };
         replica
             .membership
@@ -158,6 +162,12 @@ impl Replica {
     /// Sets the site and version that this node reports to the hubs.
     pub fn set_profile(&mut self, profile: MemberProfile) {
         self.fleet.set_profile(profile);
+    }
+
+    /// Makes this process only replicate: it neither votes, signs nor appends entries, even with a confirmer's key.
+    /// Call it before the first input.
+    pub fn become_observer(&mut self) {
+        self.is_observer = true;
     }
 
     /// Handles one input.
@@ -323,6 +333,15 @@ impl Replica {
                 self.replicator.select_checkpoint_sources(peers, env, 0)
             }
             (_, AwaitingGenesis) => {}
+            (
+                Step::DisplaceLeader
+                | Step::RunConfirmer
+                | Step::WriteAnchor
+                | Step::ReportForks
+                | Step::ScanMissingLogs
+                | Step::ChangeMembership,
+                _,
+            ) if self.is_observer => {}
 
             (Step::AdmitBatches, Running(storage)) => self.replicator.admit_batches(
                 self.confirmation.get_role(env),
@@ -600,6 +619,7 @@ impl Replica {
                 self.replicator
                     .offer_own_entries(env.now(), peers, head.log);
             }
+            (Waiter::Vote | Waiter::ManifestSignature(_), _) if self.is_observer => {}
             (Waiter::Vote, Running(storage)) => {
                 self.confirmation.handle_durable_vote(storage, peers, env)
             }
@@ -636,6 +656,13 @@ impl Replica {
         let is_diverged = peers.get(link).is_some_and(|peer| peer.is_diverged());
         match (message, self.storage.phase_mut()) {
             (Message::Status(status), _) => peers.handle_status(link, status),
+            (
+                Message::Confirmer(_)
+                | Message::OperatorRequest(_)
+                | Message::Probe(_)
+                | Message::Recovery(_),
+                _,
+            ) if self.is_observer => {}
             (Message::Genesis(genesis), _) => handle_genesis(&mut self.storage, env, link, genesis),
             (Message::Fleet(bytes), _) => {
                 self.fleet
@@ -779,7 +806,23 @@ impl Replica {
                 return Ok(None);
             }
             (Request::ImportRecord(record), _) => return self.import_record(&record).map(Some),
-            (Request::TrustDisk | Request::FinishImport, AwaitingGenesis) => Reply::Done,
+            (Request::BeginImport, _) => {
+                self.readiness.begin_import();
+                Reply::Done
+            }
+            (
+                Request::FinishImport {
+                    has_checkpoints: false,
+                },
+                _,
+            ) => {
+                self.readiness.finish_entry_import();
+                Reply::Done
+            }
+            (Request::TrustDisk, AwaitingGenesis) if self.readiness.is_import_unfinished() => {
+                return Err(RequestError::ImportUnfinished);
+            }
+            (Request::TrustDisk | Request::FinishImport { .. }, AwaitingGenesis) => Reply::Done,
             (Request::WaiveLogs(_) | Request::TrustHubs(_), AwaitingGenesis) => {
                 return Err(RequestError::NotAdmin);
             }
@@ -856,6 +899,16 @@ impl Replica {
                 },
                 Running(storage),
             ) => {
+                if cursor.is_none() && !self.is_observer {
+                    let known_count = get_known_checkpoint_count(storage, peers);
+                    check_export(
+                        storage,
+                        &self.readiness,
+                        &env.key(),
+                        known_count,
+                        first_checkpoint,
+                    )?;
+                }
                 return export_records(
                     storage,
                     self.replicator.exchange(),
@@ -902,7 +955,15 @@ impl Replica {
                 }
                 Reply::Done
             }
-            (Request::FinishImport, Running(storage)) => {
+            (Request::BackfillRecord(record), Running(storage)) => {
+                if let BundleRecord::Checkpoints(items) =
+                    BundleRecord::decode(&record, env.database())?
+                {
+                    backfill_checkpoints(storage, env, items)?;
+                }
+                return Ok(Some(Reply::Done));
+            }
+            (Request::FinishImport { .. }, Running(storage)) => {
                 self.readiness.finish_import(storage.checkpoint_count());
                 Reply::Done
             }
@@ -916,13 +977,17 @@ impl Replica {
         let (peers, env) = (&mut self.peers, &mut self.env);
         let record = BundleRecord::decode(record, env.database())?;
         let has_checkpoints = matches!(record, BundleRecord::Checkpoints(_));
+        let mut needs_backfill = false;
         match (record, self.storage.phase_mut()) {
             (BundleRecord::Genesis(genesis), _) => self.storage.start_chain(env, genesis)?,
             (_, AwaitingGenesis) => return Err(to_invalid_record(StoreError::NoGenesis)),
             (BundleRecord::Checkpoints(items), Running(storage)) => {
                 self.readiness.begin_import();
+                compare_checkpoints(storage, env, &items)?;
                 self.replicator
-                    .import_checkpoints(storage, peers, env, items)?;
+                    .import_checkpoints(storage, peers, env, items.clone())?;
+                needs_backfill =
+                    (items.iter()).any(|item| lacks_checkpoint(storage, env, &item.checkpoint));
             }
             (BundleRecord::Batch(bytes), Running(storage)) => {
                 self.replicator.import_batch(storage, peers, env, bytes)?
@@ -930,7 +995,10 @@ impl Replica {
         }
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();
-        Ok(Reply::Imported { has_checkpoints })
+        Ok(Reply::Imported {
+            has_checkpoints,
+            needs_backfill,
+        })
     }
 
     fn finish_sync(&mut self, result: SyncResult) {

@@ -320,6 +320,23 @@ impl Storage {
         self.run_write(|storage| storage.history.begin_backfill(records))
     }
 
+    /// Whether a job of [`begin_backfill`](Self::begin_backfill) is outstanding. No other backfill may start.
+    pub fn is_backfilling(&self) -> bool {
+        self.history.is_backfilling()
+    }
+
+    /// Like [`backfill_history`](Self::backfill_history), but `records` may end within a gap if the last one has
+    /// a certificate. The caller has verified it, and has compared the records with the chain.
+    pub fn backfill_certified_history(
+        &mut self,
+        records: &[HistoryRecord],
+    ) -> Result<(), StoreError> {
+        let certificate = records.last().and_then(|last| last.certificate.as_ref());
+        let hash = certificate.map(|certificate| certificate.vote.hash);
+        let job = self.run_write(|storage| storage.history.prepare_backfill(records, hash))?;
+        self.finish_backfill(job.run())
+    }
+
     /// Makes the checkpoints that a job has stored readable.
     pub fn finish_backfill(&mut self, result: BackfillResult) -> Result<(), StoreError> {
         self.run_write(|storage| storage.history.finish_backfill(result))

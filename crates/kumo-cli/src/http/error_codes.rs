@@ -68,6 +68,7 @@ impl From<RequestError> for ApiError {
                 return Self::bad_request(error);
             }
             RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
+            RequestError::HistoryMissing(_) => return Self::pruned(error),
             RequestError::InvalidRecord(_) => (StatusCode::BAD_REQUEST, "invalid_bundle"),
             RequestError::HubNotCurrent(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
             RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),

@@ -1,5 +1,7 @@
 //! The recipes of `docs/operations.md` for faults beyond the fault model.
 
+mod backups;
+mod following;
 mod gateways;
 mod merged_members;
 mod reporting;
@@ -18,7 +20,10 @@ use crate::support::{TestNode, build_issue, build_receive, send_request, wait_un
 fn start_node(node: &mut TestNode, site: &str, peers: &[&str]) {
     let path = node.data_directory().join("kumo.toml");
     let settings = fs::read_to_string(&path).unwrap();
-    if !settings.contains("\nconfigured_peers_only") {
+    if !settings
+        .lines()
+        .any(|line| line.starts_with("configured_peers_only"))
+    {
         fs::write(path, settings + "\nconfigured_peers_only = true\n").unwrap();
     }
     let peers = peers.iter().flat_map(|peer| ["--peer", peer]);
@@ -92,6 +97,15 @@ fn start_second_chain(hub: &mut TestNode) {
     restore_backup(hub, "node");
     start_trusted_hub(hub);
     confirm_write(hub, build_receive("south", "salt", 1));
+}
+
+/// The largest file in the subdirectory `name` of the node's `data/`.
+fn find_largest_file(node: &TestNode, name: &str) -> std::path::PathBuf {
+    let entries = fs::read_dir(node.data_directory().join("data").join(name)).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    paths
+        .max_by_key(|path| path.metadata().unwrap().len())
+        .unwrap()
 }
 
 fn start_hubs(hubs: &mut [TestNode; 3]) {

@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Hash, Payload, Slice, batch::Batch, pack};
 use kumo_order::recovery::LostChainError;
-use kumo_replica::{Reply, Request, copy_idempotency_records};
+use kumo_replica::{Reply, Request, copy_idempotency_records, record_chain_choice};
 use kumo_sync::replication::Message;
 use kumo_view::Application;
 
 use super::RecoveryError;
 use crate::bundle::BundleReader;
-use crate::directory::{create_private_directory, sync_directory};
+use crate::directory::{RunMode, create_private_directory, sync_directory};
 use crate::{DataDirectory, Identity, Node, Settings, SetupError, generate_random_bytes};
 
 const DOWNLOAD_DIRECTORY: &str = "followed-chain";
@@ -25,6 +25,8 @@ const DOWNLOAD_DIRECTORY: &str = "followed-chain";
 const UNMERGED_PREFIX: &str = "unmerged-";
 /// How long a download may be without a peer that serves it.
 const NO_PEER_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a download from a reachable peer may make no progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a hub waits for the peer to supply older history.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -57,13 +59,18 @@ pub async fn follow_chain(
 ) -> Result<FollowSummary, RecoveryError> {
     let download_path = directory.path().join(DOWNLOAD_DIRECTORY);
     let follower = Follower {
-        directory: directory.clone(),
-        download: DataDirectory::new(&download_path).with_runtime_directory(&download_path),
+        directory: directory.clone().with_run_mode(RunMode::Observer),
+        download: DataDirectory::new(&download_path).with_run_mode(RunMode::Download),
         identity: directory.read_identity()?,
         application: Arc::new(application),
         settings: directory.read_settings()?,
     };
-    let own = follower.start_node(directory, None)?;
+    let has_data = directory.data_path().exists();
+    let own = follower.start_node(&follower.directory, None)?;
+    // An earlier download may be of a third chain. Without `data/`, it has the only idempotency keys.
+    if has_data && download_path.exists() {
+        follower.remove_download()?;
+    }
     let chosen = follower.download_chain(&own, peer).await?;
     let chain = chosen.read_confirmed_chain()?;
     let own_count = own.shared().history.checkpoint_count();
@@ -71,20 +78,30 @@ pub async fn follow_chain(
     chosen.shutdown().await?;
     drop(chosen);
     let mut summary = FollowSummary::default();
-    let is_empty = own.get_status().await?.name.is_none();
+    let status = own.get_status().await?;
+    let is_empty = status.name.is_none() && own_count == 0 && status.own_unconfirmed_count == 0;
     if is_empty || shared_count != Some(own_count.min(chain.checkpoint_count())) {
         let (bundle_path, suffix) = (
             download_path.join("bundle"),
             hex::encode(generate_random_bytes::<4>()),
         );
-        let write_count = match is_empty {
-            true => 0,
+        let counts = match is_empty {
+            true => UnmergedCounts::default(),
             false => export_lost_chain(&own, shared_count, &chain, &bundle_path).await?,
         };
         own.shutdown().await?;
         drop(own);
         let _lock = directory.lock()?;
-        if write_count > 0 && !merges_later {
+        let write_count = counts.write_count;
+        let pruned_count = match is_empty {
+            true => 0,
+            false => follower
+                .count_unmerged_entries(&chain)?
+                .saturating_sub(counts.confirmed_count),
+        };
+        if pruned_count > 0 {
+            return Err(RecoveryError::UnmergedPruned(pruned_count));
+        } else if write_count > 0 && !merges_later {
             return Err(RecoveryError::Unmerged(write_count));
         } else if write_count > 0 {
             let path = directory
@@ -142,6 +159,8 @@ impl Follower {
             discovery: Some(false),
             configured_peers_only: Some(true),
             quic: self.settings.quic,
+            planned_hubs: self.settings.planned_hubs,
+            durable_marker_directory: self.settings.durable_marker_directory.clone(),
             accepted_takeovers: self.settings.accepted_takeovers.clone(),
             ..Settings::default()
         };
@@ -155,10 +174,26 @@ impl Follower {
         )
     }
 
+    fn is_hub(&self, chain: &ChainState) -> bool {
+        chain
+            .confirmers()
+            .find_index(&self.identity.public_key())
+            .is_some()
+    }
+
+    /// Counts the confirmed entries of the stopped node that `chosen` lacks, pruned ones included.
+    fn count_unmerged_entries(&self, chosen: &ChainState) -> Result<u64, SetupError> {
+        let storage = self.directory.open_storage()?;
+        let logs = storage.chain().into_iter().flat_map(ChainState::logs);
+        Ok(logs
+            .map(|(log, state)| state.length.saturating_sub(chosen.get_log_length(log)))
+            .sum())
+    }
+
     /// Returns a node with the peer's chain. A hub keeps the shared checkpoints that the peer has pruned.
     async fn download_chain(&self, own: &Node, peer: &str) -> Result<Node, RecoveryError> {
         let chosen = self.catch_up(peer).await?;
-        let is_hub = chosen.get_status().await?.confirmer_state.is_some();
+        let is_hub = self.is_hub(&chosen.read_confirmed_chain()?);
         let get_first_index = |node: &Node| node.shared().history.get_first_index();
         let (mut first_index, mut changed_at) = (get_first_index(&chosen), Instant::now());
         while is_hub && first_index > 0 && changed_at.elapsed() < BACKFILL_TIMEOUT {
@@ -186,6 +221,7 @@ impl Follower {
     async fn catch_up(&self, peer: &str) -> Result<Node, RecoveryError> {
         let node = self.start_node(&self.download, Some(peer))?;
         let (mut served_at, mut target_count) = (Instant::now(), None);
+        let (mut progress, mut progress_at) = (None, Instant::now());
         let cause = loop {
             let status = node.get_status().await?;
             if status.chain_fault.is_some() {
@@ -193,6 +229,19 @@ impl Follower {
                 drop(node);
                 self.remove_download()?;
                 break status.problems.join("; ");
+            }
+            let applied_count = node.shared().view.get_status().applied_checkpoint_count;
+            let limit = target_count.unwrap_or(u64::MAX);
+            let counts = [status.checkpoint_count, applied_count].map(|count| count.min(limit));
+            if progress.replace((counts, status.snapshot_download)) != progress {
+                progress_at = Instant::now();
+            } else if progress_at.elapsed() >= STALL_TIMEOUT {
+                let causes =
+                    Vec::from_iter(status.confirmation_wait.into_iter().chain(status.problems));
+                break format!(
+                    "it made no progress for {STALL_TIMEOUT:?}; {}",
+                    causes.join("; ")
+                );
             }
             if let Some(peer) = status.peers.iter().find(|peer| peer.is_ready) {
                 served_at = Instant::now();
@@ -217,6 +266,9 @@ impl Follower {
     fn replace_data(&self, replaced_path: &Path) -> Result<(), SetupError> {
         let mut target = self.download.open_storage()?;
         copy_idempotency_records(&self.directory.open_storage()?, &mut target)?;
+        if target.chain().is_some_and(|chain| self.is_hub(chain)) {
+            record_chain_choice(&mut target)?;
+        }
         target.close()?;
         let durable_directory = self.settings.durable_marker_directory.as_deref();
         let data_path = self.directory.data_path();
@@ -305,39 +357,53 @@ async fn copy_checkpoints(source: &Node, target: &Node, count: u64) -> Result<()
     }
 }
 
-/// Writes the bundle of `own` from `first_index` on, and counts its writes that `chosen` lacks.
+/// The entries of a bundle that the chosen chain lacks.
+#[derive(Default)]
+struct UnmergedCounts {
+    /// Those that change the view or the members.
+    write_count: u64,
+    /// Those in checkpoints, of any kind.
+    confirmed_count: u64,
+}
+
+/// Writes the bundle of `own` from `first_index` on, and counts its entries that `chosen` lacks.
 async fn export_lost_chain(
     own: &Node,
     first_index: Option<u64>,
     chosen: &ChainState,
     path: &Path,
-) -> Result<u64, RecoveryError> {
-    let mut file = tokio::fs::File::create(path)
-        .await
-        .map_err(SetupError::for_file(path))?;
+) -> Result<UnmergedCounts, RecoveryError> {
+    let file = kumo_platform::create_private_file(path).map_err(SetupError::for_file(path))?;
+    let mut file = tokio::fs::File::from_std(file);
     own.export_bundle(first_index, &mut file).await?;
     file.sync_all().await.map_err(SetupError::for_file(path))?;
     let file = tokio::fs::File::open(path)
         .await
         .map_err(SetupError::for_file(path))?;
-    let (mut bundle, mut write_count) = (BundleReader::open(file, own.database()).await?, 0);
+    let mut bundle = BundleReader::open(file, own.database()).await?;
+    let mut counts = UnmergedCounts::default();
     while let Some(record) = bundle.read_record().await? {
-        for slice in decode_slices(&record).map_err(LostChainError::from)? {
+        let message = Message::decode(&record).map_err(LostChainError::from)?;
+        let is_confirmed = matches!(message, Message::Checkpoints(_));
+        for slice in decode_slices(message).map_err(LostChainError::from)? {
             let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
             let writes = (missing.entries.iter()).filter(|entry| {
                 matches!(
                     entry.payload,
-                    Payload::Operation { .. } | Payload::Membership(_)
+                    Payload::Operation { .. } | Payload::Membership(_) | Payload::ForkProof(_)
                 )
             });
-            write_count += writes.count() as u64;
+            counts.write_count += writes.count() as u64;
+            if is_confirmed {
+                counts.confirmed_count += missing.entries.len() as u64;
+            }
         }
     }
-    Ok(write_count)
+    Ok(counts)
 }
 
-fn decode_slices(record: &[u8]) -> Result<Vec<Slice>, DecodeError> {
-    Ok(match Message::decode(record)? {
+fn decode_slices(message: Message) -> Result<Vec<Slice>, DecodeError> {
+    Ok(match message {
         Message::Checkpoints(items) => {
             let packs = items.iter().map(|item| pack::decode(&item.pack));
             packs.collect::<Result<Vec<_>, _>>()?.concat()

@@ -39,6 +39,12 @@ pub enum RecoveryError {
          `kumo bundle export FILE` on it and `kumo recover choose-chain FILE` on a hub, and repeat this command"
     )]
     Unmerged(u64),
+    /// The node has pruned confirmed entries that the other chain lacks, so no bundle of its own has them.
+    #[error(
+        "the peer's chain lacks {0} confirmed entries that this node has pruned, so nothing was replaced; run `kumo \
+         recover choose-chain` with the bundle of a node that has older history, or move the hubs to this node's chain"
+    )]
+    UnmergedPruned(u64),
     /// The peer's chain could not be downloaded, for this reason.
     #[error("cannot download the peer's chain: {0}")]
     Download(String),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kumo_replica::{Input, Job, MemberProfile, Replica, ReplicaConfig, collect_members};
 use kumo_store::view_store::{DiskViewStore, ViewStore};
-use kumo_store::{DiskFileSystem, Storage, StorageConfig, SyncJob};
+use kumo_store::{DiskFileSystem, MemoryBootMarker, Storage, StorageConfig, SyncJob};
 use kumo_transport::{Transport, TransportConfig, parse_peers_file};
 use kumo_view::{Application, Step, StoreJob, ViewConfig, ViewStores, ViewWorker, open_view};
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use super::core_thread::Core;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
-use crate::directory::sync_directory;
+use crate::directory::{RunMode, sync_directory};
 use crate::marker::{open_marker, record_key_use};
 use crate::origin::{is_data_copied, record_data_origin, renew_data_origin};
 use crate::{
@@ -39,13 +39,17 @@ pub(crate) fn start_runtime(
     directory.prepare_data_path()?;
     sync_directory(directory.path())?;
 
-    let (marker, marker_lock) = open_marker(
-        &directory.prepare_marker_path(identity)?,
-        &data_path,
-        identity,
-        settings.durable_marker_directory.as_deref(),
-    )?;
-    let duplicate_key = marker_lock.is_none().then(|| identity.public_key());
+    let is_download = directory.run_mode == RunMode::Download;
+    let (marker, marker_lock) = match is_download {
+        true => (Box::new(MemoryBootMarker::new()) as _, None),
+        false => open_marker(
+            &directory.prepare_marker_path(identity)?,
+            &data_path,
+            identity,
+            settings.durable_marker_directory.as_deref(),
+        )?,
+    };
+    let duplicate_key = (marker_lock.is_none() && !is_download).then(|| identity.public_key());
     locks.extend(marker_lock);
 
     let file_system = DiskFileSystem::open(&data_path).map_err(SetupError::for_file(&data_path))?;
@@ -84,6 +88,9 @@ pub(crate) fn start_runtime(
         runtime.shared.view.clone(),
         runtime.shared.clock.read_time(),
     )?;
+    if directory.run_mode != RunMode::Member {
+        replica.become_observer();
+    }
     replica.set_profile(MemberProfile {
         site: settings.site.clone(),
         version: Some(env!("CARGO_PKG_VERSION").to_owned()),

@@ -413,3 +413,21 @@ fn entries_after_a_lost_entry_are_counted_and_block_no_other_log() {
         .concat();
     assert_eq!(chosen.merge_chain(&lost.proposals, &runs, 9), Ok((3, 2)));
 }
+
+#[test]
+fn a_pruned_bundle_is_verified_with_the_confirmers_of_the_merged_prefix() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let members = [
+        create_member("second", 2, &Role::ALL),
+        create_member("hub", HUB, &[Role::Admin]),
+    ];
+    lost.confirm_changes(1, &members.map(Change::Put));
+    for nonce in 0..2 {
+        let base = lost.graph.chain().clone();
+        lost.confirm_runs(append_operations(&mut lost.open_log(1, nonce), 1, 1));
+        let (proposal, certificate) = lost.proposals.last_mut().unwrap();
+        *certificate = sign_checkpoint(&base, &proposal.checkpoint, 2);
+    }
+    assert_eq!(chosen.merge_chain(&lost.proposals[..2], &[], 9), Ok((2, 0)));
+    assert_eq!(chosen.merge_chain(&lost.proposals[1..], &[], 9), Ok((1, 0)));
+}

@@ -344,6 +344,10 @@ impl ConfirmationDriver {
             return self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
         }
         tracing::error!(vote = ?certificate.vote, "a valid certificate contradicts the confirmed chain");
+        // A device has no vote to stop, and its status reports the peers that have another chain.
+        if !storage.is_confirmer(&env.key()) {
+            return;
+        }
         let key = RecordKind::Conflict.build_key(&[]);
         if let Err(error) = storage.put_record(&key, codec::encode(certificate)) {
             tracing::error!("cannot store the conflicting certificate: {error}");
@@ -494,6 +498,12 @@ impl ConfirmationDriver {
         env: &mut Environment,
         origin: Origin,
     ) -> Result<(), StoreError> {
+        // Earlier releases stored the record on devices too.
+        if !storage.is_confirmer(&env.key())
+            && let Err(error) = RecordKind::Conflict.set_present(storage, false)
+        {
+            tracing::warn!("cannot delete the conflicting certificate: {error}");
+        }
         let mut disk_state = None;
         self.with_confirmer(storage, peers, env, |confirmer| {
             disk_state = Some(confirmer.disk_state())

@@ -89,6 +89,12 @@ impl PendingRequests {
     }
 }
 
+/// Records that an operator has chosen the chain of `storage`, so that no certificate of another one halts its hub.
+pub fn record_chain_choice(storage: &mut kumo_store::Storage) -> Result<(), StoreError> {
+    RecordKind::ChosenChain.set_present(storage, true)?;
+    RecordKind::Conflict.set_present(storage, false)
+}
+
 impl ConfirmationDriver {
     /// Handles a request of this node's operator, and passes it to the confirmers that it concerns.
     pub fn submit_operator_request(
@@ -171,8 +177,7 @@ impl ConfirmationDriver {
         self.has_new_entries = true;
         match request {
             OperatorRequest::ChooseChain => {
-                RecordKind::ChosenChain.set_present(storage, true)?;
-                RecordKind::Conflict.set_present(storage, false)?;
+                record_chain_choice(storage)?;
                 self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
             }
             OperatorRequest::ConfirmReadmissions(mut entries, keys) => {

@@ -1,19 +1,28 @@
 //! Export and import of bundles: the messages of a sync, carried in a file.
 
-use std::{collections::BTreeMap, ops::Range};
+pub(crate) mod history;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use bytes::Bytes;
 use kumo_chain::Genesis;
-use kumo_log::{DatabaseId, LogId, batch::Batch};
+use kumo_log::{
+    DatabaseId, EntryId, LogId, PublicKey,
+    batch::{Batch, split_runs},
+};
 use kumo_store::StoreError;
-use kumo_sync::replication::{CheckpointItem, EntryExchange, LocalLogs, Message};
+use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
 
 use crate::{
     Reply, RequestError,
+    readiness::Readiness,
+    records::RecordKind,
     replication::{
         checkpoint_limits::check_message_limits,
         checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
-        local_logs::StoredLogs,
     },
     storage::ChainStorage,
 };
@@ -30,6 +39,8 @@ pub struct ExportCursor {
     next_index: u64,
     /// The unconfirmed entries to export, once the checkpoints have been.
     pending: Option<BTreeMap<LogId, Range<u64>>>,
+    /// The batches of the entries that no peer is sent, which come last.
+    withheld: Option<VecDeque<Bytes>>,
 }
 
 /// A record that belongs to this database, and is within the limits of a message.
@@ -60,6 +71,32 @@ impl BundleRecord {
     }
 }
 
+/// Fails if the bundle of the node with `key` would lack data that its user expects. `known_count` is the
+/// greatest checkpoint count that the node knows of.
+pub(crate) fn check_export(
+    storage: &ChainStorage,
+    readiness: &Readiness,
+    key: &PublicKey,
+    known_count: u64,
+    first_checkpoint: Option<u64>,
+) -> Result<(), RequestError> {
+    let is_backup = first_checkpoint.is_none() && storage.is_confirmer(key);
+    let is_behind = !readiness.is_readable()
+        || (RecordKind::DataLoss.is_present(storage) && known_count > storage.checkpoint_count());
+    if !readiness.has_view() || (is_backup && is_behind) {
+        return Err(RequestError::CatchingUp);
+    }
+    match storage
+        .history()
+        .find_missing_range(first_checkpoint.unwrap_or(0))
+    {
+        Some(indexes) if is_backup || first_checkpoint.is_some() => {
+            Err(RequestError::HistoryMissing(indexes))
+        }
+        _ => Ok(()),
+    }
+}
+
 pub(crate) fn export_records(
     storage: &mut ChainStorage,
     exchange: &EntryExchange,
@@ -72,8 +109,11 @@ pub(crate) fn export_records(
         records.push(Message::Genesis(chain.genesis().clone()).encode());
         let first_stored = storage.history().get_first_index();
         ExportCursor {
-            next_index: first_checkpoint.unwrap_or(first_stored),
+            // The receiver compares the chains by the last checkpoint, even if it needs none.
+            next_index: (first_checkpoint.unwrap_or(first_stored))
+                .min(chain.checkpoint_count().saturating_sub(1).max(first_stored)),
             pending: None,
+            withheld: None,
         }
     });
     while records.iter().map(Bytes::len).sum::<usize>() < PAGE_BYTES {
@@ -88,16 +128,7 @@ pub(crate) fn export_records(
             cursor.next_index += items.len() as u64;
             Message::Checkpoints(items)
         } else {
-            // Own entries need no limit, since the reply waits until they are durable.
-            let no_limits = BTreeMap::new();
-            let mut logs = StoredLogs::new(storage, &no_limits);
-            let pending = cursor.pending.get_or_insert_with(|| {
-                logs.list_logs()
-                    .into_iter()
-                    .map(|log| (log, logs.get_available(&log)))
-                    .collect()
-            });
-            match logs.take_batch(pending, BATCH_BYTES) {
+            match take_entry_batch(storage, &mut cursor)? {
                 Some(batch) => Message::Batch(batch),
                 None => {
                     return Ok(Reply::Records {
@@ -113,6 +144,47 @@ pub(crate) fn export_records(
         records,
         next: Some(cursor),
     })
+}
+
+/// The next batch of unconfirmed entries. Own entries need no limit, since the reply waits until they are durable.
+fn take_entry_batch(
+    storage: &mut ChainStorage,
+    cursor: &mut ExportCursor,
+) -> Result<Option<Bytes>, StoreError> {
+    let withheld = match &mut cursor.withheld {
+        Some(batches) => batches,
+        batches => batches.insert(encode_withheld_entries(storage)?),
+    };
+    let graph = storage.graph_mut();
+    let pending = cursor.pending.get_or_insert_with(|| {
+        let logs = graph.iter_logs();
+        logs.map(|(log, _, lengths)| (log, lengths.confirmed..lengths.stored))
+            .collect()
+    });
+    Ok((graph.next_batch(pending, BATCH_BYTES)?).or_else(|| withheld.pop_front()))
+}
+
+/// Encodes the entries that follow checkpoints which this node lacks, and then those that follow a lost entry.
+fn encode_withheld_entries(storage: &ChainStorage) -> Result<VecDeque<Bytes>, StoreError> {
+    let (graph, mut runs) = (storage.graph(), Vec::new());
+    for (log, ..) in graph.iter_logs() {
+        let mut index = graph.get_relayable_length(&log);
+        while let Some(run) = graph.load_run(EntryId { log, index })? {
+            index = run.slice.end();
+            runs.push(run);
+        }
+    }
+    if storage.get_detached_entry_count() > 0 {
+        let stored = storage.load_unconfirmed_runs(PublicKey::default(), usize::MAX)?;
+        runs.extend(
+            stored
+                .into_iter()
+                .filter(|run| run.slice.start > graph.get_stored_length(&run.slice.log)),
+        );
+    }
+    Ok(split_runs(&runs)
+        .map(|runs| Batch::encode(runs).into_parts().0)
+        .collect())
 }
 
 /// The record with which a bundle carries `batch`.

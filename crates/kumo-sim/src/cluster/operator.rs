@@ -64,7 +64,8 @@ impl Cluster {
                     is_chain_imported |= matches!(
                         reply,
                         Reply::Imported {
-                            has_checkpoints: true
+                            has_checkpoints: true,
+                            ..
                         }
                     )
                 }
@@ -78,7 +79,14 @@ impl Cluster {
         if !is_chain_imported || record_count < records.len() {
             return Ok(Ok(()));
         }
-        Ok(self.run_command(node, Request::FinishImport)?.map(drop))
+        Ok(self
+            .run_command(
+                node,
+                Request::FinishImport {
+                    has_checkpoints: true,
+                },
+            )?
+            .map(drop))
     }
 
     /// Returns the records of a bundle of the running `node`, or none if the export fails.

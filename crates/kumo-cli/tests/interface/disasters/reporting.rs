@@ -58,11 +58,12 @@ fn a_device_takes_no_write_from_a_device_of_a_longer_second_chain() {
     assert_eq!(hub.get(&path).status, 404);
 }
 
-#[test]
-#[should_panic(expected = "the issue is confirmed before the receipt that it had seen")]
-fn known_issue_a_bundle_without_checkpoints_carries_a_write_to_the_other_chain() {
+/// Returns a restored hub, an offline device of the shorter, lost chain, and the receipt of an issue that depends
+/// on that chain. The device has a backup of its history from before the chains differ.
+fn create_dependent_write() -> (TestNode, TestNode, Value) {
     let mut hub = TestNode::start_founder();
     let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up(&tablet, "node/data/history");
     back_up_hub(&mut hub);
     confirm_write(&hub, build_receive("north", "rice", 1));
     tablet.wait_for_same_view(&hub);
@@ -73,30 +74,36 @@ fn known_issue_a_bundle_without_checkpoints_carries_a_write_to_the_other_chain()
     while get_count(&hub) <= get_count(&tablet) {
         confirm_write(&hub, build_receive("south", "salt", 1));
     }
-    let path = export_bundle(&tablet);
-    tablet.run_json(&[
-        "bundle",
-        "export",
-        &path,
-        "--from-checkpoint",
-        &get_count(&hub).to_string(),
-    ]);
-    if hub
-        .run_command(&["bundle", "import", &path], b"")
-        .status
-        .success()
-    {
-        let id = receipt["id"].as_str().unwrap();
-        let path = format!("/v1/operations/{id}");
-        wait_until("the issue is confirmed", || {
-            hub.get(&path).body["status"] == "confirmed"
-        });
-        assert_eq!(
-            hub.get(&path).body["outcome"],
-            "applied",
-            "the issue is confirmed before the receipt that it had seen"
-        );
-    }
+    (hub, tablet, receipt)
+}
+
+#[test]
+fn a_bundle_for_a_receiver_that_needs_no_checkpoint_still_shows_the_other_chain() {
+    let (hub, tablet, _) = create_dependent_write();
+    let (path, count) = (
+        export_bundle(&tablet),
+        get_status(&hub)["checkpoint_count"].to_string(),
+    );
+    tablet.run_json(&["bundle", "export", &path, "--from-checkpoint", &count]);
+    hub.assert_command_fails(&["bundle", "import", &path], b"", "another confirmed chain");
+}
+
+#[test]
+#[should_panic(expected = "the issue is confirmed before the receipt that it had seen")]
+fn known_issue_a_device_without_the_lost_checkpoints_carries_a_write_to_the_other_chain() {
+    let (hub, mut tablet, receipt) = create_dependent_write();
+    assert!(tablet.terminate());
+    restore_backup(&tablet, "node/data/history");
+    start_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    wait_until("the issue is confirmed", || {
+        hub.get(&path).body["status"] == "confirmed"
+    });
+    assert_eq!(
+        hub.get(&path).body["outcome"],
+        "applied",
+        "the issue is confirmed before the receipt that it had seen"
+    );
 }
 
 #[test]

@@ -1,0 +1,107 @@
+//! Bundles as backups: an export is complete or fails, and an import stores everything or fails.
+
+use super::*;
+
+fn restart_wiped(hub: &mut TestNode) {
+    power_off(hub);
+    fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    start_node(hub, "hub", &[]);
+}
+
+#[test]
+fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one() {
+    let mut hub = TestNode::start_founder();
+    let receipt = confirm_write(&hub, build_receive("north", "rice", 1));
+    let old_count = get_status(&hub)["checkpoint_count"].to_string();
+    let old_path = export_bundle(&hub) + ".old";
+    hub.run_json(&["bundle", "export", &old_path]);
+    hub.write_until_snapshot();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    tablet
+        .get("/v1/bundle?from_checkpoint=1")
+        .assert_error(410, "pruned", "--from-checkpoint");
+    let path = export_bundle(&hub);
+    hub.run_json(&["bundle", "export", &path, "--from-checkpoint", &old_count]);
+    let backup = fs::read(&path).unwrap();
+
+    restart_wiped(&mut hub);
+    hub.wait_until_ready();
+    hub.assert_command_fails(
+        &["bundle", "export", &path],
+        b"",
+        "pruned, missing or damaged",
+    );
+    assert!(fs::read(&path).unwrap() == backup);
+    // The older backup ends within the gap.
+    for path in [&old_path, &path] {
+        hub.run_json(&["bundle", "import", path]);
+    }
+    let history_path = format!("/v1/history?from={}&limit=1", receipt["position"]);
+    wait_until("the history is served", || {
+        hub.get(&history_path).body["items"][0]["id"] == receipt["id"]
+    });
+    export_bundle(&hub);
+    tablet.run_json(&["bundle", "import", &path]);
+    assert_eq!(tablet.get("/v1/bundle?from_checkpoint=1").status, 200);
+}
+
+#[test]
+fn a_wiped_hub_exports_nothing_and_trusts_no_disk_after_any_truncated_bundle() {
+    let mut hub = TestNode::start_founder();
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let path = export_bundle(&hub);
+    let (backup, truncated_path) = (fs::read(&path).unwrap(), path.clone() + ".truncated");
+    for length in [4, 20, 60, backup.len() - 20] {
+        restart_wiped(&mut hub);
+        fs::write(&truncated_path, &backup[..length]).unwrap();
+        hub.assert_command_fails(
+            &["bundle", "import", &truncated_path],
+            b"",
+            "invalid_bundle",
+        );
+        hub.assert_command_fails(&["confirmer", "trust-disk"], b"", "import_unfinished");
+        hub.assert_command_fails(&["bundle", "export", &path], b"", "catching_up");
+    }
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    confirm_write(&hub, build_issue("north", "rice", 1));
+}
+
+#[test]
+fn the_bundle_of_a_shorter_second_chain_is_refused_also_by_a_pruned_device() {
+    let mut hub = TestNode::start_founder();
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let path = export_bundle(&hub);
+    start_second_chain(&mut hub);
+    hub.write_until_snapshot();
+    let tablet = hub.start_member("tablet", &["writer"]);
+    for node in [&tablet, &hub] {
+        node.assert_command_fails(&["bundle", "import", &path], b"", "another confirmed chain");
+    }
+}
+
+#[test]
+fn an_export_fails_at_an_unreadable_block_of_entries() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    // At twice the memory limit of unconfirmed entries, the oldest ones are only on the disk.
+    let put = json!({"type": "kv.put", "key": "key", "value": "x".repeat(50_000)});
+    for _ in 0..20 {
+        tablet
+            .post_lines("", format!("{put}\n").repeat(80))
+            .expect_ok();
+    }
+    let path = export_bundle(&tablet);
+    let backup = fs::read(&path).unwrap();
+    for entry in fs::read_dir(tablet.data_directory().join("data/wal")).unwrap() {
+        // Compaction may remove a file meanwhile.
+        if let Ok(file) = fs::File::options().write(true).open(entry.unwrap().path()) {
+            file.set_len(0).unwrap();
+        }
+    }
+    tablet.assert_command_fails(&["bundle", "export", &path], b"", "cannot export");
+    assert!(fs::read(&path).unwrap() == backup);
+}

@@ -1,0 +1,228 @@
+//! `kumo recover follow` discards neither votes nor writes.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::{thread, time::Duration};
+
+use super::*;
+
+/// Forwards connections to `target` at about 150 kB/s, and returns its address and the bytes that it has forwarded.
+fn start_slow_proxy(target: &str) -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, byte_count) = (
+        listener.local_addr().unwrap().to_string(),
+        Arc::<AtomicUsize>::default(),
+    );
+    let (target, total) = (target.to_owned(), byte_count.clone());
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&target) else {
+                return;
+            };
+            let reverse = (server.try_clone().unwrap(), client.try_clone().unwrap());
+            for (mut source, mut sink) in [(client, server), reverse] {
+                let total = total.clone();
+                thread::spawn(move || {
+                    let mut buffer = [0; 1500];
+                    while let Ok(length @ 1..) = source.read(&mut buffer)
+                        && sink.write_all(&buffer[..length]).is_ok()
+                    {
+                        total.fetch_add(length, Ordering::Relaxed);
+                        thread::sleep(Duration::from_millis(10));
+                    }
+                    let _ = sink.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
+    (address, byte_count)
+}
+
+#[test]
+fn a_download_gives_no_vote() {
+    let founder = TestNode::start_founder();
+    let [second, third] = add_two_hubs(&founder);
+    // They must not dial the download past the proxy.
+    let mut hubs = [founder, second, third];
+    hubs.iter_mut().for_each(TestNode::kill);
+    start_hubs(&mut hubs);
+    let [founder, mut second, mut third] = hubs;
+    founder.wait_until_ready();
+    for _ in 0..2 {
+        founder.write_until_snapshot();
+    }
+    third.wait_for_same_view(&founder);
+    third.kill();
+    let (address, byte_count) = start_slow_proxy(&founder.listen_address);
+    thread::scope(|scope| {
+        scope.spawn(|| run_recovery(&third, &["follow", "--peer", &address]));
+        // A hub would have recovered by then, and would still be fetching the old history.
+        wait_until("the download is half done", || {
+            byte_count.load(Ordering::Relaxed) > 1_200_000
+        });
+        second.kill();
+        let path = "/v1/operations?wait=confirmed&timeout_ms=8000";
+        let receipt = founder
+            .post(path, &build_issue("north", "rice", 1))
+            .expect_ok();
+        assert_eq!(receipt["status"], "tentative");
+    });
+}
+
+#[test]
+fn a_repeated_follow_leaves_the_hub_current() {
+    let founder = TestNode::start_founder();
+    let [mut second, mut third] = add_two_hubs(&founder);
+    wait_until("the hub is current", || {
+        get_status(&third)["confirmer_state"] == "current"
+    });
+    third.kill();
+    let summary = run_recovery(&third, &["follow", "--peer", &founder.listen_address]);
+    assert_eq!(summary["replaced_directory"], Value::Null);
+    second.kill();
+    // The hub's marker is still the one of the last process that could vote.
+    start_node(&mut third, "hub-2", &[&founder.listen_address]);
+    assert_eq!(get_status(&third)["confirmer_state"], "current");
+    confirm_write(&founder, build_receive("north", "rice", 1));
+}
+
+#[test]
+fn a_device_that_has_pruned_unmerged_writes_is_not_replaced() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.kill();
+    hub.write_until_snapshot();
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    assert!(tablet.terminate());
+    let path = export_bundle(&hub);
+    start_second_chain(&mut hub);
+    let arguments = [
+        "recover",
+        "follow",
+        "--peer",
+        &hub.listen_address,
+        "--yes",
+        "--merge-later",
+    ];
+    for arguments in [&arguments[..], &arguments[..5]] {
+        tablet.assert_command_fails(arguments, b"", "that this node has pruned");
+    }
+    run_recovery(&hub, &["choose-chain", &path]);
+    tablet.run_json(&arguments[..5]);
+}
+
+#[test]
+fn a_write_that_follows_damaged_checkpoints_is_counted_and_merged() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    for _ in 0..30 {
+        confirm_write(&hub, build_receive("north", "rice", 1));
+    }
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    let receipt = tablet.write(build_receive("north", "soap", 1));
+    assert!(tablet.terminate());
+    let history_path = find_largest_file(&tablet, "history");
+    let bytes = fs::read(&history_path).unwrap();
+    let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
+    fs::write(history_path, &bytes[..length * 3 / 4]).unwrap();
+    start_second_chain(&mut hub);
+    restart_node(&mut tablet, "tablet", &[]);
+    assert!(tablet.terminate());
+
+    let summary = run_recovery(
+        &tablet,
+        &["follow", "--peer", &hub.listen_address, "--merge-later"],
+    );
+    let path = summary["unmerged_bundle"].as_str().unwrap();
+    run_recovery(&hub, &["choose-chain", path]);
+    assert_applied_once(&hub, &[("tablet", receipt)]);
+    #[cfg(unix)]
+    assert_eq!(
+        std::os::unix::fs::MetadataExt::mode(&fs::metadata(path).unwrap()) & 0o777,
+        0o600
+    );
+}
+
+#[test]
+fn hubs_with_a_growth_record_move_to_a_shorter_chain_while_their_former_devices_run() {
+    let mut founder = TestNode::initialize(&["--name", "hub", "--planned-hubs", "1"]);
+    fs::write(
+        founder.data_directory().join("kumo.toml"),
+        "planned_hubs = 3",
+    )
+    .unwrap();
+    start_node(&mut founder, "hub", &[]);
+    founder.wait_until_ready();
+    let [mut tablet, mut former] =
+        ["tablet", "former"].map(|name| founder.start_member(name, &["writer"]));
+    let [second, third] = add_two_hubs(&founder);
+    let mut hubs = [founder, second, third];
+    let start_trusted_hubs = |hubs: &mut [TestNode; 3]| {
+        start_hubs(hubs);
+        for hub in &hubs[..2] {
+            hub.run_json(&["confirmer", "trust-disk"]);
+            hub.wait_until_ready();
+        }
+    };
+    former.kill();
+    hubs.iter_mut().for_each(TestNode::kill);
+    hubs.iter().for_each(|hub| back_up(hub, "node"));
+    start_hubs(&mut hubs);
+    confirm_write(&tablet, build_receive("north", "soap", 1));
+    tablet.disconnect();
+    hubs.iter_mut().for_each(power_off);
+    hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+    start_trusted_hubs(&mut hubs);
+    restart_node(&mut former, "former", &[&hubs[0].listen_address]);
+    let writes = [(); 20].map(|()| {
+        (
+            "hub",
+            confirm_write(&hubs[0], build_receive("south", "salt", 1)),
+        )
+    });
+    former.wait_for_same_view(&hubs[0]);
+
+    hubs.iter_mut().for_each(TestNode::kill);
+    let arguments = ["follow", "--peer", &tablet.listen_address, "--merge-later"];
+    let summaries = hubs.each_ref().map(|hub| run_recovery(hub, &arguments));
+    start_node(&mut hubs[0], "hub-0", &[]);
+    wait_for_problem(&hubs[0], "another confirmed chain");
+    hubs[0].assert_command_fails(
+        &["bundle", "import", &export_bundle(&former)],
+        b"",
+        "contradicts",
+    );
+    hubs[0].kill();
+    start_trusted_hubs(&mut hubs);
+    run_recovery(
+        &hubs[0],
+        &[
+            "choose-chain",
+            summaries[0]["unmerged_bundle"].as_str().unwrap(),
+        ],
+    );
+    assert_applied_once(&hubs[0], &writes);
+}
+
+#[test]
+fn a_device_of_the_chosen_chain_keeps_no_report_of_a_conflict() {
+    let mut hub = TestNode::start_founder();
+    back_up_hub(&mut hub);
+    for _ in 0..20 {
+        confirm_write(&hub, build_receive("north", "rice", 1));
+    }
+    let path = export_bundle(&hub);
+    start_second_chain(&mut hub);
+    let tablet = hub.start_member("tablet", &["writer"]);
+    tablet.assert_command_fails(&["bundle", "import", &path], b"", "contradicts");
+    run_recovery(&hub, &["choose-chain", &path]);
+    tablet.wait_for_same_view(&hub);
+    assert_eq!(get_status(&tablet)["problems"], json!([]));
+}

@@ -1,0 +1,120 @@
+//! The checkpoints of a bundle that the chain has passed: comparing them, and storing the missing ones.
+
+use kumo_chain::{ChainState, Checkpoint};
+use kumo_store::HistoryRecord;
+use kumo_sync::replication::CheckpointItem;
+
+use crate::{
+    RequestError, SnapshotConfig,
+    environment::Environment,
+    event::Event,
+    history_repair::verify_past_certificate,
+    replication::bundle::{convert_store_error, to_invalid_record},
+    storage::ChainStorage,
+};
+
+/// Fails if one of `items` is of another chain. A valid certificate of that chain is reported as a conflict.
+pub(crate) fn compare_checkpoints(
+    storage: &ChainStorage,
+    env: &mut Environment,
+    items: &[CheckpointItem],
+) -> Result<(), RequestError> {
+    let mut conflicts = items
+        .iter()
+        .filter(|item| contradicts_chain(storage, &item.checkpoint))
+        .peekable();
+    let Some(index) = conflicts.peek().map(|item| item.checkpoint.index) else {
+        return Ok(());
+    };
+    let chain = storage.chain();
+    let certified = conflicts
+        .find_map(|item| Some((item.checkpoint.compute_hash(), item.certificate.as_ref()?)));
+    if let Some((hash, certificate)) = certified
+        && certificate.vote.hash == hash
+        && (certificate.verify_with_takeovers(chain.database(), chain.confirmers(), &[])).is_ok()
+    {
+        env.emit_event(Event::CertificateConflicted(certificate.clone()));
+    }
+    Err(to_invalid_record(format!(
+        "checkpoint {index} contradicts the confirmed chain, so the bundle has another confirmed chain; \
+         merge it with `kumo recover choose-chain` on a hub"
+    )))
+}
+
+fn contradicts_chain(storage: &ChainStorage, checkpoint: &Checkpoint) -> bool {
+    if checkpoint.index >= storage.checkpoint_count() {
+        return false;
+    }
+    let next = || storage.history().read_header(checkpoint.index + 1).ok();
+    match (storage.find_checkpoint_hash(checkpoint.index)).or_else(|| Some(next()?.0.parent)) {
+        Some(hash) => hash != checkpoint.compute_hash(),
+        None => {
+            let parent = (checkpoint.index.checked_sub(1))
+                .and_then(|index| storage.find_checkpoint_hash(index));
+            parent.is_some_and(|parent| parent != checkpoint.parent)
+                || !can_precede(checkpoint, storage.chain())
+        }
+    }
+}
+
+/// Whether the logs of `chain` can result from a history that has `checkpoint`.
+fn can_precede(checkpoint: &Checkpoint, chain: &ChainState) -> bool {
+    checkpoint.logs.iter().all(|update| {
+        chain.logs().get(&update.log).is_some_and(|state| {
+            let is_equal = (state.length, state.hash) == (update.length, update.hash);
+            match state.checkpoint_index > checkpoint.index {
+                true => state.length > update.length || (is_equal && state.is_closed),
+                false => is_equal && state.checkpoint_index == checkpoint.index,
+            }
+        })
+    })
+}
+
+/// Whether this node cannot read `checkpoint`, and would not prune it.
+pub(crate) fn lacks_checkpoint(
+    storage: &ChainStorage,
+    env: &Environment,
+    checkpoint: &Checkpoint,
+) -> bool {
+    let history = storage.history();
+    let later_entry_count =
+        (storage.chain().confirmed_length()).saturating_sub(checkpoint.confirmed_length);
+    let is_retained = storage.is_confirmer(&env.key())
+        || later_entry_count < SnapshotConfig::default().retained_entry_count
+        || checkpoint.index >= history.get_first_index();
+    is_retained && history.read_record(checkpoint.index).is_err()
+}
+
+/// Stores those of `items` that this node lacks, the newest first.
+pub(crate) fn backfill_checkpoints(
+    storage: &mut ChainStorage,
+    env: &mut Environment,
+    mut items: Vec<CheckpointItem>,
+) -> Result<(), RequestError> {
+    if storage.is_backfilling() {
+        return Err(RequestError::Overloaded);
+    }
+    compare_checkpoints(storage, env, &items)?;
+    items.retain(|item| lacks_checkpoint(storage, env, &item.checkpoint));
+    let mut records = Vec::new();
+    for item in items {
+        let index = item.checkpoint.index;
+        if index >= storage.checkpoint_count() {
+            return Err(to_invalid_record(format!(
+                "checkpoint {index} has no certificate"
+            )));
+        }
+        verify_past_certificate(storage.chain(), &item, env).map_err(to_invalid_record)?;
+        records.push(HistoryRecord {
+            checkpoint: item.checkpoint,
+            pack: item.pack,
+            certificate: item.certificate,
+            audit_signatures: Vec::new(),
+        });
+    }
+    records
+        .chunk_by(|first, second| first.checkpoint.index + 1 == second.checkpoint.index)
+        .rev()
+        .try_for_each(|records| storage.backfill_certified_history(records))
+        .map_err(convert_store_error)
+}

@@ -1,0 +1,16 @@
+# k13: limits of merging two chains
+
+- **Found by:** The project's records.
+- **Symptom:** A 0.1.0 device installed the other chain's snapshot and lost a confirmed write, as reproduced with that
+  release's binary. A merged fork proof closed no log. A pruned device's bundle was refused after a change of hubs.
+- **Cause:** 0.1.0 compares no chain. The merge dropped `closed_log`, and guessed the lost chain's confirmers.
+- **Fix:** A 0.1.0 peer gets its next checkpoint before a snapshot is recommended, and closes the link if it does not
+  fit. The merge closes the log. A pruned bundle continues a merged prefix ([operator-10](operator-10.md)). For a pruned
+  relay, see [operator-8](operator-8.md).
+- **Test:** `a_peer_that_compares_no_chain_gets_its_next_checkpoint_before_a_snapshot`,
+  `a_merged_fork_proof_closes_its_log` and `a_pruned_bundle_is_verified_with_the_confirmers_of_the_merged_prefix`.
+- **Cost:** A returning 0.1.0 device downloads one window of checkpoints that its snapshot replaces.
+- **No fix:** A chain whose start every node has pruned cannot be merged: its entries exist nowhere. `choose-chain` and
+  `follow` refuse, and the hubs can move to that chain. A 0.1.0 device still takes the snapshot of a relay that has
+  pruned its next checkpoint, or that runs an earlier release: the relay has no checkpoint to send, and the device
+  checks nothing.

@@ -1,0 +1,11 @@
+# operator-8: hubs stored and offered a snapshot of the lost chain
+
+- **Found by:** A model tester.
+- **Symptom:** A device that only talked to its hub got the other chain's stock.
+- **Cause:** A snapshot was adopted on its signatures, which the same hubs give on both chains.
+- **Fix:** An announced snapshot is adopted only once the chain has a checkpoint with its last hash. A download is
+  forwarded and committed only if the chain's logs can lead to its state. A stored snapshot is compared at each start.
+- **Test:** `the_snapshot_of_a_pruned_second_chain_is_reported_on_both_sides_and_not_stored`.
+- **Cost:** A relay with checkpoints forwards a snapshot only after it has the state chunks.
+- **Limit:** A node cannot compare a snapshot that is ahead of it by hash. Behind a pruned relay, a device whose entries
+  were all merged can fast-forward to the chosen chain without `recover follow`.
