@@ -8,3 +8,4 @@
 - **Test:** `a_write_beyond_the_memory_limit_of_a_message_is_read_back`. The tester's script advances only the wall
   clock, which no longer expires keys (see [clients-11](clients-11.md)).
 - **Cost:** none.
+- **Old data:** a hub whose 850,000 keys 0dcaae3 had swept opened with the fixed build as `current`, with every write.

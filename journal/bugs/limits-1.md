@@ -1,7 +1,8 @@
 # limits-1: a message of checkpoints ignores the size of their membership changes
 
 - **Found by** a model that compared each size limit with its producers.
-- **Symptom:** a test's message had 156 KB for a limit of 16 KiB. With enough changes that compress well, such as
+- **Symptom:** in a test, a message with a limit of 16 KiB took further headers of 39 KB each.
+  With enough changes that compress well, such as
   removals, a message or bundle record passes the receiver's limit, and that node never catches up.
 - **Cause:** `estimate_header_bytes` counted logs and cuts, but no effects.
 - **Fix:** a header with effects counts with its decoded size. So does every header in an answer to a history request.

@@ -67,7 +67,9 @@ fn the_runs_of_a_coded_batch_have_no_more_entries_than_a_batch() {
     fleet.write(1, &[0]);
     let node = &mut fleet.nodes[1];
     let runs = node.sign(&vec![0; MAX_BATCH_ENTRIES], &[], Payload::Empty);
-    node.insert(Batch::encode(runs));
+    let run = kumo_log::Run::concatenate(&runs);
+    run.verify(fleet.chain.database()).unwrap();
+    node.insert(Batch::encode(vec![run]));
     let mut pending = BTreeMap::from([(node.log(), 0..node.writer.head().length)]);
     while !pending.is_empty() {
         let runs = (node.graph)

@@ -33,6 +33,8 @@ pub const DRAW: u8 = 9;
 pub const GROW: u8 = 10;
 /// `[ERASE, row, row]` deletes such a row.
 pub const ERASE: u8 = 11;
+/// `[CHECK_ROWS, count]` requires the first `256 * count` of those rows.
+pub const CHECK_ROWS: u8 = 12;
 
 pub struct Accounts;
 
@@ -98,6 +100,11 @@ fn execute_operation(
                 transaction.put(slot, &(length as u128).to_le_bytes());
             }
         }
+        [CHECK_ROWS, count] => {
+            for index in 0..256 * usize::from(count) {
+                transaction.get(Slot::declared(index)).ok_or(NOT_FOUND)?;
+            }
+        }
         [ERASE, _, _] => transaction.delete(first),
         [WRITE_RESERVED] => transaction.put(first, b"value"),
         [OBSERVE, _, observed] if read_balance(transaction, first) as u8 == observed => {}
@@ -135,6 +142,11 @@ impl Application for Accounts {
                 index: u64::from_le_bytes(id[16..].try_into().unwrap()),
             })),
             [GROW | ERASE, high, low, ..] => keys.push(&[b'g', high, low]),
+            [CHECK_ROWS, count] => {
+                for [high, low] in (0..256 * u16::from(count)).map(u16::to_be_bytes) {
+                    keys.push(&[b'g', high, low]);
+                }
+            }
             [WRITE_RESERVED] => keys.push(&[0xff]),
             _ => {}
         }

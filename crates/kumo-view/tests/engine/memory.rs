@@ -3,7 +3,7 @@
 use kumo_view::{ViewConfig, ViewKind};
 
 use crate::{
-    application::{ERASE, GROW},
+    application::{CHECK_ROWS, ERASE, GROW},
     check::check_converged,
     world::{NEAR, World},
 };
@@ -101,4 +101,20 @@ fn a_local_write_that_rewrites_a_large_row_takes_bounded_memory() {
     world.confirm_everything();
     check_converged(&mut world);
     assert_eq!(world.read(ViewKind::Confirmed).digest(), digest);
+}
+
+#[test]
+#[should_panic(expected = "the view allocated")]
+fn known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory() {
+    let mut world = create_world();
+    let rows = (0..768_u16).map(u16::to_be_bytes);
+    world.append_operations(
+        2,
+        0,
+        &Vec::from_iter(rows.map(|[high, low]| [GROW, high, low, 1])),
+    );
+    while world.confirm_entries(NEAR, 64) {}
+    world.run_until_published();
+    world.append_operations(2, 0, &[[CHECK_ROWS, 3]]);
+    publish_in_bounded_memory(&mut world);
 }
