@@ -83,7 +83,7 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_losses(replay, None, Some("rice"), ALL).unwrap();
     query::list_values(replay, "", ALL).unwrap();
     query::list_conflicts(replay, None, Some("north"), ALL).unwrap();
-    query::list_conflict_groups(replay, None, None, ALL).unwrap();
+    query::list_conflict_groups(replay, Ledger.rules_version(), None, None, ALL).unwrap();
     query::list_early_receipts(replay, ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {

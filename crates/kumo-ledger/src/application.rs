@@ -1,15 +1,23 @@
 //! The ledger as an [`Application`] of the view engine.
 
-use kumo_view::{Application, Context, KeyList, Outcome, Reason, Rows, Transaction, ViewError};
+use kumo_view::{
+    Application, Context, KeyList, Outcome, Reason, RequestPart, Rows, Transaction, ViewError,
+    Writer,
+};
 
 use crate::observed::Fact;
 use crate::operation::{
     Malformed, Operation, count_operations, list_resolved_ids, visit_encoded_operations,
     visit_operations,
 };
+use crate::prefix::Prefix;
 use crate::reason;
 use crate::rows::{Table, encode_integer};
-use crate::rules::{Executor, check_reserved_withdrawal, declare_keys};
+use crate::rules::{ExactExecutor, Executor, check_reserved_withdrawal, declare_keys};
+
+/// The highest version that a node applies, creates a database with, or upgrades one to. Version 3 is
+/// implemented but not frozen yet; `journal/ledger-rules-3.md` says what it gains and when to raise this.
+const NEWEST_RULES_VERSION: u32 = 2;
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,7 +29,7 @@ impl Application for Ledger {
     }
 
     fn rules_version(&self) -> u32 {
-        2
+        NEWEST_RULES_VERSION
     }
 
     fn reasons(&self) -> &'static [Reason] {
@@ -47,21 +55,32 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) -> Outcome {
         let mut executor = Executor::new(context, transaction);
+        let mut is_escrowed = true;
+        let mut check_escrow = |operation: &Operation<'_>| {
+            is_escrowed &=
+                matches!(operation, Operation::Issue(issue) if issue.reservation.is_some());
+        };
         let is_version_2 = context.rules_version() >= 2;
-        if is_version_2 && let ids @ [_, ..] = &list_resolved_ids(bytes)[..] {
+        let verdict = if context.rules_version() >= 3 {
+            ExactExecutor::new(&mut executor).visit_entry(bytes, |executor, operation, _, step| {
+                check_escrow(operation);
+                step(executor)
+            })
+        } else if Prefix::is_next(bytes) {
+            Err(Reason::MALFORMED)
+        } else if is_version_2 && let ids @ [_, ..] = &list_resolved_ids(bytes)[..] {
             return (executor.visit_resolution(bytes, ids, |executor, _, _, step| step(executor)))
                 .into();
-        }
-        let mut is_escrowed = true;
-        let verdict = visit_encoded_operations::<true, Reason>(
-            bytes,
-            is_version_2,
-            |operation, observed, _| {
-                is_escrowed &=
-                    matches!(operation, Operation::Issue(issue) if issue.reservation.is_some());
-                executor.execute(operation, observed)
-            },
-        );
+        } else {
+            visit_encoded_operations::<true, Reason>(
+                bytes,
+                is_version_2,
+                |operation, observed, _| {
+                    check_escrow(operation);
+                    executor.execute(operation, observed)
+                },
+            )
+        };
         if is_escrowed && verdict.is_ok() {
             executor.transaction.mark_escrowed();
         }
@@ -78,12 +97,17 @@ impl Application for Ledger {
         if context.rules_version() < 2 || count_operations(bytes).is_none() {
             return true;
         }
-        let is_decision = contains_operation(bytes, |operation| {
-            matches!(
-                operation,
-                Operation::ResolveConflict(_) | Operation::CorrectConflict(_)
-            )
-        });
+        if context.rules_version() >= 3 {
+            let mut executor = Executor::new(context, transaction);
+            // Only forged fields fail, since this changes no quantity.
+            return ExactExecutor::new(&mut executor)
+                .record_rejection(bytes, reason)
+                .unwrap_or(true);
+        }
+        if Prefix::is_next(bytes) {
+            return true;
+        }
+        let is_decision = contains_operation(bytes, |operation| operation.is_decision());
         // A revoked writer's entry affects the rows only once a member corrects it.
         if reason != Reason::WRITER_REVOKED {
             let mut executor = Executor::new(context, transaction);
@@ -97,6 +121,39 @@ impl Application for Ledger {
         !is_decision
     }
 
+    fn record_expected_rejection(
+        &self,
+        bytes: &[u8],
+        reason: Reason,
+        context: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) {
+        if context.rules_version() >= 3
+            && reason != Reason::DUPLICATE
+            && count_operations(bytes).is_some()
+        {
+            // This changes no quantity, so no check fails.
+            let _ = ExactExecutor::new(&mut Executor::new(context, transaction))
+                .record_refused_counts(bytes, reason);
+        }
+    }
+
+    fn attach_request(
+        &self,
+        bytes: &[u8],
+        request: RequestPart,
+        writer: &Writer,
+    ) -> Option<Vec<u8>> {
+        let (prefix, operation) = Prefix::split_entry(bytes).ok()?;
+        (writer.rules_version >= 3).then(|| {
+            Prefix {
+                request: Some(request),
+                ..prefix
+            }
+            .encode_entry(operation)
+        })
+    }
+
     /// Records in each operation what the writer sees, after the earlier operations of its batch.
     fn prepare(
         &self,
@@ -105,6 +162,9 @@ impl Application for Ledger {
         transaction: &mut dyn Transaction,
     ) -> Option<Vec<u8>> {
         let mut executor = Executor::new(context, transaction);
+        if context.rules_version() >= 3 {
+            return ExactExecutor::new(&mut executor).prepare_entry(bytes).ok();
+        }
         let has_resolution = !list_resolved_ids(bytes).is_empty();
         let (mut prepared, mut copied_length) = (Vec::with_capacity(2 * bytes.len()), 0);
         let mut keys = KeyList::default();

@@ -16,12 +16,14 @@
 mod application;
 pub mod audit;
 mod goods;
+mod identity;
 mod json;
 mod limits;
 pub mod names;
 mod observed;
 mod operation;
 mod overlay;
+mod prefix;
 pub mod query;
 pub mod reason;
 mod rows;

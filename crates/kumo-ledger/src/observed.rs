@@ -3,8 +3,10 @@
 
 use kumo_log::field::{write_bytes, write_integer};
 
+use crate::identity::Identity;
 use crate::operation::{FieldReader, Malformed};
-use crate::rows::StockKey;
+use crate::prefix::ObservedState;
+use crate::rows::{Route, StockKey};
 use crate::{MAX_QUANTITY, tag};
 
 /// A recorded integer. Its tag is [`tag::FIRST_OBSERVATION`] plus its discriminant.
@@ -46,8 +48,17 @@ pub(crate) const FACT_NAMES: [&str; 8] = [
 pub(crate) struct ObservedHandoff<'a> {
     pub destination: StockKey<'a>,
     pub quantity: u64,
-    /// Only a cancellation records it.
+    /// Under version 2, only a cancellation records it.
     pub from: Option<&'a [u8]>,
+}
+
+impl<'a> ObservedHandoff<'a> {
+    pub fn get_route(&self) -> Option<Route<'a>> {
+        Some(Route {
+            source: self.destination.with_site(self.from?),
+            to: self.destination.site,
+        })
+    }
 }
 
 /// The recorded fields of one operation. An operation that was written under version 1 has none.
@@ -58,6 +69,8 @@ pub(crate) struct Observed<'a> {
     facts: [u64; FACT_NAMES.len()],
     /// Requires [`Fact::Instance`].
     pub handoff: Option<ObservedHandoff<'a>>,
+    /// Present if the operation was written under version 3.
+    pub state: Option<ObservedState<'a>>,
 }
 
 impl<'a> Observed<'a> {
@@ -65,7 +78,33 @@ impl<'a> Observed<'a> {
         presence_mask: 0,
         facts: [0; _],
         handoff: None,
+        state: None,
     };
+
+    /// Whether the writer saw no instance, or the task or reservation with the field `row_id`. The functions
+    /// give its identity, and the value that version 2 records for it.
+    #[inline(always)]
+    pub fn matches_instance(
+        &self,
+        row_id: Identity,
+        compute_identity: impl FnOnce() -> Identity,
+        compute_stamp: impl FnOnce() -> u64,
+    ) -> bool {
+        match self.state {
+            Some(state) => state.instance.is_none_or(|id| id == compute_identity()),
+            None => {
+                row_id == Identity::ZERO
+                    && self
+                        .get(Fact::Instance)
+                        .is_none_or(|stamp| stamp == compute_stamp())
+            }
+        }
+    }
+
+    #[inline(always)]
+    pub fn with_state(self, state: Option<ObservedState<'a>>) -> Self {
+        Self { state, ..self }
+    }
 
     /// Whether a node has recorded a field.
     pub fn has_recorded_field(&self) -> bool {

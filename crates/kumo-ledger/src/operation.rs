@@ -11,6 +11,7 @@ use kumo_view::Reason;
 
 use crate::json::value::is_valid_value;
 use crate::observed::Observed;
+use crate::prefix::Prefix;
 use crate::rows::{Route, StockKey};
 use crate::{MAX_LIST_LENGTH, MAX_NAME_BYTES, MAX_QUANTITY, MAX_TEXT_BYTES, tag};
 
@@ -144,6 +145,18 @@ impl<'a> Operation<'a> {
         matches!(self, Self::AcceptHandoff(..) | Self::CancelHandoff(_))
     }
 
+    /// Whether the operation closes a conflict.
+    pub fn is_decision(&self) -> bool {
+        matches!(self, Self::ResolveConflict(_) | Self::CorrectConflict(_))
+    }
+
+    /// Whether the operation says that goods have moved, or how many there are.
+    pub fn reports_goods(&self) -> bool {
+        matches!(self, Self::Receive(..) | Self::Adjust(..) | Self::Count(_))
+            || self.withdrawal().is_some()
+            || self.is_handoff_end()
+    }
+
     /// The operation's `type` in JSON.
     pub fn type_name(&self) -> &'static str {
         match self {
@@ -195,7 +208,8 @@ pub(crate) fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malfo
     is_version_2: bool,
     mut visit: impl FnMut(&Operation<'a>, &Observed<'a>, Range<usize>) -> Result<(), E>,
 ) -> Result<(), E> {
-    let mut reader = FieldReader::<CHECK_TEXT> { input: bytes };
+    let (mut prefix, input) = Prefix::split_entry(bytes)?;
+    let mut reader = FieldReader::<CHECK_TEXT> { input };
     let mut count = 1;
     if reader.read_flag(tag::BATCH)? {
         reader.skip_annotations()?;
@@ -208,12 +222,16 @@ pub(crate) fn visit_encoded_operations<'a, const CHECK_TEXT: bool, E: From<Malfo
             true => &Observed::read(&mut reader, operation.is_handoff_end())?,
             false => Observed::EMPTY,
         };
+        let observed = match prefix.take_state()? {
+            None => observed,
+            state => &observed.with_state(state),
+        };
         let end = bytes.len() - reader.input.len();
         reader.skip_annotations()?;
         visit(&operation, observed, start..end)?;
     }
-    match reader.input {
-        [] => Ok(()),
+    match (reader.input, prefix.states) {
+        ([], None | Some([])) => Ok(()),
         _ => Err(Malformed.into()),
     }
 }
@@ -243,8 +261,8 @@ pub(crate) fn list_resolved_ids(bytes: &[u8]) -> Vec<EntryId> {
         });
         ids
     }
-    match bytes.first() {
-        Some(&tag::BATCH) => scan_batch(bytes),
+    match Prefix::split_entry(bytes) {
+        Ok((_, [tag::BATCH, ..])) => scan_batch(bytes),
         _ => Vec::new(),
     }
 }

@@ -37,6 +37,8 @@ pub const NO_VALUE: u8 = 0x35;
 /// The tags up to 0x3d are those of each [`Fact`](crate::observed::Fact).
 pub const FIRST_OBSERVATION: u8 = 0x36;
 pub const INSTANCE: u8 = FIRST_OBSERVATION + crate::observed::Fact::UnmatchedInstance as u8;
+/// Follows [`REQUEST`].
+pub const REQUEST_INDEX: u8 = 0x3e;
 
 // Byte strings.
 pub const SITE: u8 = 0x40;
@@ -52,3 +54,6 @@ pub const NOTE: u8 = 0x49;
 pub const KEY: u8 = 0x4a;
 pub const VALUE: u8 = 0x4b;
 pub const ENTRY_LOG: u8 = 0x4c;
+/// This and the next one are fields of a [`Prefix`](crate::prefix::Prefix).
+pub const REQUEST: u8 = 0x4d;
+pub const OBSERVED_STATE: u8 = 0x4e;

@@ -59,6 +59,29 @@ pub trait Application: Send + Sync + 'static {
         true
     }
 
+    /// Like [`record_rejection`](Self::record_rejection), for an operation that its writer saw rejected too.
+    /// That is never a conflict.
+    fn record_expected_rejection(
+        &self,
+        _operation: &[u8],
+        _reason: Reason,
+        _context: &Context<'_>,
+        _transaction: &mut dyn Transaction,
+    ) {
+    }
+
+    /// Runs before [`prepare`](Self::prepare) if the write has an idempotency key. Returns other bytes for the
+    /// operation if they carry `request`, so that [`apply`](Self::apply) can reject a retry by a node that has
+    /// lost the key as [`Reason::DUPLICATE`].
+    fn attach_request(
+        &self,
+        _operation: &[u8],
+        _request: RequestPart,
+        _writer: &Writer,
+    ) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Runs once on the writer's node, before the operation is signed. Returns other bytes for it if
     /// it must record something that the writer sees. Writes to `transaction` are discarded.
     fn prepare(
@@ -92,6 +115,15 @@ pub trait Application: Send + Sync + 'static {
     fn needs_rebuild(&self, _confirmed: &dyn Rows) -> Result<bool, ViewError> {
         Ok(false)
     }
+}
+
+/// One operation of a write that has an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestPart {
+    /// A hash of the writer's key, the idempotency key and the request's body.
+    pub request_hash: [u8; 16],
+    /// The operation's index in the write.
+    pub index: u64,
 }
 
 /// What an operation may know about its entry.

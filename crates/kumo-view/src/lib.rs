@@ -35,8 +35,8 @@ mod worker;
 mod write;
 
 pub use application::{
-    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, RowVisitor, Rows,
-    Slot, Transaction, Writer,
+    Application, Context, FIRST_RESERVED_KEY_BYTE, KeyList, MAX_VALUE_BYTES, RequestPart,
+    RowVisitor, Rows, Slot, Transaction, Writer,
 };
 pub use config::{RebaseStrategy, ViewConfig, ViewStores};
 pub use confirmed::ConfirmedPoint;

@@ -16,6 +16,8 @@ impl Reason {
     pub const MALFORMED: Self = Self::from_parts(4, "malformed");
     /// A confirmed membership entry or fork proof changed nothing.
     pub const INVALID_CHANGE: Self = Self::from_parts(5, "invalid_change");
+    /// An earlier entry of the order is the same part of the same request.
+    pub const DUPLICATE: Self = Self::from_parts(6, "duplicate");
     /// The greatest `number` of an application's reason.
     pub const MAX_NUMBER: u8 = u8::MAX - FIRST_APPLICATION_CODE;
 
@@ -104,6 +106,7 @@ impl OutcomeCode {
             Reason::WRITER_REVOKED,
             Reason::MALFORMED,
             Reason::INVALID_CHANGE,
+            Reason::DUPLICATE,
         ];
         let mut reasons = built_in.iter().chain(application.reasons());
         let reason = reasons.find(|reason| reason.code == self.0).copied();

@@ -71,11 +71,20 @@ impl<'a> Replay<'a> {
         };
         let mut conflict = None;
         if let Outcome::Rejected(reason) = outcome {
-            if !writer_applied {
-                return outcome;
-            }
             transaction = self.begin_transaction(operation);
-            if (self.application).record_rejection(operation, reason, context, &mut transaction) {
+            if !writer_applied {
+                (self.application).record_expected_rejection(
+                    operation,
+                    reason,
+                    context,
+                    &mut transaction,
+                );
+            } else if (self.application).record_rejection(
+                operation,
+                reason,
+                context,
+                &mut transaction,
+            ) {
                 conflict = Some(Conflict::new(context, operation, reason));
             }
         }

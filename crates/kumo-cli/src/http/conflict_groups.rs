@@ -92,7 +92,7 @@ pub async fn list_conflict_groups(
     respond_with_page(&state, parameters, true, |rows, filter, request| {
         search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
-                query::list_conflict_groups(rows, writer, site, request)
+                query::list_conflict_groups(rows, rows.rules_version(), writer, site, request)
             })
         })
     })

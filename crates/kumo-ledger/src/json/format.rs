@@ -3,7 +3,9 @@
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::schema::{FACT_FIELDS, Field, Kind, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, Presence};
+use super::schema::{
+    FACT_FIELDS, Field, Kind, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, PREFIX_FIELDS, Presence,
+};
 use crate::observed::Observed;
 use crate::operation::{FieldReader, Malformed, visit_operations};
 
@@ -16,7 +18,7 @@ type Reader<'a> = FieldReader<'a, false>;
 pub fn write_operation_json(operation: &[u8], output: &mut Vec<u8>) {
     let start = output.len();
     let result = visit_operations::<true, Malformed>(operation, |_, _| Ok(()))
-        .and_then(|()| write_operation(&mut Reader { input: operation }, output));
+        .and_then(|()| write_entry(&mut Reader { input: operation }, output));
     if result.is_err() {
         output.truncate(start);
         output.extend_from_slice(format_malformed(operation).as_bytes());
@@ -44,6 +46,17 @@ pub fn format_operation(operation: &[u8]) -> Box<RawValue> {
     let mut json = Vec::with_capacity(2 * operation.len() + 32);
     write_operation_json(operation, &mut json);
     serde_json::from_slice(&json).expect("validated operations are written as valid JSON")
+}
+
+/// Writes the operation, with the fields of its prefix as its last members.
+fn write_entry(reader: &mut Reader<'_>, output: &mut Vec<u8>) -> Result<(), Malformed> {
+    let mut members = Vec::new();
+    write_members(reader, &PREFIX_FIELDS, b',', &mut members)?;
+    write_operation(reader, output)?;
+    output.pop();
+    output.extend_from_slice(&members);
+    output.push(b'}');
+    Ok(())
 }
 
 fn write_operation(reader: &mut Reader<'_>, output: &mut Vec<u8>) -> Result<(), Malformed> {
@@ -117,6 +130,7 @@ fn write_field(
         }
         Kind::Observations => Err(Malformed),
         Kind::Flag => write_json(output, reader.read_flag(field.tag)?),
+        Kind::Hex => write_json(output, hex::encode(reader.read_string(field.tag)?)),
         Kind::EntryId => write_json(output, reader.read_entry_id()?.to_string()),
         Kind::Objects(_) | Kind::Operations => {
             output.push(b'[');

@@ -56,7 +56,7 @@ fn describe_kind(kind: Kind) -> Value {
         Kind::Amount { min } => json!({"type": "integer", "minimum": min, "maximum": MAX_INTEGER}),
         Kind::Delta { .. } => describe_kind(Kind::Amount { min: -MAX_INTEGER }),
         Kind::Value => json!({"type": ["object", "array", "string", "number", "boolean", "null"]}),
-        Kind::Observations => false.into(),
+        Kind::Observations | Kind::Hex => false.into(),
         Kind::Flag => json!({"type": "boolean", "enum": [true]}),
         Kind::EntryId => json!({"type": "string", "pattern": "^[0-9a-f]{32}:[0-9]+$"}),
         Kind::Objects(fields) => describe_array(describe_object(fields, &[]), 0),

@@ -12,7 +12,8 @@ use smallvec::SmallVec;
 
 use super::normalize_name;
 use super::schema::{
-    FACT_FIELDS, Field, Kind, MAX_INTEGER, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, Presence,
+    FACT_FIELDS, Field, Kind, MAX_INTEGER, OBSERVED_HANDOFF_FIELDS, OPERATION_TYPES, PREFIX_FIELDS,
+    Presence,
 };
 use super::value::{compact_value, parse_integer, parse_string};
 use crate::operation::write_entry_id;
@@ -21,7 +22,8 @@ use crate::{
 };
 
 /// No object of the schema has more members, so more than these need not be kept.
-const MAX_MEMBER_COUNT: usize = MAX_FIELD_COUNT + FACT_FIELDS.len() + OBSERVED_HANDOFF_FIELDS.len();
+const MAX_MEMBER_COUNT: usize =
+    MAX_FIELD_COUNT + FACT_FIELDS.len() + OBSERVED_HANDOFF_FIELDS.len() + PREFIX_FIELDS.len();
 /// No list of fields in the schema is longer.
 const MAX_FIELD_COUNT: usize = 12;
 /// Error messages quote at most this many characters of the input.
@@ -142,6 +144,15 @@ impl Encoder<'_> {
                 }
             })
             .map_err(|error| error.add_parent("type"))?;
+        for field in &PREFIX_FIELDS {
+            if let Some(json) = members
+                .take(field.name)
+                .filter(|_| self.is_recorded && !is_nested)
+            {
+                self.encode_field(field, json)
+                    .map_err(|error| error.add_parent(field.name))?;
+            }
+        }
         write_integer(self.output, operation_type.tag, 0);
         if operation_type.tag == tag::HANDOFF_ACCEPT {
             check_waybill_content(&members)?;
@@ -277,6 +288,10 @@ impl Encoder<'_> {
             Kind::EntryId => match read_string()?.parse() {
                 Ok(id) => write_entry_id(self.output, id),
                 Err(_) => return Err(ParseError::from_mismatch("an entry id (LOG:INDEX)", json)),
+            },
+            Kind::Hex => match hex::decode(&*read_string()?) {
+                Ok(bytes) => write_bytes(self.output, field.tag, &bytes),
+                Err(_) => return Err(ParseError::from_mismatch("hexadecimal digits", json)),
             },
             Kind::Objects(fields) => self.encode_list(json, 0, |encoder, json| {
                 encoder.encode_fields(Members::parse(json)?, fields, &[])

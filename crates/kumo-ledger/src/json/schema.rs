@@ -32,6 +32,8 @@ pub(super) enum Kind {
     Flag,
     /// `LOG:INDEX`.
     EntryId,
+    /// Bytes as hexadecimal digits.
+    Hex,
     /// An array of objects with these fields.
     Objects(&'static [Field]),
     /// An array of operations.
@@ -153,6 +155,18 @@ pub(super) const OBSERVED_HANDOFF_FIELDS: [Field; 5] = [
         name: "observed_from",
         ..OPTIONAL_FROM
     },
+];
+
+/// The fields of a [`Prefix`](crate::prefix::Prefix), which are members of the entry's outermost object.
+pub(super) const PREFIX_FIELDS: [Field; 3] = [
+    Field::new("observed_request", tag::REQUEST, Kind::Hex).into_optional(),
+    Field::new(
+        "observed_request_index",
+        tag::REQUEST_INDEX,
+        Kind::Amount { min: 0 },
+    )
+    .into_optional(),
+    Field::new("observed_state", tag::OBSERVED_STATE, Kind::Hex).into_optional(),
 ];
 
 const CONDITION_FIELDS: &[Field] = &[

@@ -11,10 +11,10 @@ use super::matches_filter;
 use super::page::{Page, PageBuilder, PageRequest, QueryError};
 use crate::goods::GoodsMovement;
 use crate::json::normalize_name;
-use crate::observed::{Fact, Observed};
+use crate::observed::Observed;
 use crate::operation::{Malformed, Operation, visit_operations};
 use crate::rows::{StockKey, Table, Task};
-use crate::rules::{compute_task_instance, decode_observed_reservation};
+use crate::rules::{decode_observed_reservation, is_observed_task};
 use crate::{Ledger, format_operation};
 
 /// Lists unresolved conflicts by id. `site` matches an operation's `site`, or its sites `from` and
@@ -182,10 +182,7 @@ fn describe_operation(
                 .as_deref()
                 .map(Task::decode)
                 .transpose()?
-                .filter(|task| {
-                    (observed.get(Fact::Instance))
-                        .is_none_or(|instance| instance == compute_task_instance(name, task))
-                });
+                .filter(|task| is_observed_task(name, task, observed));
             push_task(name, task.map(|task| task.title));
         }
         Operation::ReleaseReservation(name) => {

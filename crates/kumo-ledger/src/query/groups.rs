@@ -13,7 +13,7 @@ use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
 use crate::rows::{Balance, Table, decode_key};
-use crate::rules::apply_correction;
+use crate::rules::{apply_correction, preview_exact_correction};
 use crate::{MAX_LIST_LENGTH, ParseError, parse_operation};
 
 /// A group shows at most this many of its conflicts.
@@ -39,9 +39,11 @@ pub enum GroupError {
     View(#[from] ViewError),
 }
 
-/// Lists the groups in which some conflict matches `writer` and `site`, by id. It reads every conflict.
+/// Lists the groups in which some conflict matches `writer` and `site`, by id. It reads every conflict, and
+/// previews the corrections under `rules_version`.
 pub fn list_conflict_groups(
     rows: &dyn Rows,
+    rules_version: u32,
     writer: Option<&str>,
     site: Option<&str>,
     request: PageRequest<'_>,
@@ -71,7 +73,7 @@ pub fn list_conflict_groups(
             conflict_count: group.len() as u64,
             writers: writers.into_iter().cloned().collect(),
             conflicts,
-            changes: preview_correction(rows, &sort_for_correction(group))?,
+            changes: preview_correction(rows, rules_version, &sort_for_correction(group))?,
         };
         if page.push(item, byte_count, || id.to_string()).is_break() {
             break;
@@ -146,13 +148,17 @@ fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
 
 fn preview_correction(
     rows: &dyn Rows,
+    rules_version: u32,
     group: &[ConflictRecord],
 ) -> Result<Vec<StockChangeItem>, ViewError> {
     let mut overlay = RowOverlay::new(rows);
     for record in group {
         overlay.keys.clear();
         // The write reports a correction that is rejected.
-        let _ = apply_correction(&record.as_conflict(), &mut overlay);
+        let _ = match rules_version {
+            ..3 => apply_correction(&record.as_conflict(), &mut overlay),
+            _ => preview_exact_correction(&record.as_conflict(), &mut overlay),
+        };
     }
     overlay.failure.map_or(Ok(()), Err)?;
     let mut changes = Vec::new();

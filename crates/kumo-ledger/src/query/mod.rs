@@ -27,7 +27,7 @@ pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
 use crate::json::normalize_name;
 use crate::rows::{
-    Balance, Handoff, Reservation, Shipment, ShipmentState, Table, Task, decode_key,
+    Balance, Delivery, Handoff, Reservation, Shipment, ShipmentState, Table, Task, decode_key,
 };
 
 /// Lists stock by site, item and lot.
@@ -192,6 +192,18 @@ pub fn list_early_receipts(
     request: PageRequest<'_>,
 ) -> Result<Page<HandoffItem>, QueryError> {
     list_rows(rows, &[Table::Shipments as u8], request, |key, value| {
+        if let Ok([handoff, from, to, item, lot, _number]) = decode_key(key) {
+            let Delivery { quantity, .. } = kumo_log::codec::decode("early receipt", value)?;
+            return Ok(Some(HandoffItem {
+                handoff,
+                from,
+                to,
+                item,
+                lot,
+                quantity,
+                instance: None,
+            }));
+        }
         let shipments = Shipment::decode_list(value)?;
         let receipt = shipments
             .iter()

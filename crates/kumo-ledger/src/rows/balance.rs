@@ -42,18 +42,7 @@ impl Balance {
         };
         emit_varint(self.quantity, &mut push);
         if self.reserved | self.revision != 0 {
-            let flags = u64::from(self.needs_recount)
-                | u64::from(self.is_disputed) << 1
-                | u64::from(self.has_version_1_count) << 2;
-            let fields = [
-                self.reserved,
-                self.revision,
-                self.count_stamp,
-                flags,
-                self.shortfall,
-                self.repaid_shortfall,
-                self.early_receipt_count,
-            ];
+            let fields = self.list_optional_fields();
             let last_index = fields.iter().rposition(|&field| field != 0);
             for &field in &fields[..=last_index.unwrap_or_default()] {
                 emit_varint(field, &mut push);
@@ -86,6 +75,33 @@ impl Balance {
         balance.repaid_shortfall = read_field()?;
         balance.early_receipt_count = read_field()?;
         Ok(balance)
+    }
+
+    /// The fields after `quantity`, in the order of their encoding.
+    #[inline(always)]
+    pub(super) fn list_optional_fields(&self) -> [u64; FIELD_COUNT - 1] {
+        let flags = u64::from(self.needs_recount)
+            | u64::from(self.is_disputed) << 1
+            | u64::from(self.has_version_1_count) << 2;
+        [
+            self.reserved,
+            self.revision,
+            self.count_stamp,
+            flags,
+            self.shortfall,
+            self.repaid_shortfall,
+            self.early_receipt_count,
+        ]
+    }
+
+    /// Returns what follows the fields in `value`.
+    pub(super) fn skip_fields(mut value: &[u8]) -> Result<&[u8], DecodeError> {
+        for _ in 0..FIELD_COUNT {
+            if !value.is_empty() {
+                read_varint(&mut value)?;
+            }
+        }
+        Ok(value)
     }
 
     /// Whether stock lists show the row.

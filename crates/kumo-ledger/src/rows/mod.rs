@@ -6,9 +6,11 @@
 mod balance;
 mod inflows;
 mod shipment;
+mod stock_row;
+mod waybill;
 
 use kumo_log::DecodeError;
-use kumo_log::codec::{read_bytes, read_varint};
+use kumo_log::codec::{read_array, read_bytes, read_varint};
 use smallvec::SmallVec;
 
 pub(crate) use self::balance::Balance;
@@ -17,6 +19,9 @@ pub(crate) use self::shipment::{
     Deliveries, MAX_ALIAS_NUMBER, RECENT_DELIVERY_COUNT, Shipment, ShipmentState, format_alias,
     get_base_name,
 };
+pub(crate) use self::stock_row::{StockHistory, StockRow};
+pub(crate) use self::waybill::{Delivery, LegacyOffer, OfferRow, OfferState, WaybillRow};
+use crate::identity::Identity;
 
 /// An encoded value, on the stack unless it is long.
 pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
@@ -25,6 +30,8 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    /// By the identity of a rejected acceptance by content: the offer that it means.
+    ContentMatch = b'b',
     /// By stock key: the id of the last applied count. It outlives the stock row.
     LastCount = b'c',
     /// By site: its [`Deliveries`].
@@ -37,18 +44,27 @@ pub(crate) enum Table {
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].
     Loss = b'l',
+    /// By base name of a handoff: its [`LegacyOffer`] records.
+    LegacyOffers = b'n',
+    /// By the identity of an offer: an [`OfferRow`].
+    Offer = b'o',
+    /// By a hash of a request and its writer: the parts of it that are in the order.
+    Request = b'q',
     /// By name: an open [`Reservation`].
     Reservation = b'r',
     /// By stock key: a [`Balance`] that is above 0 or tracked.
     Stock = b's',
     /// By name: a [`Task`].
     Task = b't',
-    /// By name: an empty row for every reservation, open or ended.
+    /// By name: a row for every reservation, open or ended. Version 3 stores its identity there.
     UsedReservationName = b'u',
-    /// By base name of a handoff: a list of [`Shipment`] records.
+    /// By base name of a handoff: a list of [`Shipment`] records. Under version 3, by name, source,
+    /// destination, item, lot and number: the [`Delivery`] of an early receipt.
     Shipments = b'w',
     /// By the id of a closed conflict that moved goods: how it was closed, and its stock rows.
     ConflictTombstone = b'x',
+    /// By a hash of a handoff's name and route: a [`WaybillRow`].
+    Waybill = b'y',
 }
 
 pub(crate) const NAME_SEPARATOR: u8 = 0;
@@ -163,20 +179,35 @@ pub(crate) struct Task<'a> {
     pub owner: Option<&'a [u8]>,
     /// Identifies the entry that created the row, or is 0.
     pub stamp: u64,
+    /// The operation that created the row, if that was written under version 3. It replaces the stamp.
+    pub id: Identity,
 }
 
 impl<'a> Task<'a> {
     pub fn encode(&self) -> RowBuffer {
         let header = self.stamp << 1 | u64::from(self.owner.is_some());
-        encode_record(
-            header,
-            [self.site, self.title, self.owner.unwrap_or_default()],
+        prepend_identity(
+            self.id,
+            encode_record(
+                header,
+                [self.site, self.title, self.owner.unwrap_or_default()],
+            ),
         )
     }
 
+    /// Returns `id`, or else a hash of the immutable fields.
+    pub fn compute_identity(&self) -> Identity {
+        match self.id {
+            Identity::ZERO => Identity::from_value(&(self.stamp, self.site, self.title)),
+            id => id,
+        }
+    }
+
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (id, value) = split_identity(value)?;
         let (header, [site, title, owner]) = decode_record(value)?;
         Ok(Self {
+            id,
             site,
             title,
             owner: (header & 1 != 0).then_some(owner),
@@ -185,21 +216,37 @@ impl<'a> Task<'a> {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Handoff<'a> {
     pub route: Route<'a>,
     pub quantity: u64,
     /// Identifies the entry that created the row, or is 0.
     pub stamp: u64,
+    /// The operation that created the row, if that was written under version 3. It replaces the stamp.
+    pub id: Identity,
 }
 
 impl<'a> Handoff<'a> {
     pub fn encode(&self) -> RowBuffer {
-        encode_stock_record(self.stamp, self.quantity, self.route.source, self.route.to)
+        prepend_identity(
+            self.id,
+            encode_stock_record(self.stamp, self.quantity, self.route.source, self.route.to),
+        )
+    }
+
+    /// Returns `id`, or else a hash of the row and of what `name` has in common with its aliases.
+    pub fn compute_identity(&self, name: &[u8]) -> Identity {
+        match self.id {
+            Identity::ZERO => Identity::from_value(&(get_base_name(name), &self.encode()[..])),
+            id => id,
+        }
     }
 
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (id, value) = split_identity(value)?;
         let (stamp, quantity, source, to) = decode_stock_record(value)?;
         Ok(Self {
+            id,
             route: Route { source, to },
             quantity,
             stamp,
@@ -213,22 +260,55 @@ pub(crate) struct Reservation<'a> {
     pub quantity: u64,
     /// Identifies the entry that created the row, or is 0.
     pub stamp: u64,
+    /// The operation that created the row, if that was written under version 3. It replaces the stamp.
+    pub id: Identity,
 }
 
 impl<'a> Reservation<'a> {
     pub fn encode(&self) -> RowBuffer {
-        encode_stock_record(self.stamp, self.quantity, self.stock, self.holder)
+        prepend_identity(
+            self.id,
+            encode_stock_record(self.stamp, self.quantity, self.stock, self.holder),
+        )
+    }
+
+    /// Returns `id`, or else a hash of the immutable fields.
+    pub fn compute_identity(&self) -> Identity {
+        match self.id {
+            Identity::ZERO => Identity::from_value(&(self.stamp, self.stock.names(), self.holder)),
+            id => id,
+        }
     }
 
     pub fn decode(value: &'a [u8]) -> Result<Self, DecodeError> {
+        let (id, value) = split_identity(value)?;
         let (stamp, quantity, stock, holder) = decode_stock_record(value)?;
         Ok(Self {
+            id,
             stock,
             holder,
             quantity,
             stamp,
         })
     }
+}
+
+/// A varint with a needless last byte, with which no record of an earlier version starts.
+const IDENTITY_MARKER: [u8; 2] = [0x80, 0];
+
+fn prepend_identity(id: Identity, mut value: RowBuffer) -> RowBuffer {
+    if id != Identity::ZERO {
+        value.insert_from_slice(0, &id.to_bytes());
+        value.insert_from_slice(0, &IDENTITY_MARKER);
+    }
+    value
+}
+
+fn split_identity(value: &[u8]) -> Result<(Identity, &[u8]), DecodeError> {
+    Ok(match value.strip_prefix(&IDENTITY_MARKER) {
+        Some(mut rest) => (Identity::from_bytes(read_array(&mut rest)?), rest),
+        None => (Identity::ZERO, value),
+    })
 }
 
 /// A record of rules version 1 starts with a quantity above 0, so the byte 0 announces a stamp.

@@ -9,6 +9,7 @@ use super::{Executor, Mode, Verdict, declare_keys, decode_row, ensure};
 use crate::goods::GoodsMovement;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, count_operations, list_resolved_ids, visit_operations};
+use crate::prefix::Prefix;
 use crate::reason::OVERFLOW;
 use crate::rows::StockKey;
 use crate::{Ledger, MAX_LIST_LENGTH, MAX_QUANTITY};
@@ -89,26 +90,23 @@ pub(super) fn visit_correction(
             .map(|key| transaction.resolve_key(key))
             .collect();
         let mut executor = Executor {
-            id: conflict.id,
-            writer: conflict.writer.as_bytes(),
-            is_admin: false,
-            is_version_2: true,
-            is_known_applied: false,
-            mode: Mode::Correction,
             rejection: Some(reason),
-            transaction,
             resolved_slots: &slots,
-            next_slot: 0,
-            corrected_count: 0,
+            ..Executor::from_conflict(conflict, transaction)
         };
         visit(&mut executor, operation, observed)
     })
 }
 
 pub(super) fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Conflict<'_>> {
-    decode_row(Some(row), |row| {
+    let mut conflict = decode_row(Some(row), |row| {
         Conflict::decode(&Conflict::encode_key(id), row)
-    })
+    })?;
+    // Version 2 cannot read an entry with a prefix.
+    if Prefix::is_next(conflict.operation) {
+        conflict.operation = &[];
+    }
+    Ok(conflict)
 }
 
 impl Executor<'_> {

@@ -10,6 +10,7 @@ use super::shipments::Target;
 use super::stock::subtract_with_shortfall;
 use super::{Executor, Mode, Verdict, decode_row, decode_row_or_default, ensure};
 use crate::MAX_QUANTITY;
+use crate::identity::Identity;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Acceptance, Transfer};
 use crate::reason::{ALREADY_EXISTS, EXCESS_QUANTITY, NOT_FOUND};
@@ -48,6 +49,7 @@ impl Executor<'_> {
             route: transfer.route(),
             quantity: transfer.source.quantity,
             stamp: self.compute_row_stamp(name),
+            id: Identity::ZERO,
         }
     }
 
@@ -284,6 +286,7 @@ impl Executor<'_> {
             route,
             quantity,
             stamp: 0,
+            id: Identity::ZERO,
         };
         self.push_shipment(name, &handoff, ReceivedEarly)?;
         self.deliver_goods(name, &handoff, quantity, observed)?;

@@ -3,10 +3,12 @@
 //! [`declare_keys`] and [`Executor::execute`] must agree: an applied operation takes exactly the slots
 //! that it declared, in that order, because the next operation of a batch takes the following ones.
 //!
-//! Both versions of the rules share this code. Version 1 decodes no recorded fields and creates no
+//! Versions 1 and 2 of the rules share this code, and are frozen. [`exact`] has version 3.
+//! Version 1 decodes no recorded fields and creates no
 //! revisions, stamps or shipment records, so the code that reads them has no effect there.
 
 mod correction;
+mod exact;
 mod handoff;
 mod import;
 mod instance;
@@ -18,16 +20,19 @@ mod stock;
 mod task;
 mod value;
 
-use kumo_log::{DecodeError, EntryId};
+use kumo_log::{DecodeError, EntryId, PublicKey};
 use kumo_view::{Conflict, Context, Reason, Slot, Transaction};
 
 pub(crate) use self::correction::apply_correction;
+pub(crate) use self::exact::{ExactExecutor, preview_exact_correction};
 pub use self::import::IMPORT_MARKER_PREFIX;
 pub(crate) use self::import::is_marker_key;
-pub(crate) use self::instance::{compute_instance_checksum, compute_task_instance};
+pub(crate) use self::instance::compute_instance_checksum;
 pub(crate) use self::keys::declare_keys;
 pub(crate) use self::stock::{check_reserved_withdrawal, decode_observed_reservation};
+pub(crate) use self::task::is_observed_task;
 use crate::MAX_LIST_LENGTH;
+use crate::identity::Identity;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, visit_operations};
 use crate::reason::{ALREADY_EXISTS, NOT_FOUND};
@@ -50,8 +55,10 @@ pub(crate) struct Executor<'a> {
     id: EntryId,
     /// The writer's member name.
     writer: &'a [u8],
+    writer_key: PublicKey,
     is_admin: bool,
     is_version_2: bool,
+    is_version_3: bool,
     /// Whether history says that the entry was applied, so that checks on other items' rows are skipped.
     pub is_known_applied: bool,
     mode: Mode,
@@ -77,8 +84,29 @@ impl<'a> Executor<'a> {
             writer: context.writer.name.as_bytes(),
             is_admin: context.writer.is_admin,
             is_version_2: context.rules_version() >= 2,
+            is_version_3: context.rules_version() >= 3,
+            writer_key: context.writer.key,
             is_known_applied: false,
             mode: Mode::Normal,
+            rejection: None,
+            transaction,
+            resolved_slots: &[],
+            next_slot: 0,
+            corrected_count: 0,
+        }
+    }
+
+    /// Returns the executor that corrects `conflict` as its writer.
+    fn from_conflict(conflict: &Conflict<'a>, transaction: &'a mut dyn Transaction) -> Self {
+        Self {
+            id: conflict.id,
+            writer: conflict.writer.as_bytes(),
+            writer_key: PublicKey::default(),
+            is_admin: false,
+            is_version_2: true,
+            is_version_3: false,
+            is_known_applied: false,
+            mode: Mode::Correction,
             rejection: None,
             transaction,
             resolved_slots: &[],
@@ -123,6 +151,7 @@ impl<'a> Executor<'a> {
                 holder: holder.unwrap_or(self.writer),
                 quantity: *quantity,
                 stamp: 0,
+                id: Identity::ZERO,
             }),
             Operation::ReleaseReservation(_) => self.release_reservation(observed),
             Operation::CreateTask { task, site, title } => self.create_task(task, site, title),
@@ -159,6 +188,9 @@ impl<'a> Executor<'a> {
         resolved_ids: &[EntryId],
         mut visit: impl FnMut(&mut Self, &Operation<'_>, &Observed<'_>, Step<'a, '_>) -> Verdict,
     ) -> Verdict {
+        if self.is_version_3 {
+            return ExactExecutor::new(self).visit_entry(bytes, visit);
+        }
         let (mut rows, mut byte_count) = (Vec::new(), 0);
         for &id in resolved_ids {
             let slot = self.transaction.resolve_key(&Conflict::encode_key(id));

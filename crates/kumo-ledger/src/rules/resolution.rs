@@ -29,10 +29,10 @@ pub(super) enum Decision {
 
 /// What remains of a closed conflict that moved goods.
 #[derive(Serialize, Deserialize)]
-struct Tombstone {
-    decision: Decision,
-    stock_keys: BTreeSet<Vec<u8>>,
-    movement_hashes: Vec<u32>,
+pub(super) struct Tombstone {
+    pub decision: Decision,
+    pub stock_keys: BTreeSet<Vec<u8>>,
+    pub movement_hashes: Vec<u32>,
 }
 
 fn hash_movement(operation: &Operation<'_>, observed: &Observed<'_>) -> Option<u32> {
@@ -100,13 +100,13 @@ impl Executor<'_> {
         })
     }
 
-    fn read_tombstone(&mut self, id: EntryId) -> Verdict<Option<Tombstone>> {
+    pub(super) fn read_tombstone(&mut self, id: EntryId) -> Verdict<Option<Tombstone>> {
         let slot = self.resolve_tombstone_slot(id);
         let decode_tombstone = |row| decode_row(Some(row), |row| codec::decode("tombstone", row));
         self.transaction.get(slot).map(decode_tombstone).transpose()
     }
 
-    fn write_tombstone(&mut self, id: EntryId, tombstone: &Tombstone) {
+    pub(super) fn write_tombstone(&mut self, id: EntryId, tombstone: &Tombstone) {
         let slot = self.resolve_tombstone_slot(id);
         self.transaction.put(slot, &codec::encode(tombstone));
     }

@@ -48,7 +48,7 @@ impl<'a> Target<'a> {
         }
     }
 
-    fn matches(self, row: &[u8]) -> bool {
+    pub fn matches(self, row: &[u8]) -> bool {
         Handoff::decode(row).is_ok_and(|handoff| match self {
             Self::Instance {
                 destination,

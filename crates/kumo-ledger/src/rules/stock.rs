@@ -12,7 +12,7 @@ use crate::reason::{CONCURRENT_COUNT, INSUFFICIENT_STOCK, NOT_FOUND, NOT_OWNER, 
 use crate::rows::{Balance, Inflows, Reservation, StockKey, Table};
 
 /// Returns the open reservation in `row`, if `withdrawal` by the member `writer` may draw on it.
-fn check_reservation<'a>(
+pub(super) fn check_reservation<'a>(
     row: Option<&'a [u8]>,
     withdrawal: &Withdrawal<'_>,
     observed: &Observed<'_>,
@@ -45,9 +45,12 @@ pub(crate) fn decode_observed_reservation<'a>(
     observed: &Observed<'_>,
 ) -> Verdict<Reservation<'a>> {
     let reservation = decode_row(row, Reservation::decode)?;
-    let stamp = observed.get(Fact::Instance);
     ensure(
-        stamp.is_none_or(|stamp| stamp == reservation.stamp),
+        observed.matches_instance(
+            reservation.id,
+            || reservation.compute_identity(),
+            || reservation.stamp,
+        ),
         NOT_FOUND,
     )?;
     Ok(reservation)

@@ -2,10 +2,20 @@
 
 use super::instance::compute_task_instance;
 use super::{Executor, Verdict, decode_row, ensure};
-use crate::observed::{Fact, Observed};
+use crate::identity::Identity;
+use crate::observed::Observed;
 use crate::operation::TaskChange;
 use crate::reason::{ALREADY_CLAIMED, NOT_FOUND, NOT_OWNER};
 use crate::rows::Task;
+
+/// Whether `task`, the row of `name`, is the one that the writer saw.
+pub(crate) fn is_observed_task(name: &[u8], task: &Task<'_>, observed: &Observed<'_>) -> bool {
+    observed.matches_instance(
+        task.id,
+        || task.compute_identity(),
+        || compute_task_instance(name, task),
+    )
+}
 
 impl Executor<'_> {
     pub(super) fn create_task(&mut self, name: &[u8], site: &[u8], title: &[u8]) -> Verdict {
@@ -15,6 +25,7 @@ impl Executor<'_> {
             title,
             owner: None,
             stamp: self.compute_row_stamp(name),
+            id: Identity::ZERO,
         };
         self.transaction.put(slot, &task.encode());
         Ok(())
@@ -28,9 +39,7 @@ impl Executor<'_> {
     ) -> Verdict {
         let slot = self.take_slot();
         let task = decode_row(self.transaction.get(slot), Task::decode)?;
-        if let Some(instance) = observed.get(Fact::Instance) {
-            ensure(instance == compute_task_instance(name, &task), NOT_FOUND)?;
-        }
+        ensure(is_observed_task(name, &task, observed), NOT_FOUND)?;
         let owner = match change {
             TaskChange::Claim if task.owner.is_some() => return Err(ALREADY_CLAIMED),
             TaskChange::Claim => Some(self.writer),

@@ -5,10 +5,12 @@ use kumo_log::EntryId;
 use kumo_view::Application;
 use serde_json::{Value, json};
 
-use crate::device::{Device, run_in_both_orders};
-use crate::fixture::{ALL, APPLIED, View, build_batch, build_stock, build_transfer};
-use crate::instances::build_acceptance;
-use crate::stock::{
+use super::device::{Device, run_in_both_orders};
+use super::fixture::{
+    ALL, APPLIED, View, build_batch, build_stock, build_transfer, select_by_version,
+};
+use super::instances::build_acceptance;
+use super::stock::{
     build_count, build_issue, build_offer, build_receipt, build_reservation, build_reserved_issue,
 };
 
@@ -97,7 +99,7 @@ fn correction_on_two_devices_counts_once_and_adds_no_conflict() {
 
 #[test]
 fn group_above_the_batch_limit_takes_several_entries() {
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     hub.write(build_receipt(2000));
     let mut tablet = hub.create_peer("tablet", 1);
     let cause = tablet.write(build_transfer("stock.move", json!({"quantity": 2000})));
@@ -117,7 +119,13 @@ fn group_above_the_batch_limit_takes_several_entries() {
         (&cause.to_string(), 1501, 20)
     );
     assert_eq!(hub.correct_group(cause), 2);
-    assert_eq!(hub.format_stock(), ["south rice 500"]);
+    assert_eq!(
+        hub.format_stock(),
+        select_by_version(
+            vec!["south rice 500"],
+            vec!["north rice 0?", "south rice 500"]
+        )
+    );
 }
 
 #[test]
@@ -148,7 +156,13 @@ fn acceptance_wins_over_a_concurrent_cancellation() {
             .items;
         assert_eq!(conflicts[0].goods[0].item, "rice");
         hub.correct_group(&conflicts[0].id);
-        assert_eq!(hub.format_stock(), ["north rice 80", "south rice 18"]);
+        assert_eq!(
+            hub.format_stock(),
+            select_by_version(
+                vec!["north rice 80", "south rice 18"],
+                vec!["north rice 80?", "south rice 18"]
+            )
+        );
     });
 }
 
@@ -211,9 +225,9 @@ fn concurrent_resolutions_of_a_cause_and_its_consequence_add_no_stock() {
         let mut tablet = hub.create_peer("tablet", clock);
         hub.write(build_resolution(move_id, &transfer, "north", 1));
         tablet.write(build_resolution(issue_id, &issue, "south", 60));
-        hub.rules_version = 2;
+        hub.rules_version = super::RULES_VERSION;
         hub.pull_entries(&tablet);
-        assert_eq!(hub.list_stock()[0].quantity, 40);
+        assert_eq!(hub.list_stock().last().unwrap().quantity, 40);
         assert_eq!(hub.compute_card_balance("south", "rice"), 40);
     }
 }
@@ -227,11 +241,17 @@ fn duplicate_resolution_of_version_1_is_corrected_without_a_change() {
     let duplicate_id = tablet.write(&resolution);
     hub.pull_entries(&tablet);
     hub.confirm_order();
-    hub.rules_version = 2;
+    hub.rules_version = super::RULES_VERSION;
     assert_eq!(hub.list_conflicts().len(), 2);
     hub.correct_conflict(duplicate_id);
     hub.correct_conflict(issue_id);
-    assert_eq!(hub.format_stock(), ["south rice 40"]);
+    assert_eq!(
+        hub.format_stock(),
+        select_by_version(
+            vec!["south rice 40"],
+            vec!["north rice 0?", "south rice 40?"]
+        )
+    );
 }
 
 fn build_guard(key: &str, value: u64) -> Value {
@@ -258,7 +278,7 @@ fn correction_of_an_import_records_only_its_new_lots() {
             [build_guard(&format!("import/{item}"), quantity), receipt]
         }))
     };
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     let mut tablets = ["first", "second"].map(|name| hub.create_peer(name, 1));
     hub.write(build_import(&[("oil", 4), ("soap", 10)]));
     for tablet in &mut tablets {
@@ -300,12 +320,15 @@ fn revoked_writer_changes_no_row_until_a_member_corrects_its_conflict() {
         "ana",
         json!({"type": "conflict.correct", "id": entries[1].id.to_string()}),
     );
-    assert_eq!(view.get_balance("north"), Some((70, 0)));
+    assert_eq!(
+        view.get_balance("north"),
+        Some((select_by_version(70, 100), 0))
+    );
 }
 
 #[test]
 fn records_of_a_name_are_bounded_and_its_group_is_still_corrected() {
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     hub.write(build_receipt(900));
     let mut tablet = hub.create_peer("tablet", 1);
     for _ in 0..900 {
@@ -321,7 +344,13 @@ fn records_of_a_name_are_bounded_and_its_group_is_still_corrected() {
             .all(|value| value.len() <= 16 << 10)
     );
     hub.correct_group(&hub.list_groups()[0].id);
-    assert_eq!(hub.format_stock(), ["south rice 900"]);
+    assert_eq!(
+        hub.format_stock(),
+        select_by_version(
+            vec!["south rice 900"],
+            vec!["north rice 0?", "south rice 900"]
+        )
+    );
 }
 
 #[test]

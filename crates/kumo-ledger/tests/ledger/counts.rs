@@ -3,9 +3,9 @@
 use kumo_ledger::query;
 use serde_json::json;
 
-use crate::device::{Device, run_in_both_orders};
-use crate::fixture::{ALL, build_batch, build_stock};
-use crate::stock::{build_count, build_issue, build_receipt};
+use super::device::{Device, run_in_both_orders};
+use super::fixture::{ALL, build_batch, build_stock};
+use super::stock::{build_count, build_issue, build_receipt};
 
 #[test]
 fn count_with_a_concurrent_issue_needs_a_recount() {
@@ -84,7 +84,7 @@ fn count_carries_the_balance_that_the_user_saw() {
 
 #[test]
 fn emptied_site_is_not_listed() {
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     hub.write(build_receipt(5));
     hub.write(build_issue(5));
     assert_eq!(query::list_sites(&hub.replay, ALL).unwrap().items, []);
@@ -145,7 +145,7 @@ fn first_count_without_a_concurrent_movement_needs_no_recount() {
         create_large_site(hub, tablet);
         // The merge order decides whether the move is rejected, and whether the receipt finds a tracked row.
         let fields = json!({"from": "south", "to": "north", "quantity": 5});
-        tablet.write(crate::fixture::build_transfer("stock.move", fields));
+        tablet.write(super::fixture::build_transfer("stock.move", fields));
         tablet.write(build_movement("receive", "599", 1));
         write_stocktake(tablet);
         hub.write(build_stock(

@@ -10,10 +10,10 @@ use kumo_ledger::query::{
 use kumo_ledger::{Ledger, format_operation, parse_operation, parse_recorded_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Context, Outcome, Writer};
+use kumo_view::{Application, Context, Outcome, RequestPart, Writer};
 use serde_json::json;
 
-use crate::fixture::{ALL, APPLIED};
+use super::fixture::{ALL, APPLIED};
 
 pub struct Entry {
     id: EntryId,
@@ -22,6 +22,13 @@ pub struct Entry {
     /// The length of each log in the writer's view.
     dependencies: BTreeMap<LogId, usize>,
     bytes: Vec<u8>,
+    writer_applied: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct WriteOptions {
+    pub skips_precheck: bool,
+    pub idempotency_key: Option<u128>,
 }
 
 /// Orders the entries that it holds by causality, then by timestamp, as a node without a hub does.
@@ -32,21 +39,17 @@ pub struct Device {
     pub clock: i64,
     /// The version for the entries after `confirmed`.
     pub rules_version: u32,
+    /// The member whose entries after `confirmed` are `writer_revoked`.
+    pub revoked_name: Option<&'static str>,
+    /// The number of changes to those two fields that reach other devices with the entries.
+    change_count: u32,
+    /// Selects the device's log.
+    pub incarnation: u8,
     pub replay: Replay<'static>,
     logs: BTreeMap<LogId, Vec<Rc<Entry>>>,
-    /// Each entry with its rules version and outcome.
-    order: Vec<(Rc<Entry>, u32, Outcome)>,
+    /// Each entry with its writer and outcome.
+    order: Vec<(Rc<Entry>, Rc<Writer>, Outcome)>,
     confirmed_length: usize,
-}
-
-fn build_writer(name: &str, rules_version: u32) -> Writer {
-    Writer {
-        key: PublicKey::default(),
-        name: name.to_owned(),
-        is_admin: name == "hub",
-        is_revoked: false,
-        rules_version,
-    }
 }
 
 impl Device {
@@ -56,6 +59,9 @@ impl Device {
             name,
             clock: 0,
             rules_version,
+            revoked_name: None,
+            change_count: 0,
+            incarnation: 0,
             replay: Replay::new(&Ledger),
             logs: BTreeMap::new(),
             order: Vec::new(),
@@ -80,25 +86,72 @@ impl Device {
 
     /// Writes an operation, unless the view rejects it for the returned reason.
     pub fn try_write(&mut self, operation: impl ToString) -> Result<EntryId, &'static str> {
-        self.write_bytes(&parse_operation(operation.to_string().as_bytes()).unwrap())
+        self.write_with_options(operation, WriteOptions::default())
     }
 
-    fn write_bytes(&mut self, bytes: &[u8]) -> Result<EntryId, &'static str> {
+    pub fn write_with_options(
+        &mut self,
+        operation: impl ToString,
+        options: WriteOptions,
+    ) -> Result<EntryId, &'static str> {
+        self.write_bytes(
+            &parse_operation(operation.to_string().as_bytes()).unwrap(),
+            options,
+        )
+    }
+
+    fn build_writer(&self, name: &str) -> Rc<Writer> {
+        Rc::new(Writer {
+            key: PublicKey::default(),
+            name: name.to_owned(),
+            is_admin: name == "hub",
+            is_revoked: self.revoked_name == Some(name),
+            rules_version: self.rules_version,
+        })
+    }
+
+    fn write_bytes(
+        &mut self,
+        bytes: &[u8],
+        options: WriteOptions,
+    ) -> Result<EntryId, &'static str> {
         let mut log = LogId::default();
         log.0[..self.name.len()].copy_from_slice(self.name.as_bytes());
+        log.0[15] = self.incarnation;
         let index = self.logs.get(&log).map_or(0, Vec::len) as u64;
-        let (id, writer) = (
-            EntryId { log, index },
-            &build_writer(self.name, self.rules_version),
-        );
+        let (id, writer) = (EntryId { log, index }, &self.build_writer(self.name));
+        if writer.is_revoked {
+            return Err("not_writer");
+        }
         let context = Context { id, writer };
-        let bytes = self.replay.prepare_operation(&context, bytes);
+        let keyed_bytes = options.idempotency_key.and_then(|key| {
+            Ledger.attach_request(
+                bytes,
+                RequestPart {
+                    request_hash: key.to_le_bytes(),
+                    index: 0,
+                },
+                writer,
+            )
+        });
+        let bytes = self
+            .replay
+            .prepare_operation(&context, keyed_bytes.as_deref().unwrap_or(bytes));
         let json = format_operation(&bytes);
         assert_eq!(
             parse_recorded_operation(json.get().as_bytes()).as_ref(),
             Ok(&bytes)
         );
-        if let Outcome::Rejected(reason) = self.replay.apply_operation(&context, &bytes, false) {
+        // Only a count can change a row although its writer sees it rejected.
+        let previous_replay = json
+            .get()
+            .contains("stock.count")
+            .then(|| self.replay.clone());
+        let outcome = self.replay.apply_operation(&context, &bytes, false);
+        if let Some(reason) = outcome.reason().filter(|_| !options.skips_precheck) {
+            if let Some(replay) = previous_replay {
+                self.replay = replay;
+            }
             return Err(reason.name());
         }
         let entry = Rc::new(Entry {
@@ -111,10 +164,10 @@ impl Device {
                 .map(|(log, entries)| (*log, entries.len()))
                 .collect(),
             bytes,
+            writer_applied: outcome.is_applied(),
         });
         self.logs.entry(log).or_default().push(entry.clone());
-        self.order
-            .push((entry, self.rules_version, Outcome::Applied));
+        self.order.push((entry, writer.clone(), outcome));
         Ok(id)
     }
 
@@ -123,7 +176,57 @@ impl Device {
         self.confirmed_length = self.order.len();
     }
 
+    /// Confirms the order, and then a change of the rules version or of the removed member.
+    pub fn confirm_change(&mut self, rules_version: u32, revoked_name: Option<&'static str>) {
+        self.confirm_order();
+        (self.rules_version, self.revoked_name) = (rules_version, revoked_name);
+        self.change_count += 1;
+    }
+
+    pub fn has_entry(&self, id: EntryId) -> bool {
+        self.logs
+            .get(&id.log)
+            .is_some_and(|entries| id.index < entries.len() as u64)
+    }
+
+    /// Whether the receipt of the last entry, an applied `stock.issue` of this device, has `guaranteed`.
+    pub fn is_last_issue_guaranteed(&self) -> bool {
+        let (confirmed, tail) = self.order.split_at(self.confirmed_length);
+        let mut replay = Replay::new(&Ledger);
+        for (entry, writer, _) in confirmed {
+            replay.apply_operation(
+                &Context {
+                    id: entry.id,
+                    writer,
+                },
+                &entry.bytes,
+                entry.writer_applied,
+            );
+        }
+        let has_rejected_draw = (tail.iter()).any(|(entry, _, outcome)| {
+            entry.writer == self.name
+                && !outcome.is_applied()
+                && Ledger.may_use_escrow(&entry.bytes)
+        });
+        let (entry, writer, _) = tail.last().unwrap();
+        !has_rejected_draw
+            && Ledger
+                .is_guaranteed(
+                    &entry.bytes,
+                    &Context {
+                        id: entry.id,
+                        writer,
+                    },
+                    &replay,
+                )
+                .unwrap()
+    }
+
     pub fn pull_entries(&mut self, other: &Self) {
+        if other.change_count > self.change_count {
+            (self.change_count, self.rules_version, self.revoked_name) =
+                (other.change_count, other.rules_version, other.revoked_name);
+        }
         for (log, entries) in &other.logs {
             let own_entries = self.logs.entry(*log).or_default();
             own_entries.extend(entries.iter().skip(own_entries.len()).cloned());
@@ -136,9 +239,9 @@ impl Device {
         let confirmed = source.order[..source.confirmed_length].to_vec();
         (self.replay, self.order) = (Replay::new(&Ledger), Vec::new());
         let mut lengths: BTreeMap<_, _> = self.logs.keys().map(|log| (*log, 0)).collect();
-        for (entry, rules_version, _) in confirmed {
+        for (entry, writer, _) in confirmed {
             *lengths.get_mut(&entry.id.log).unwrap() += 1;
-            self.apply_entry(entry, rules_version);
+            self.apply_entry(entry, writer);
         }
         self.confirm_order();
         while let Some(entry) = (self.logs.iter())
@@ -152,7 +255,7 @@ impl Device {
             .min_by_key(|entry| entry.timestamp)
         {
             *lengths.get_mut(&entry.id.log).unwrap() += 1;
-            self.apply_entry(entry.clone(), self.rules_version);
+            self.apply_entry(entry.clone(), self.build_writer(entry.writer));
         }
     }
 
@@ -162,12 +265,15 @@ impl Device {
         assert!(self.replay.rows() == other.replay.rows());
     }
 
-    fn apply_entry(&mut self, entry: Rc<Entry>, rules_version: u32) {
-        let (id, writer) = (entry.id, &build_writer(entry.writer, rules_version));
+    fn apply_entry(&mut self, entry: Rc<Entry>, writer: Rc<Writer>) {
+        let context = Context {
+            id: entry.id,
+            writer: &writer,
+        };
         let outcome = self
             .replay
-            .apply_operation(&Context { id, writer }, &entry.bytes, true);
-        self.order.push((entry, rules_version, outcome));
+            .apply_operation(&context, &entry.bytes, entry.writer_applied);
+        self.order.push((entry, writer, outcome));
     }
 
     /// Returns [`APPLIED`] or the reason.
@@ -191,7 +297,7 @@ impl Device {
             query::build_group_operations(&self.replay, id, GroupAction::Correct, None, None)
                 .unwrap();
         for bytes in &operations {
-            self.write_bytes(bytes).unwrap();
+            self.write_bytes(bytes, WriteOptions::default()).unwrap();
         }
         operations.len()
     }
@@ -222,7 +328,7 @@ impl Device {
     }
 
     pub fn list_groups(&self) -> Vec<ConflictGroupItem> {
-        query::list_conflict_groups(&self.replay, None, None, ALL)
+        query::list_conflict_groups(&self.replay, self.rules_version, None, None, ALL)
             .unwrap()
             .items
     }
@@ -232,7 +338,7 @@ impl Device {
     pub fn compute_card_balance(&self, site: &str, item: &str) -> i64 {
         let expected = self.list_movements(StockCard::new(site, item), 0);
         let mut confirmed = Replay::new(&Ledger);
-        for (position, (entry, rules_version, _)) in self.order.iter().enumerate() {
+        for (position, (entry, writer, _)) in self.order.iter().enumerate() {
             if position % (1 + self.order.len() / 16) == 0 {
                 let card = StockCard::resume(site, item, &confirmed).unwrap();
                 let actual = self.list_movements(card, position);
@@ -240,8 +346,8 @@ impl Device {
                     assert_eq!(actual, expected, "{site} {item} from {position}");
                 }
             }
-            let (id, writer) = (entry.id, &build_writer(entry.writer, *rules_version));
-            confirmed.apply_operation(&Context { id, writer }, &entry.bytes, true);
+            let id = entry.id;
+            confirmed.apply_operation(&Context { id, writer }, &entry.bytes, entry.writer_applied);
         }
         expected.concat().iter().map(|line| line.change).sum()
     }
@@ -249,11 +355,12 @@ impl Device {
     /// Returns the movements of each entry from the position `start` on.
     fn list_movements(&self, mut card: StockCard<'_>, start: usize) -> Vec<Vec<Movement>> {
         let mut movements = vec![Vec::new(); self.order.len() - start];
-        for (index, (entry, rules_version, outcome)) in self.order[start..].iter().enumerate() {
-            let (id, writer) = (entry.id, &build_writer(entry.writer, *rules_version));
+        for (index, (entry, writer, outcome)) in self.order[start..].iter().enumerate() {
+            let id = entry.id;
             let context = Context { id, writer };
             match outcome.reason() {
                 _ if !card.is_relevant(&entry.bytes) => {}
+                Some(_) if !entry.writer_applied => {}
                 Some(reason) => card.record_rejection(&context, &entry.bytes, reason),
                 None => movements[index] = card.record_operation(&context, &entry.bytes),
             }
@@ -266,8 +373,8 @@ impl Device {
 /// Runs `scenario` with a hub and a tablet that both show 100 rice at `north`, once for each merge order.
 pub fn run_in_both_orders(scenario: impl Fn(&mut Device, &mut Device)) {
     for clock in [-1, 1] {
-        let mut hub = Device::new("hub", 2);
-        hub.write(crate::stock::build_receipt(100));
+        let mut hub = Device::new("hub", super::RULES_VERSION);
+        hub.write(super::stock::build_receipt(100));
         let mut tablet = hub.create_peer("tablet", clock);
         scenario(&mut hub, &mut tablet);
     }

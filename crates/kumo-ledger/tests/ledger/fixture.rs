@@ -4,7 +4,7 @@ use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Writer};
+use kumo_view::{Context, Writer};
 use serde_json::{Value, json};
 
 pub const ALL: PageRequest<'static> = PageRequest {
@@ -40,7 +40,7 @@ impl View {
     pub fn new() -> Self {
         Self {
             replay: Replay::new(&Ledger),
-            rules_version: Ledger.rules_version(),
+            rules_version: super::RULES_VERSION,
             entry_count: 0,
         }
     }
@@ -88,7 +88,11 @@ impl View {
     pub fn write(&mut self, writer: &str, operation: impl ToString) -> &'static str {
         let (signed, rows) = (self.sign(writer, operation), self.replay.rows().clone());
         let outcome = self.apply(&signed, false);
-        assert!(outcome == APPLIED || *self.replay.rows() == rows);
+        let may_request_recount = self.rules_version >= 3
+            && kumo_ledger::format_operation(&signed.bytes)
+                .get()
+                .contains("stock.count");
+        assert!(outcome == APPLIED || may_request_recount || *self.replay.rows() == rows);
         outcome
     }
 
@@ -134,4 +138,13 @@ pub fn build_transfer(operation_type: &str, fields: Value) -> Value {
 
 pub fn build_batch(operations: impl IntoIterator<Item = Value>) -> Value {
     json!({"type": "batch", "operations": operations.into_iter().collect::<Value>()})
+}
+
+/// Returns the value for the rules version that the test runs under.
+pub fn select_by_version<T>(version_2: T, version_3: T) -> T {
+    if super::RULES_VERSION == 2 {
+        version_2
+    } else {
+        version_3
+    }
 }

@@ -3,9 +3,9 @@
 use kumo_ledger::query;
 use serde_json::{Value, json};
 
-use crate::device::{Device, run_in_both_orders};
-use crate::fixture::{ALL, APPLIED, build_stock, build_transfer};
-use crate::stock::{build_offer, build_reserved_issue};
+use super::device::{Device, run_in_both_orders};
+use super::fixture::{ALL, APPLIED, build_stock, build_transfer, select_by_version};
+use super::stock::{build_offer, build_reserved_issue};
 
 const NAMES: [&str; 2] = ["WB-2", "6f1c2b9e-0d4a-4c7e-9b3f-5a8d7e6c1b20"];
 
@@ -171,7 +171,10 @@ fn goods_that_arrive_before_their_offer_are_usable_and_count_once() {
 fn second_acceptance_by_content_is_a_conflict_or_needs_a_recount() {
     for (later_count, outcome, expected) in [
         (63, "not_found", "south rice 83"),
-        (64, APPLIED, "south rice 104?"),
+        select_by_version(
+            (64, APPLIED, "south rice 104?"),
+            (64, "not_found", "south rice 84"),
+        ),
     ] {
         run_in_both_orders(|hub, tablet| {
             hub.write(build_offer(20));
@@ -232,14 +235,14 @@ fn operation_with_an_instance_applies_only_to_that_instance() {
     };
     for (rules_version, expected_reason) in [(1, "malformed"), (2, "not_found")] {
         let mut hub = Device::new("hub", rules_version);
-        hub.write(crate::stock::build_receipt(100));
-        hub.write(crate::stock::build_offer(20));
+        hub.write(super::stock::build_receipt(100));
+        hub.write(super::stock::build_offer(20));
         let acceptance = json!({"type": "handoff.accept", "handoff": "h", "instance": read_instance(&hub), "note": "n"});
         let bytes = kumo_ledger::parse_operation(acceptance.to_string().as_bytes()).unwrap();
         assert_eq!(kumo_ledger::get_required_rules_version(&bytes), 1);
-        hub.write(crate::fixture::build_batch([
+        hub.write(super::fixture::build_batch([
             acceptance.clone(),
-            crate::stock::build_offer(30),
+            super::stock::build_offer(30),
         ]));
         assert_eq!(hub.try_write(acceptance), Err(expected_reason));
         hub.write(

@@ -5,8 +5,10 @@ mod counts;
 mod device;
 mod fixture;
 mod frozen;
+mod goods_model;
 mod instances;
 mod json;
+mod merges;
 mod physical;
 mod properties;
 mod queries;
@@ -15,3 +17,29 @@ mod stock;
 mod tasks;
 mod values;
 mod versions;
+
+/// The version under which the modules above run.
+const RULES_VERSION: u32 = 2;
+
+#[path = "."]
+#[allow(
+    clippy::duplicate_mod,
+    reason = "the same tests run under each rules version"
+)]
+mod version_3 {
+    const RULES_VERSION: u32 = 3;
+
+    mod corrections;
+    mod counts;
+    mod device;
+    mod fixture;
+    mod goods_model;
+    mod instances;
+    mod merges;
+    mod queries;
+    mod resolutions;
+    mod stock;
+    mod tasks;
+    mod values;
+    mod versions;
+}

@@ -3,7 +3,7 @@
 use kumo_ledger::query::{self, MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use serde_json::json;
 
-use crate::fixture::{ALL, View, build_stock};
+use super::fixture::{ALL, View, build_stock};
 
 /// In ascending order. Several are prefixes of others, or contain the bytes that keys reserve.
 const NAMES: [&str; 6] = ["a", "a\0", "a\0b", "a\u{1}", "é", "\u{10ffff}"];

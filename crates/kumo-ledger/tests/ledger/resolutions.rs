@@ -3,10 +3,10 @@
 use kumo_log::EntryId;
 use serde_json::{Value, json};
 
-use crate::device::Device;
-use crate::fixture::{build_batch, build_transfer};
-use crate::instances::build_acceptance;
-use crate::stock::{build_count, build_issue, build_offer, build_receipt};
+use super::device::Device;
+use super::fixture::{build_batch, build_transfer, select_by_version};
+use super::instances::build_acceptance;
+use super::stock::{build_count, build_issue, build_offer, build_receipt};
 
 fn build_resolve(id: EntryId) -> Value {
     json!({"type": "conflict.resolve", "id": id.to_string()})
@@ -18,7 +18,7 @@ fn build_move(quantity: u64) -> Value {
 
 /// Returns a hub with 50 rice at `north`, and the id of a rejected move of 70.
 fn create_conflict() -> (Device, EntryId) {
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     hub.write(build_receipt(100));
     let mut truck = hub.create_peer("truck", 1);
     let id = truck.write(build_move(70));
@@ -119,7 +119,7 @@ fn movement_that_is_entered_separately_is_not_counted_twice_unnoticed() {
 
 #[test]
 fn rejected_batch_of_resolves_flags_the_conflict_that_stays_open() {
-    let mut hub = Device::new("hub", 2);
+    let mut hub = Device::new("hub", super::RULES_VERSION);
     hub.write(build_receipt(100));
     let mut truck = hub.create_peer("truck", 1);
     let ids = [truck.write(build_move(70)), truck.write(build_issue(30))];
@@ -136,7 +136,10 @@ fn rejected_batch_of_resolves_flags_the_conflict_that_stays_open() {
 
 #[test]
 fn batch_that_repeats_the_movement_agrees_with_a_correction_and_not_with_a_resolve() {
-    for (is_correction, expected) in [(true, "south rice 70"), (false, "south rice 0?")] {
+    for (is_correction, expected) in [
+        (true, select_by_version("south rice 70", "south rice 70?")),
+        (false, "south rice 0?"),
+    ] {
         let (mut hub, id) = create_conflict();
         let mut tablet = hub.create_peer("tablet", -1);
         hub.write(build_batch([

@@ -4,7 +4,7 @@ use kumo_ledger::{Ledger, MAX_QUANTITY, format_operation, parse_recorded_operati
 use kumo_view::Application;
 use serde_json::{Value, json};
 
-use crate::fixture::{ALL, APPLIED, View, build_batch, build_stock, build_transfer};
+use super::fixture::{ALL, APPLIED, View, build_batch, build_stock, build_transfer};
 
 pub fn build_receipt(quantity: u64) -> Value {
     build_stock("receive", json!({"quantity": quantity}))
@@ -397,7 +397,11 @@ fn conflicts_are_listed_until_resolved() {
     };
     let id = entries[1].id.to_string();
     let goods = build_transfer("handoff.offer", json!({"lot": "", "quantity": 1}));
-    let expected = json!([{"id": id, "writer": "bo", "operation": build_batch([build_offer(1)]), "reason": "insufficient_stock", "goods": [goods], "tasks": []}]);
+    let mut operation = build_batch([build_offer(1)]);
+    if super::RULES_VERSION >= 3 {
+        operation["observed_state"] = "00".repeat(7).into();
+    }
+    let expected = json!([{"id": id, "writer": "bo", "operation": operation, "reason": "insufficient_stock", "goods": [goods], "tasks": []}]);
     assert_eq!(list(&view, Some("bo"), None), expected);
     assert_eq!(list(&view, None, Some("south")), expected);
     assert_eq!(list(&view, Some("ana"), Some("north")), json!([]));

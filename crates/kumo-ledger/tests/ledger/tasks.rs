@@ -3,7 +3,7 @@
 use kumo_ledger::query;
 use serde_json::{Value, json};
 
-use crate::fixture::{ALL, APPLIED, View};
+use super::fixture::{ALL, APPLIED, View};
 
 fn build_step(verb: &str) -> Value {
     match verb {

@@ -3,7 +3,7 @@
 use kumo_ledger::{MAX_QUANTITY, query};
 use serde_json::{Value, json};
 
-use crate::fixture::{APPLIED, View};
+use super::fixture::{APPLIED, View};
 
 fn put_value(view: &mut View, value: &str) {
     assert_eq!(

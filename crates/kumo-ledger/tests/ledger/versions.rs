@@ -2,10 +2,10 @@
 
 use serde_json::json;
 
-use crate::device::Device;
-use crate::fixture::{build_stock, build_transfer};
-use crate::instances::build_acceptance;
-use crate::stock::{build_count, build_issue, build_offer, build_receipt};
+use super::device::Device;
+use super::fixture::{build_stock, build_transfer, select_by_version};
+use super::instances::build_acceptance;
+use super::stock::{build_count, build_issue, build_offer, build_receipt};
 
 #[test]
 fn version_1_rejects_the_operations_of_version_2() {
@@ -25,7 +25,7 @@ fn version_1_rejects_the_operations_of_version_2() {
 #[test]
 fn backlog_of_version_1_needs_a_recount_only_with_a_concurrent_movement() {
     for (hub_operation, expected) in [
-        (None, "north rice 90"),
+        (None, select_by_version("north rice 90", "north rice 90?")),
         (Some(build_issue(30)), "north rice 60?"),
     ] {
         let mut hub = Device::new("hub", 1);
@@ -34,7 +34,7 @@ fn backlog_of_version_1_needs_a_recount_only_with_a_concurrent_movement() {
         let mut tablet = hub.create_peer("tablet", 1);
         tablet.write(build_count(95));
         tablet.write(build_issue(5));
-        hub.rules_version = 2;
+        hub.rules_version = super::RULES_VERSION;
         if let Some(operation) = hub_operation {
             hub.write(operation);
         }
@@ -58,12 +58,23 @@ fn acceptance_of_version_1_means_its_writers_own_offer() {
         json!({"handoff": "h", "item": "insulin", "quantity": 50}),
     ));
     hub.confirm_order();
-    hub.rules_version = 2;
+    hub.rules_version = super::RULES_VERSION;
     hub.pull_entries(&tablet);
     for ids in [ids, [ids[1], ids[0]]] {
         let mut hub = hub.clone();
         ids.into_iter().for_each(|id| hub.correct_conflict(id));
-        assert_eq!(hub.format_stock(), ["north rice 90", "south rice 10"]);
+        assert_eq!(
+            hub.format_stock(),
+            select_by_version(
+                vec!["north rice 90", "south rice 10"],
+                vec![
+                    "north insulin 0?",
+                    "north rice 90?",
+                    "south insulin 0?",
+                    "south rice 10?"
+                ]
+            )
+        );
         assert_eq!(
             hub.list_handoffs()
                 .iter()
@@ -85,8 +96,14 @@ fn conflicts_of_version_1_are_corrected_after_the_version_is_raised() {
     hub.write(build_issue(1));
     hub.pull_entries(&camp);
     hub.confirm_order();
-    hub.rules_version = 2;
+    hub.rules_version = super::RULES_VERSION;
     hub.correct_group(cause);
-    assert_eq!(hub.format_stock(), ["south rice 90"]);
+    assert_eq!(
+        hub.format_stock(),
+        select_by_version(
+            vec!["south rice 90"],
+            vec!["north rice 0?", "south rice 90?"]
+        )
+    );
     assert_eq!(hub.compute_card_balance("south", "rice"), 90);
 }

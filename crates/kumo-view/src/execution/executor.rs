@@ -149,9 +149,7 @@ impl Executor {
         let outcome = transaction.finish(outcome)?;
         if !outcome.is_applied() {
             self.roll_back();
-            if writer_applied {
-                self.record_rejection(context, operation, outcome, base)?;
-            }
+            self.record_rejection(context, operation, outcome, writer_applied, base)?;
         }
         Ok(outcome)
     }
@@ -162,13 +160,22 @@ impl Executor {
         context: &Context<'_>,
         operation: &[u8],
         outcome: OutcomeCode,
+        writer_applied: bool,
         base: &RowStack,
     ) -> Result<(), ViewError> {
         let reason = outcome.decode(self.application()).reason();
         let reason = reason.expect("the entry is rejected");
         let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
-        let is_conflict =
-            (self.application).record_rejection(operation, reason, context, &mut transaction);
+        if !writer_applied {
+            (self.application).record_expected_rejection(
+                operation,
+                reason,
+                context,
+                &mut transaction,
+            );
+        }
+        let is_conflict = writer_applied
+            && (self.application).record_rejection(operation, reason, context, &mut transaction);
         if !transaction.finish(Outcome::Applied)?.is_applied() {
             self.roll_back();
         }

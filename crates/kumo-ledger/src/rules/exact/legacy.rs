@@ -1,0 +1,189 @@
+//! Handoffs that were written under rules version 1 or 2.
+
+use kumo_view::Slot;
+
+use super::closing::OfferBuffer;
+use super::offer::{Offer, Waybill};
+use super::{ExactExecutor, Report};
+use crate::identity::Identity;
+use crate::observed::Observed;
+use crate::rows::{
+    Delivery, Handoff, LegacyOffer, OfferRow, OfferState, Shipment, ShipmentState, Table,
+    format_alias, get_base_name,
+};
+use crate::rules::shipments::Target;
+use crate::rules::{Mode, Verdict, decode_row};
+
+/// The legacy offers that are indexed for one name. Each change copies them all.
+const MAX_LEGACY_OFFER_COUNT: usize = 256;
+
+impl ExactExecutor<'_, '_> {
+    /// Converts the shipment records of `name`, and the handoff that an earlier version opened under it.
+    pub(super) fn convert_legacy_rows(&mut self, name: &[u8]) -> Verdict {
+        let mut list = self.base.read_shipments(name)?;
+        if !list.items.is_empty() {
+            for shipment in std::mem::take(&mut list.items) {
+                self.convert_shipment(get_base_name(name), &shipment)?;
+            }
+            self.base.write_shipments(&list);
+        }
+        if let Some(buffer) = self.read_open_offer(name)?
+            && let offer = buffer.decode_offer()?
+            && !self.read_offer(offer.compute_identity())?.is_open()
+        {
+            self.insert_offer(
+                offer,
+                OfferRow {
+                    state: OfferState::Recorded,
+                    ..OfferRow::default()
+                },
+                b"",
+            )?;
+        }
+        Ok(())
+    }
+
+    fn convert_shipment(&mut self, name: &[u8], shipment: &Shipment) -> Verdict {
+        let handoff = decode_row(Some(&shipment.handoff), Handoff::decode)?;
+        let (offer, mut writer) = (Offer { name, handoff }, &shipment.writer[..]);
+        let delivery = Delivery {
+            quantity: handoff.quantity,
+            counts: Identity::UNKNOWN,
+            is_by_content: false,
+        };
+        let mut row = OfferRow {
+            state: OfferState::Recorded,
+            ..OfferRow::default()
+        };
+        match shipment.state {
+            ShipmentState::ReceivedEarly => {
+                return self.push_early_receipt(
+                    offer.get_waybill(),
+                    Delivery {
+                        is_by_content: true,
+                        ..delivery
+                    },
+                );
+            }
+            ShipmentState::OfferRejected => row.state = OfferState::Conflict,
+            ShipmentState::Accepted => row.delivery = Some(delivery),
+            ShipmentState::Cancelled(count_stamp) => {
+                let is_last_count =
+                    self.read_stock(&handoff.route.source)?.balance.count_stamp == count_stamp;
+                row.cancellation = Some(if is_last_count {
+                    Identity::ZERO
+                } else {
+                    Identity::UNKNOWN
+                });
+                writer = b"";
+            }
+            ShipmentState::Opened(alias_number) => {
+                let alias = format_alias(name, alias_number);
+                let slot = self.base.resolve_row(Table::Handoff, &[&alias]);
+                match self.base.transaction.get(slot) == Some(&shipment.handoff) {
+                    true => row.alias = Some((name.to_vec(), alias)),
+                    false => row.delivery = Some(delivery),
+                }
+            }
+        }
+        self.insert_offer(offer, row, writer)
+    }
+
+    fn read_legacy_index(&mut self, name: &[u8]) -> Verdict<(Slot, Vec<LegacyOffer>)> {
+        let slot = self
+            .base
+            .resolve_row(Table::LegacyOffers, &[get_base_name(name)]);
+        Ok((slot, self.read_record(slot)?.unwrap_or_default()))
+    }
+
+    /// Lets an operation that recorded no route find `offer` by its name.
+    pub(super) fn index_legacy_offer(&mut self, offer: Offer<'_>, writer: &[u8]) -> Verdict {
+        let (slot, mut offers) = self.read_legacy_index(offer.name)?;
+        let (name, handoff) = (offer.name.to_vec(), offer.handoff.encode().to_vec());
+        offers.retain(|other| (&other.name, &other.handoff) != (&name, &handoff));
+        offers.drain(..offers.len().saturating_sub(MAX_LEGACY_OFFER_COUNT - 1));
+        offers.push(LegacyOffer {
+            name,
+            writer: writer.to_vec(),
+            handoff,
+        });
+        self.write_record(slot, &offers);
+        Ok(())
+    }
+
+    /// Lists the offers that a legacy acceptance or cancellation may mean, oldest first, each with whether
+    /// the same member wrote it. Its writer cannot have seen an offer of version 3.
+    pub(super) fn list_legacy_candidates(
+        &mut self,
+        name: &[u8],
+        observed: &Observed<'_>,
+    ) -> Verdict<Vec<(OfferBuffer, bool)>> {
+        self.convert_legacy_rows(name)?;
+        let (target, (_, mut offers)) =
+            (Target::new(None, observed), self.read_legacy_index(name)?);
+        if let Some(open) = self.read_open_offer(name)?
+            && open.decode_offer()?.handoff.id == Identity::ZERO
+            && offers.iter().all(|offer| offer.handoff != open.handoff)
+        {
+            offers.insert(
+                0,
+                LegacyOffer {
+                    name: open.name,
+                    writer: Vec::new(),
+                    handoff: open.handoff,
+                },
+            );
+        }
+        offers.retain(|offer| target.matches(&offer.handoff));
+        let build_candidate =
+            |LegacyOffer {
+                 name,
+                 writer,
+                 handoff,
+             }| (OfferBuffer { name, handoff }, writer == self.base.writer);
+        Ok(offers.into_iter().map(build_candidate).collect())
+    }
+
+    pub(super) fn find_legacy_offer(
+        &mut self,
+        name: &[u8],
+        report: Report<'_>,
+    ) -> Verdict<Option<OfferBuffer>> {
+        let mut candidates = self.list_legacy_candidates(name, report.observed)?;
+        if candidates.len() == 1 {
+            return Ok(candidates.pop().map(|(buffer, _)| buffer));
+        }
+        let mut open = None;
+        for (buffer, is_own) in candidates {
+            let row = self.read_offer(buffer.decode_offer()?.compute_identity())?;
+            if is_own && row.state != OfferState::Discarded && !row.has_ended() {
+                return Ok(Some(buffer));
+            }
+            if row.is_open() && report.mode == Mode::Normal {
+                open = Some(buffer);
+            }
+        }
+        Ok(open)
+    }
+
+    /// Requests recounts for every offer that `report` may mean, unless it recorded a stamp that only one has.
+    pub(super) fn request_legacy_recounts(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
+        let candidates = self.list_legacy_candidates(name, report.observed)?;
+        if candidates.len() > 1 || report.observed.handoff.is_none() {
+            for (buffer, _) in candidates {
+                self.request_route_recounts(buffer.decode_offer()?.handoff.route)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether an acceptance by content may repeat a delivery that was ordered under an earlier version.
+    pub(super) fn may_repeat_legacy_delivery(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict<bool> {
+        let (_, deliveries) = self.base.read_deliveries(waybill.route.to)?;
+        Ok(report.is_legacy() || deliveries.contains(waybill.name, waybill.route))
+    }
+}

@@ -1,0 +1,195 @@
+//! Rules version 3, which identifies exactly what each writer saw. `journal/ledger-rules-3.md` has the design.
+//!
+//! Its invariant: a stock row equals its shelf, is named by an open conflict, or has `needs_recount`.
+//! A **legacy** operation was written under an earlier version, and has no [`ObservedState`].
+
+mod closing;
+mod count;
+mod decision;
+mod legacy;
+mod observe;
+mod offer;
+mod rejection;
+mod repetition;
+mod stock;
+
+use kumo_log::codec;
+use kumo_view::{KeyList, Reason, RequestPart, Slot};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::decision::preview_exact_correction;
+use self::repetition::Repetitions;
+use super::{Executor, Mode, Step, Verdict, declare_keys, decode_row, ensure};
+use crate::identity::Identity;
+use crate::observed::{Fact, Observed};
+use crate::operation::{Operation, visit_operations};
+use crate::prefix::{ObservedState, Prefix};
+use crate::reason::NOT_FOUND;
+use crate::rows::{Table, Task};
+
+/// Executes operations under rules version 3.
+pub(crate) struct ExactExecutor<'a, 'b> {
+    /// Has the entry and the transaction, and runs what no version has changed.
+    base: &'b mut Executor<'a>,
+    /// Whether recounts are requested only by a later correction, so that a stolen key cannot request any.
+    defers_recounts: bool,
+}
+
+/// One operation's identity and observations, and why it is executed.
+#[derive(Clone, Copy)]
+struct Report<'a> {
+    id: Identity,
+    observed: &'a Observed<'a>,
+    mode: Mode,
+}
+
+impl<'a> Report<'a> {
+    fn is_legacy(&self) -> bool {
+        self.observed.state.is_none()
+    }
+
+    fn get_state(&self) -> ObservedState<'a> {
+        self.observed.state.unwrap_or(ObservedState {
+            history: Identity::UNKNOWN,
+            ..ObservedState::default()
+        })
+    }
+}
+
+impl<'a, 'b> ExactExecutor<'a, 'b> {
+    pub fn new(base: &'b mut Executor<'a>) -> Self {
+        Self {
+            base,
+            defers_recounts: false,
+        }
+    }
+
+    /// Calls `visit` with each operation of the entry `bytes`, and with the step that executes it.
+    pub fn visit_entry(
+        &mut self,
+        bytes: &[u8],
+        mut visit: impl FnMut(&mut Executor<'a>, &Operation<'_>, &Observed<'_>, Step<'a, '_>) -> Verdict,
+    ) -> Verdict {
+        let (prefix, _) = Prefix::split_entry(bytes)?;
+        ensure(self.insert_request(prefix.request)?, Reason::DUPLICATE)?;
+        let conflict_rows = self.read_resolved_conflicts(bytes)?;
+        let repetitions = Repetitions::match_operations(bytes, &conflict_rows)?;
+        let (mut index, mut keys) = (0, KeyList::default());
+        visit_operations::<true, Reason>(bytes, |operation, observed| {
+            let id = prefix.compute_identity(self.base.id, index);
+            let report = Report {
+                id,
+                observed,
+                mode: Mode::Normal,
+            };
+            self.base.next_slot = keys.len();
+            visit(self.base, operation, observed, &mut |base| {
+                ExactExecutor::new(base).execute_in_entry(operation, report, index, &repetitions)
+            })?;
+            declare_keys(operation, &mut keys);
+            index += 1;
+            Ok(())
+        })
+    }
+
+    /// Runs the operation at `index` of its entry. The next slot must be the first that it declares.
+    fn execute_in_entry(
+        &mut self,
+        operation: &Operation<'_>,
+        report: Report<'_>,
+        index: usize,
+        repetitions: &Repetitions<'_>,
+    ) -> Verdict {
+        match *operation {
+            Operation::Count(ref count) => self.count_stock(count, report),
+            _ if report.observed.get(Fact::UnmatchedInstance).is_some() => Err(NOT_FOUND),
+            Operation::Reserve {
+                stock,
+                quantity,
+                holder,
+                ..
+            } => self.reserve_stock(stock, quantity, holder, report),
+            Operation::ReleaseReservation(_) => self.release_reservation(report),
+            Operation::CreateTask { site, title, .. } if !report.is_legacy() => {
+                let slot = self.base.take_unused_slot()?;
+                let task = Task {
+                    site,
+                    title,
+                    owner: None,
+                    stamp: 0,
+                    id: report.id,
+                };
+                self.base.transaction.put(slot, &task.encode());
+                Ok(())
+            }
+            Operation::CreateTask { .. }
+            | Operation::ChangeTask(..)
+            | Operation::Mutate(_)
+            | Operation::Transact(..) => self.base.execute_outlined(operation, report.observed),
+            Operation::ResolveConflict(id) => self.resolve_conflict(id, repetitions),
+            Operation::CorrectConflict(id) => self.correct_conflict(id, report),
+            _ => self.move_goods_in_entry(operation, report, index, repetitions),
+        }
+    }
+
+    /// Runs `operation` if it moves goods.
+    fn move_goods(&mut self, operation: &Operation<'_>, report: Report<'_>) -> Verdict {
+        match *operation {
+            Operation::Receive(stock, quantity) => self.credit_stock(&stock, quantity, report),
+            Operation::Issue(withdrawal) => self.issue_stock(&withdrawal, report),
+            Operation::Move(transfer) => {
+                self.withdraw_stock(&transfer.source, report)?;
+                self.credit_stock(&transfer.destination(), transfer.source.quantity, report)
+            }
+            Operation::Adjust(stock, delta @ 0..) => {
+                self.credit_stock(&stock, delta.unsigned_abs(), report)
+            }
+            Operation::Adjust(stock, delta) => {
+                self.debit_unreserved_stock(&stock, delta.unsigned_abs(), report)
+            }
+            Operation::OfferHandoff(name, transfer) => self.offer_handoff(name, &transfer, report),
+            Operation::AcceptHandoff(name, acceptance) => {
+                self.end_handoff(name, Some(acceptance), report)
+            }
+            Operation::CancelHandoff(name) => self.end_handoff(name, None, report),
+            _ => Ok(()),
+        }
+    }
+
+    /// Records `request` as ordered, and returns whether it is new. One row has the bits of 64 indexes.
+    fn insert_request(&mut self, request: Option<RequestPart>) -> Verdict<bool> {
+        let Some(RequestPart {
+            request_hash,
+            index,
+        }) = request
+        else {
+            return Ok(true);
+        };
+        let id = Identity::from_value(&(self.base.writer_key, request_hash, index / 64));
+        let slot = self.resolve_record(Table::Request, id);
+        let (mask, bit) = (
+            self.read_record::<u64>(slot)?.unwrap_or(0),
+            1 << (index % 64),
+        );
+        self.write_record(slot, &(mask | bit));
+        Ok(mask & bit == 0)
+    }
+
+    fn resolve_record(&mut self, table: Table, id: Identity) -> Slot {
+        (self.base.transaction).resolve_key(&[&[table as u8][..], &id.to_bytes()].concat())
+    }
+
+    fn read_record<T: DeserializeOwned>(&mut self, slot: Slot) -> Verdict<Option<T>> {
+        let decode_record = |row| decode_row(Some(row), |row| codec::decode("ledger record", row));
+        self.base
+            .transaction
+            .get(slot)
+            .map(decode_record)
+            .transpose()
+    }
+
+    fn write_record(&mut self, slot: Slot, record: &impl Serialize) {
+        self.base.transaction.put(slot, &codec::encode(record));
+    }
+}

@@ -1,0 +1,256 @@
+//! Records in an entry what its writer sees.
+
+use kumo_log::codec;
+use kumo_log::field::write_integer;
+use kumo_view::{KeyList, Reason};
+
+use super::closing::OfferBuffer;
+use super::offer::Waybill;
+use super::repetition::Repetitions;
+use super::{ExactExecutor, Report};
+use crate::goods::GoodsMovement;
+use crate::identity::Identity;
+use crate::observed::{Fact, Observed, ObservedHandoff};
+use crate::operation::{
+    Acceptance, Count, Operation, visit_encoded_operations, visit_operations, write_entry_id,
+};
+use crate::prefix::{ObservedState, Prefix};
+use crate::rows::{Reservation, Table, Task, encode_integer};
+use crate::rules::{Mode, Verdict, check_reserved_withdrawal, declare_keys, decode_row, ensure};
+use crate::tag;
+
+impl ExactExecutor<'_, '_> {
+    /// Returns a client's entry `bytes` with what each operation sees after the earlier ones of its batch. It
+    /// fails if the entry is malformed or has recorded fields.
+    pub fn prepare_entry(&mut self, bytes: &[u8]) -> Verdict<Vec<u8>> {
+        let (prefix, bytes) = Prefix::split_entry(bytes)?;
+        ensure(prefix.states.is_none(), Reason::MALFORMED)?;
+        let conflict_rows = self.read_resolved_conflicts(bytes).unwrap_or_default();
+        let repetitions = Repetitions::match_operations(bytes, &conflict_rows).unwrap_or_default();
+        let (mut prepared, mut states, mut keys) = (Vec::new(), Vec::new(), KeyList::default());
+        let (mut index, mut copied_length) = (0, 0);
+        visit_encoded_operations::<true, Reason>(bytes, true, |operation, observed, range| {
+            ensure(!observed.has_recorded_field(), Reason::MALFORMED)?;
+            let instance = observed.get(Fact::UnmatchedInstance);
+            let instance_length = instance.map_or(0, |instance| {
+                1 + encode_integer(instance, &mut [0; _]).len()
+            });
+            let start = prepared.len() + range.start - copied_length;
+            prepared.extend_from_slice(&bytes[copied_length..range.end - instance_length]);
+            copied_length = range.end;
+            let state = self.observe_operation(
+                operation,
+                instance,
+                !conflict_rows.is_empty(),
+                &mut prepared,
+            )?;
+            if range.start > 0 {
+                self.base.next_slot = keys.len();
+                // A rejected operation may be saved, and applied by a later merge, so preparation goes on.
+                let _ = visit_operations::<false, Reason>(
+                    &prepared[start..],
+                    |operation, &observed| {
+                        let observed =
+                            &observed.with_state(codec::decode("observed state", &state).ok());
+                        let report = Report {
+                            id: prefix.compute_identity(self.base.id, index),
+                            observed,
+                            mode: Mode::Normal,
+                        };
+                        self.execute_in_entry(operation, report, index, &repetitions)
+                    },
+                );
+                declare_keys(operation, &mut keys);
+            }
+            states.extend(state);
+            index += 1;
+            Ok(())
+        })?;
+        prepared.extend_from_slice(&bytes[copied_length..]);
+        Ok(Prefix {
+            states: Some(&states),
+            ..prefix
+        }
+        .encode_entry(&prepared))
+    }
+
+    /// Appends to `output` the fields that follow `operation`, and returns its encoded [`ObservedState`].
+    fn observe_operation(
+        &mut self,
+        operation: &Operation<'_>,
+        client_instance: Option<u64>,
+        has_resolution: bool,
+        output: &mut Vec<u8>,
+    ) -> Verdict<Vec<u8>> {
+        let (conflict_keys, buffer) = (
+            self.observe_conflict_keys(operation)?,
+            self.observe_offer(operation)?,
+        );
+        let mut observed = Observed::default();
+        let mut state = ObservedState {
+            names: &conflict_keys,
+            ..ObservedState::default()
+        };
+        if let Some(instance) = client_instance
+            .filter(|&instance| self.base.read_instance_checksum(operation) != Some(instance))
+        {
+            observed.set(Fact::UnmatchedInstance, instance);
+        }
+        let mut waybill = None;
+        match (operation, &buffer) {
+            (Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name), Some(buffer)) => {
+                let offer = buffer.decode_offer()?;
+                let (route, quantity) = (offer.handoff.route, offer.handoff.quantity);
+                observed.set(Fact::Instance, 0);
+                observed.handoff = Some(ObservedHandoff {
+                    destination: route.destination(),
+                    quantity,
+                    from: Some(route.source.site),
+                });
+                (state.instance, waybill) =
+                    (Some(offer.compute_identity()), Some(offer.get_waybill()));
+                if offer.name != *name {
+                    state.names = offer.name;
+                }
+            }
+            (Operation::AcceptHandoff(name, acceptance), None) => {
+                waybill = acceptance.route.map(|route| Waybill { name, route })
+            }
+            (Operation::OfferHandoff(name, transfer), _) => {
+                waybill = Some(Waybill {
+                    name,
+                    route: transfer.route(),
+                })
+            }
+            (Operation::Count(count), _) => self.observe_count(count, &mut state, output)?,
+            (Operation::CorrectConflict(id), _) => {
+                state.is_settled = self.base.read_tombstone(*id)?.is_some()
+            }
+            (Operation::ChangeTask(name, _), _) => {
+                let slot = self.base.resolve_row(Table::Task, &[name]);
+                let task = decode_row(self.base.transaction.get(slot), Task::decode);
+                state.instance = task.ok().map(|task| task.compute_identity());
+            }
+            _ => {}
+        }
+        if let Some(waybill) = waybill {
+            state.history = self.read_waybill(waybill)?.history;
+        }
+        if let Some(movement) = GoodsMovement::from_operation(operation, &observed) {
+            if let Some(stock) = movement.debited {
+                state.source_counts = self.read_stock(&stock)?.history.counts;
+            }
+            if let Some(stock) = movement.credited {
+                let row = self.read_stock(&stock)?;
+                state.destination_counts = row.history.counts;
+                if has_resolution {
+                    state.unreserved_quantity = row.get_unreserved_quantity();
+                }
+            }
+        }
+        self.observe_reservation(operation, &mut observed, &mut state)?;
+        observed.write(output);
+        Ok(codec::encode(&state))
+    }
+
+    fn observe_conflict_keys(&mut self, operation: &Operation<'_>) -> Verdict<Vec<u8>> {
+        Ok(match *operation {
+            Operation::ResolveConflict(id) => codec::encode(&self.find_conflict_keys(id)?),
+            _ => Vec::new(),
+        })
+    }
+
+    /// Returns the open offer that `operation` ends.
+    fn observe_offer(&mut self, operation: &Operation<'_>) -> Verdict<Option<OfferBuffer>> {
+        let (Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name)) = *operation
+        else {
+            return Ok(None);
+        };
+        self.convert_legacy_rows(name)?;
+        let named = self.read_open_offer(name)?;
+        let Operation::AcceptHandoff(
+            _,
+            Acceptance {
+                route: Some(route),
+                quantity: Some(quantity),
+            },
+        ) = *operation
+        else {
+            return Ok(named);
+        };
+        if let Some(buffer) = named
+            && buffer.decode_offer()?.handoff.route == route
+        {
+            return Ok(Some(buffer));
+        }
+        let Some(id) = self.find_open_offer(Waybill { name, route }, quantity)? else {
+            return Ok(None);
+        };
+        let handoff = self.load_offer(Waybill { name, route }, id)?.handoff;
+        Ok(Some(OfferBuffer {
+            name: name.to_vec(),
+            handoff: handoff.encode().to_vec(),
+        }))
+    }
+
+    fn observe_count(
+        &mut self,
+        count: &Count<'_>,
+        state: &mut ObservedState<'_>,
+        output: &mut Vec<u8>,
+    ) -> Verdict {
+        let row = self.read_stock(&count.stock)?;
+        if count.observed_quantity.is_none() {
+            write_integer(output, tag::BALANCE, row.balance.quantity);
+        }
+        let slot = self
+            .base
+            .resolve_row(Table::LastCount, &count.stock.names());
+        if count.observed_count_id.is_none()
+            && let Some(id) = self.base.read_count_id(slot)?
+        {
+            write_entry_id(output, id);
+        }
+        (state.source_counts, state.destination_counts) =
+            (row.history.counts, row.history.refused_counts);
+        // A client that showed another balance has missed a movement.
+        state.history = match count.observed_quantity {
+            Some(quantity) if quantity != row.balance.quantity => Identity::UNKNOWN,
+            _ => row.history.movements,
+        };
+        Ok(())
+    }
+
+    fn observe_reservation(
+        &mut self,
+        operation: &Operation<'_>,
+        observed: &mut Observed<'_>,
+        state: &mut ObservedState<'_>,
+    ) -> Verdict {
+        let name = match *operation {
+            Operation::ReleaseReservation(name) => Some(name),
+            _ => operation
+                .withdrawal()
+                .and_then(|withdrawal| withdrawal.reservation),
+        };
+        let Some(name) = name else {
+            return Ok(());
+        };
+        let slot = self.base.resolve_row(Table::Reservation, &[name]);
+        let reservation = decode_row(self.base.transaction.get(slot), Reservation::decode);
+        state.instance = reservation
+            .ok()
+            .map(|reservation| reservation.compute_identity());
+        if let Some(withdrawal) = operation.withdrawal() {
+            let shortage = withdrawal
+                .quantity
+                .saturating_sub(self.read_stock(&withdrawal.stock)?.balance.quantity);
+            observed.set_unless_zero(Fact::Shortage, shortage);
+            let row = self.base.transaction.get(slot);
+            let observed = Observed::default().with_state(Some(*state));
+            state.is_settled = shortage == 0
+                && check_reserved_withdrawal(row, withdrawal, &observed, self.base.writer).is_ok();
+        }
+        Ok(())
+    }
+}

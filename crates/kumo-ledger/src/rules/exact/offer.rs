@@ -1,0 +1,342 @@
+//! Offers, and the effects that follow from the steps of a handoff.
+
+use kumo_view::Slot;
+
+use super::{ExactExecutor, Report};
+use crate::MAX_QUANTITY;
+use crate::identity::Identity;
+use crate::operation::Transfer;
+use crate::reason::ALREADY_EXISTS;
+use crate::rows::{
+    Delivery, Handoff, MAX_ALIAS_NUMBER, OfferRow, OfferState, Route, Table, WaybillRow,
+    format_alias,
+};
+use crate::rules::{Mode, Verdict, ensure};
+
+/// A name and a route.
+#[derive(Clone, Copy)]
+pub(super) struct Waybill<'a> {
+    pub name: &'a [u8],
+    pub route: Route<'a>,
+}
+
+impl<'a> Waybill<'a> {
+    fn list_names(&self) -> [&'a [u8]; 5] {
+        let Route { source, to } = self.route;
+        [self.name, source.site, to, source.item, source.lot]
+    }
+}
+
+/// One offer of a waybill.
+#[derive(Clone, Copy)]
+pub(super) struct Offer<'a> {
+    /// The name in the offer, not an alias.
+    pub name: &'a [u8],
+    pub handoff: Handoff<'a>,
+}
+
+impl<'a> Offer<'a> {
+    pub fn get_waybill(&self) -> Waybill<'a> {
+        Waybill {
+            name: self.name,
+            route: self.handoff.route,
+        }
+    }
+
+    pub fn compute_identity(&self) -> Identity {
+        self.handoff.compute_identity(self.name)
+    }
+}
+
+impl ExactExecutor<'_, '_> {
+    pub(super) fn build_offer<'c>(
+        &self,
+        name: &'c [u8],
+        transfer: &Transfer<'c>,
+        report: Report<'_>,
+    ) -> Offer<'c> {
+        let (stamp, id) = match report.is_legacy() {
+            true => (self.base.compute_row_stamp(name), Identity::ZERO),
+            false => (0, report.id),
+        };
+        let handoff = Handoff {
+            route: transfer.route(),
+            quantity: transfer.source.quantity,
+            stamp,
+            id,
+        };
+        Offer { name, handoff }
+    }
+
+    /// Returns the offer `id` of `waybill`, in order to end it.
+    pub(super) fn load_offer<'c>(
+        &mut self,
+        waybill: Waybill<'c>,
+        id: Identity,
+    ) -> Verdict<Offer<'c>> {
+        let handoff = Handoff {
+            route: waybill.route,
+            quantity: self.read_offer(id)?.quantity,
+            stamp: 0,
+            id,
+        };
+        Ok(Offer {
+            name: waybill.name,
+            handoff,
+        })
+    }
+
+    pub(super) fn offer_handoff(
+        &mut self,
+        name: &[u8],
+        transfer: &Transfer<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        self.convert_legacy_rows(name)?;
+        let offer = self.build_offer(name, transfer, report);
+        let (waybill, mut delivery) = (offer.get_waybill(), None);
+        if report.mode == Mode::Normal {
+            let slot = self.base.resolve_row(Table::Handoff, &[name]);
+            let is_open = self.base.transaction.get(slot).is_some()
+                || self.read_offer(offer.compute_identity())?.is_open();
+            ensure(!is_open, ALREADY_EXISTS)?;
+            delivery = self.take_misassigned_delivery(waybill, report)?;
+            self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
+            self.record_waybill_step(waybill, report)?;
+        } else if !self.has_offer(offer) {
+            self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
+        }
+        self.withdraw_stock(&transfer.source, report)?;
+        self.update_offer(offer, |row| {
+            (row.state, row.delivery) = (OfferState::Recorded, row.delivery.or(delivery))
+        })?;
+        self.match_early_receipt(offer)
+    }
+
+    pub(super) fn record_rejected_offer(
+        &mut self,
+        offer: Offer<'_>,
+        state: OfferState,
+        report: Report<'_>,
+    ) -> Verdict {
+        self.convert_legacy_rows(offer.name)?;
+        // Legacy offers with equal content can have one identity.
+        let row = match self.has_offer(offer) {
+            true => self.read_offer(offer.compute_identity())?,
+            false => OfferRow {
+                state,
+                ..OfferRow::default()
+            },
+        };
+        self.insert_offer(offer, row, self.base.writer)?;
+        self.record_waybill_step(offer.get_waybill(), report)
+    }
+
+    /// An acceptance by content that met a cancelled offer more probably means the concurrent offer `report`.
+    fn take_misassigned_delivery(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict<Option<Delivery>> {
+        let (row, mut delivery) = (self.read_waybill(waybill)?, None);
+        if let Some(id) = row
+            .cancelled_offer
+            .filter(|_| row.history != report.get_state().history)
+        {
+            let offer = self.load_offer(waybill, id)?;
+            self.update_offer(offer, |row| {
+                delivery = row.delivery.take_if(|delivery| delivery.is_by_content)
+            })?;
+        }
+        Ok(delivery)
+    }
+
+    fn has_offer(&mut self, offer: Offer<'_>) -> bool {
+        let slot = self.resolve_record(Table::Offer, offer.compute_identity());
+        self.base.transaction.get(slot).is_some()
+    }
+
+    pub(super) fn read_offer(&mut self, id: Identity) -> Verdict<OfferRow> {
+        let slot = self.resolve_record(Table::Offer, id);
+        Ok(self.read_record(slot)?.unwrap_or_default())
+    }
+
+    /// Stores `row` for a new offer by the member `writer`, without its effects.
+    pub(super) fn insert_offer(
+        &mut self,
+        offer: Offer<'_>,
+        mut row: OfferRow,
+        writer: &[u8],
+    ) -> Verdict {
+        let id = offer.compute_identity();
+        let slot = self.resolve_record(Table::Offer, id);
+        row.quantity = offer.handoff.quantity;
+        self.write_record(slot, &row);
+        if offer.handoff.id == Identity::ZERO {
+            self.index_legacy_offer(offer, writer)?;
+        }
+        self.update_waybill(offer.get_waybill(), |waybill| {
+            waybill.offer_count += 1;
+            waybill.cancelled_offer = row.cancellation.map(|_| id);
+            waybill.open_offers.retain(|&other| other != id);
+            waybill.open_offers.extend(row.is_open().then_some(id));
+        })
+    }
+
+    /// Changes the steps of `offer`, and with them its open row, its loss and the credit of an earlier cancellation.
+    pub(super) fn update_offer(
+        &mut self,
+        offer: Offer<'_>,
+        update: impl FnOnce(&mut OfferRow),
+    ) -> Verdict {
+        let (id, route) = (offer.compute_identity(), offer.handoff.route);
+        let old = self.read_offer(id)?;
+        let mut new = OfferRow {
+            quantity: offer.handoff.quantity,
+            ..old.clone()
+        };
+        update(&mut new);
+        if new.is_open() && !old.is_open() {
+            new.alias = self
+                .open_handoff(offer)?
+                .map(|alias| (offer.name.to_vec(), alias));
+            self.update_waybill(offer.get_waybill(), |row| row.open_offers.push(id))?;
+        } else if old.is_open() && !new.is_open() {
+            let name = old.alias.as_ref().map_or(offer.name, |(_, alias)| alias);
+            let slot = self.base.resolve_row(Table::Handoff, &[name]);
+            self.base.transaction.delete(slot);
+            self.update_waybill(offer.get_waybill(), |row| {
+                row.open_offers.retain(|&other| other != id)
+            })?;
+        }
+        if old.get_lost_quantity() != new.get_lost_quantity() {
+            let slot = self
+                .base
+                .resolve_row(Table::Loss, &route.destination().names());
+            let mut loss = self.base.read_balance(slot)?;
+            let other_losses = loss.quantity.saturating_sub(old.get_lost_quantity());
+            loss.quantity = MAX_QUANTITY.min(other_losses + new.get_lost_quantity());
+            self.base.write_balance(slot, loss)?;
+        }
+        if let Some(counts) = old
+            .cancellation
+            .filter(|_| old.is_returned() != new.is_returned())
+        {
+            self.update_stock(&route.source, |row| {
+                match (row.history.counts == counts, new.is_returned()) {
+                    (true, true) => row.balance.quantity += new.quantity,
+                    (true, false) => row.subtract_goods(new.quantity),
+                    // A later count shows whether the goods came back.
+                    (false, _) => {}
+                }
+                row.repay_shortfall();
+            })?;
+        }
+        if new.is_contradictory() {
+            self.request_recount(&route.source)?;
+        }
+        let slot = self.resolve_record(Table::Offer, id);
+        self.write_record(slot, &new);
+        Ok(())
+    }
+
+    /// Opens `offer` under its name, or else under the returned alias.
+    fn open_handoff(&mut self, offer: Offer<'_>) -> Verdict<Option<Vec<u8>>> {
+        for alias_number in 1..=MAX_ALIAS_NUMBER {
+            let name = format_alias(offer.name, alias_number);
+            let slot = self.base.resolve_row(Table::Handoff, &[&name]);
+            if self.base.transaction.get(slot).is_none() {
+                self.base.transaction.put(slot, &offer.handoff.encode());
+                return Ok((alias_number > 1).then_some(name));
+            }
+        }
+        Err(ALREADY_EXISTS)
+    }
+
+    pub(super) fn read_waybill(&mut self, waybill: Waybill<'_>) -> Verdict<WaybillRow> {
+        let slot = self.resolve_record(Table::Waybill, Identity::from_value(&waybill.list_names()));
+        Ok(self.read_record(slot)?.unwrap_or_default())
+    }
+
+    pub(super) fn update_waybill<T>(
+        &mut self,
+        waybill: Waybill<'_>,
+        update: impl FnOnce(&mut WaybillRow) -> T,
+    ) -> Verdict<T> {
+        let slot = self.resolve_record(Table::Waybill, Identity::from_value(&waybill.list_names()));
+        let mut row = self.read_record(slot)?.unwrap_or_default();
+        let result = update(&mut row);
+        self.write_record(slot, &row);
+        Ok(result)
+    }
+
+    /// Adds a step to the history of `waybill`. Concurrent steps of a reused waybill may mean any of its offers.
+    pub(super) fn record_waybill_step(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        let is_concurrent = self.update_waybill(waybill, |row| {
+            let is_concurrent = row.history != report.get_state().history;
+            row.history += report.id;
+            is_concurrent
+        })?;
+        match is_concurrent {
+            true => self.request_recounts_if_reused(waybill),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn request_recounts_if_reused(&mut self, waybill: Waybill<'_>) -> Verdict {
+        match self.read_waybill(waybill)?.offer_count {
+            ..2 => Ok(()),
+            _ => self.request_route_recounts(waybill.route),
+        }
+    }
+
+    pub(super) fn request_route_recounts(&mut self, route: Route<'_>) -> Verdict {
+        self.request_recount(&route.source)?;
+        self.request_recount(&route.destination())
+    }
+
+    fn resolve_early_receipt(&mut self, waybill: Waybill<'_>, number: u64) -> Slot {
+        let number = format!("{number:016x}");
+        let names = [&waybill.list_names()[..], &[number.as_bytes()]].concat();
+        self.base.resolve_row(Table::Shipments, &names)
+    }
+
+    pub(super) fn push_early_receipt(
+        &mut self,
+        waybill: Waybill<'_>,
+        delivery: Delivery,
+    ) -> Verdict {
+        let number = self.update_waybill(waybill, |row| {
+            row.last_delivery = Some(delivery);
+            row.early_receipt_count += 1;
+            row.early_receipt_count - 1
+        })?;
+        let slot = self.resolve_early_receipt(waybill, number);
+        self.write_record(slot, &delivery);
+        Ok(())
+    }
+
+    /// Gives `offer` the oldest early receipt of its waybill, unless it is delivered.
+    pub(super) fn match_early_receipt(&mut self, offer: Offer<'_>) -> Verdict {
+        let waybill = offer.get_waybill();
+        let row = self.read_waybill(waybill)?;
+        if row.matched_receipt_count == row.early_receipt_count
+            || self
+                .read_offer(offer.compute_identity())?
+                .delivery
+                .is_some()
+        {
+            return Ok(());
+        }
+        let slot = self.resolve_early_receipt(waybill, row.matched_receipt_count);
+        let delivery = self.read_record(slot)?;
+        self.base.transaction.delete(slot);
+        self.update_waybill(waybill, |row| row.matched_receipt_count += 1)?;
+        self.update_offer(offer, |row| row.delivery = delivery)?;
+        self.request_recounts_if_reused(waybill)
+    }
+}

@@ -1,0 +1,251 @@
+//! Compares the books with the shelves and the trucks.
+
+use std::collections::BTreeSet;
+
+use kumo_ledger::query;
+use kumo_log::EntryId;
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::Feature::*;
+use super::device::Device;
+use super::fixture::{ALL, APPLIED};
+use super::trucks::TruckState;
+use super::world::{ShelfKey, World};
+
+#[derive(Debug, PartialEq)]
+pub enum Violation {
+    UnflaggedQuantity {
+        key: ShelfKey,
+        actual: u64,
+        expected: u64,
+    },
+    NeedlessFlag(ShelfKey),
+    CardBalance {
+        key: ShelfKey,
+        actual: i64,
+        expected: u64,
+    },
+    RejectedGuarantee(EntryId, &'static str),
+    OrderDependence([Vec<String>; 2]),
+    Transit(&'static str),
+    NoConvergence,
+}
+
+#[derive(Debug, Default)]
+pub struct Coverage {
+    pub row_count: usize,
+    pub flagged_row_count: usize,
+    /// The rows without a flag that were compared with their shelf before any recount.
+    pub verified_row_count: usize,
+    pub conflict_count: usize,
+    pub guarantee_count: usize,
+}
+
+impl World {
+    pub fn run_history(&mut self, coverage: &mut Coverage) -> Result<(), Violation> {
+        self.run_steps();
+        self.device_index = 0;
+        for index in 0..self.trucks.len() {
+            if self.trucks[index].state == TruckState::CancelledInError {
+                self.accept_truck(index);
+            }
+            if self.trucks[index].state == TruckState::CancelledInError {
+                self.unverifiable_keys.insert(self.trucks[index].source);
+            }
+        }
+        self.merge_all();
+        coverage.conflict_count += self.devices[0].list_conflicts().len();
+        coverage.guarantee_count += self.guaranteed_ids.len();
+        for &id in &self.guaranteed_ids {
+            match self.devices[0].get_outcome(id) {
+                APPLIED | "writer_revoked" => {}
+                reason => return Err(Violation::RejectedGuarantee(id, reason)),
+            }
+        }
+        self.check_correction_orders(coverage)?;
+        // Recounts would hide a wrong correction, so most seeds check the decisions alone first.
+        let mut has_recounts = self.random.random_bool(0.3);
+        for _ in 0..100 {
+            if !has_decidable_conflict(&self.devices[0]) {
+                let mut result = Coverage::default();
+                self.check_books(&self.devices[0], &mut result)?;
+                if result.flagged_row_count == 0 {
+                    return self.check_cards();
+                }
+                has_recounts = true;
+            }
+            self.run_decision_round(has_recounts);
+        }
+        Err(Violation::NoConvergence)
+    }
+
+    /// Corrects every conflict in a random order, and in the reverse one.
+    fn check_correction_orders(&mut self, coverage: &mut Coverage) -> Result<(), Violation> {
+        let mut conflicts = self.devices[0].list_conflicts();
+        conflicts.shuffle(&mut self.random);
+        let hubs = [(); 2].map(|()| {
+            let mut hub = self.devices[0].clone();
+            conflicts.reverse();
+            conflicts
+                .iter()
+                .for_each(|conflict| hub.correct_conflict(&conflict.id));
+            hub.list_conflicts()
+                .iter()
+                .for_each(|conflict| hub.correct_conflict(&conflict.id));
+            hub
+        });
+        self.trace.extend(
+            conflicts
+                .iter()
+                .map(|conflict| format!("conflict {}: {}", conflict.id, conflict.reason)),
+        );
+        for hub in &hubs {
+            self.check_books(hub, coverage)?;
+        }
+        // With these features, the figure of a flagged row is a guess that the first correction makes.
+        let has_guesses = [ReusedWaybills, Upgrade, Imports]
+            .iter()
+            .any(|feature| self.features.contains(feature));
+        let mut stocks = hubs.map(|hub| hub.format_stock());
+        // So is that of a row whose count only one of two reports of a truck has seen. Its flag is certain.
+        if self.features.contains(&Counts)
+            && self.trucks.iter().any(|truck| truck.has_duplicate_end())
+        {
+            for row in stocks.iter_mut().flatten().filter(|row| row.ends_with('?')) {
+                row.retain(|character| !character.is_ascii_digit());
+            }
+        }
+        match has_guesses || stocks[0] == stocks[1] {
+            true => Ok(()),
+            false => Err(Violation::OrderDependence(stocks)),
+        }
+    }
+
+    /// Lists the shelves whose records are wrong or incomplete through no fault of the rules.
+    fn list_unverifiable_keys(&self, hub: &Device) -> BTreeSet<ShelfKey> {
+        let mut keys = self.unverifiable_keys.clone();
+        for movement in self
+            .movements
+            .values()
+            .filter(|movement| movement.replacement.is_some() && !movement.is_resolved)
+        {
+            keys.extend(movement.changes.iter().map(|(key, _)| key));
+        }
+        let conflicts = hub.list_conflicts();
+        for truck in &self.trucks {
+            let has_conflict = conflicts
+                .iter()
+                .any(|conflict| truck.has_end(conflict.id.parse().unwrap()));
+            if has_conflict
+                || truck
+                    .unchecked_id
+                    .is_some_and(|id| hub.get_outcome(id) != APPLIED)
+            {
+                keys.extend([truck.source, truck.destination]);
+            }
+        }
+        keys
+    }
+
+    fn check_books(&self, hub: &Device, coverage: &mut Coverage) -> Result<(), Violation> {
+        let (rows, unverifiable_keys) = (hub.list_stock(), self.list_unverifiable_keys(hub));
+        for (&key, shelf) in &self.shelves {
+            coverage.row_count += 1;
+            let row = rows.iter().find(|row| (&*row.site, &*row.item) == key);
+            let (actual, expected) = (row.map_or(0, |row| row.quantity), shelf.quantity);
+            if row.is_some_and(|row| row.needs_recount) {
+                coverage.flagged_row_count += 1;
+                if self.is_enabled(Sequential) {
+                    return Err(Violation::NeedlessFlag(key));
+                }
+            } else if !unverifiable_keys.contains(&key) {
+                coverage.verified_row_count += 1;
+                if actual > expected || actual + shelf.hidden_quantity < expected {
+                    return Err(Violation::UnflaggedQuantity {
+                        key,
+                        actual,
+                        expected,
+                    });
+                }
+            }
+        }
+        match [ReusedWaybills, Upgrade, SkippedPrechecks]
+            .iter()
+            .any(|feature| self.features.contains(feature))
+        {
+            true => Ok(()),
+            false => self.check_transit(hub),
+        }
+    }
+
+    fn check_transit(&self, hub: &Device) -> Result<(), Violation> {
+        let (mut handoffs, mut expected_loss) = (hub.list_handoffs(), 0);
+        for truck in &self.trucks {
+            match truck.state {
+                TruckState::InTransit => {
+                    let index = handoffs.iter().position(|handoff| {
+                        truck.matches(handoff) && handoff.quantity == truck.quantity
+                    });
+                    handoffs.remove(index.ok_or(Violation::Transit("a truck has no handoff"))?);
+                }
+                TruckState::Delivered(quantity) => expected_loss += truck.quantity - quantity,
+                _ => {}
+            }
+        }
+        let losses = query::list_losses(&hub.replay, None, None, ALL)
+            .unwrap()
+            .items;
+        if !handoffs.is_empty() {
+            Err(Violation::Transit("a handoff has no truck"))
+        } else if losses.iter().map(|row| row.quantity).sum::<u64>() != expected_loss {
+            Err(Violation::Transit("the losses differ"))
+        } else if query::list_early_receipts(&hub.replay, ALL)
+            .unwrap()
+            .items
+            .iter()
+            .any(|row| row.from != "port")
+        {
+            Err(Violation::Transit("an early receipt has not met its offer"))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_cards(&mut self) -> Result<(), Violation> {
+        let key = *self
+            .shelves
+            .keys()
+            .nth(self.random.random_range(0..self.shelves.len()))
+            .unwrap();
+        let rows = query::list_stock(&self.devices[0].replay, Some(key.0), Some(key.1), ALL)
+            .unwrap()
+            .items;
+        let (actual, expected) = (
+            self.devices[0].compute_card_balance(key.0, key.1),
+            rows.first().map_or(0, |row| row.quantity),
+        );
+        match actual == expected as i64 {
+            true => Ok(()),
+            false => Err(Violation::CardBalance {
+                key,
+                actual,
+                expected,
+            }),
+        }
+    }
+}
+
+/// A correction leaves the end of a handoff open if version 1 has recorded nothing of its goods.
+fn has_decidable_conflict(hub: &Device) -> bool {
+    hub.list_conflicts().iter().any(|conflict| {
+        !conflict.goods.is_empty() || {
+            let mut corrected = hub.clone();
+            corrected.correct_conflict(&conflict.id);
+            corrected
+                .list_conflicts()
+                .iter()
+                .all(|other| other.id != conflict.id)
+        }
+    })
+}

@@ -1,0 +1,136 @@
+//! A model of the physical goods with everything that [`physical`](super::physical) leaves out.
+//!
+//! Each seed enables a random subset of [`Feature`], because the flags that one feature causes would hide
+//! the errors of another. `KUMO_LEDGER_SEED_COUNT` and `KUMO_LEDGER_FIRST_SEED` select other seeds.
+
+mod checks;
+mod decisions;
+mod trucks;
+mod world;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use self::checks::{Coverage, Violation};
+use self::world::World;
+use super::{RULES_VERSION, device, fixture};
+
+const SEED_COUNT: u64 = 400;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Feature {
+    Counts,
+    /// Cancellations of goods that arrive, and acceptances of none of a returned load.
+    DisputedHandoffs,
+    ReusedWaybills,
+    /// Entries whose goods did not move, `conflict.resolve`, and batches that spell out a correction.
+    Resolves,
+    UnrecordedGoods,
+    Imports,
+    Removal,
+    Upgrade,
+    SkippedPrechecks,
+    /// A site has over 256 rows.
+    ManyRows,
+    /// A site gets over 64 deliveries.
+    ManyDeliveries,
+    Reservations,
+    /// A restored device repeats a write with its idempotency key.
+    Retries,
+    /// Every write has seen all earlier ones.
+    Sequential,
+}
+
+use Feature::*;
+
+/// Each feature with its probability.
+const FEATURES: [(Feature, f64); 13] = [
+    (Counts, 0.5),
+    (DisputedHandoffs, 0.3),
+    (ReusedWaybills, 0.4),
+    (Resolves, 0.4),
+    (UnrecordedGoods, 0.3),
+    (Imports, 0.3),
+    (Removal, 0.4),
+    (Upgrade, 0.25),
+    (SkippedPrechecks, 0.3),
+    (ManyRows, 0.03),
+    (ManyDeliveries, 0.03),
+    (Reservations, 0.5),
+    (Retries, 0.3),
+];
+
+fn list_seeds() -> std::ops::Range<u64> {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let first_seed = read_variable("KUMO_LEDGER_FIRST_SEED", 0);
+    first_seed..first_seed + read_variable("KUMO_LEDGER_SEED_COUNT", SEED_COUNT)
+}
+
+/// Returns the first violation, and prints the history that led to it.
+fn find_violation(
+    mut select_features: impl FnMut(u64) -> Vec<Feature>,
+    coverage: &mut Coverage,
+) -> Option<Violation> {
+    list_seeds().find_map(|seed| {
+        let mut world = World::new(seed, select_features(seed));
+        let violation = world.run_history(coverage).err()?;
+        println!(
+            "{}\nseed {seed} with {:?}: {violation:?}",
+            world.trace.join("\n"),
+            world.features
+        );
+        Some(violation)
+    })
+}
+
+#[test]
+fn random_features_give_a_violation_only_under_version_2() {
+    let select_features = |seed: u64| {
+        let mut random = ChaCha8Rng::seed_from_u64(!seed);
+        let enabled = FEATURES
+            .iter()
+            .filter(|(_, probability)| random.random_bool(*probability));
+        enabled.map(|(feature, _)| *feature).collect()
+    };
+    let mut coverage = Coverage::default();
+    let violation = find_violation(select_features, &mut coverage);
+    println!("{coverage:?}");
+    assert_eq!(violation.is_some(), RULES_VERSION == 2, "{violation:?}");
+    // Rules that flagged every row would have no violation.
+    assert!(violation.is_some() || coverage.verified_row_count > coverage.row_count / 3);
+}
+
+#[test]
+fn each_feature_gives_a_violation_only_under_version_2() {
+    for features in [
+        &[DisputedHandoffs][..],
+        &[ReusedWaybills],
+        &[Resolves],
+        &[UnrecordedGoods],
+        &[Removal],
+        &[Upgrade],
+        &[Reservations],
+        &[Retries],
+        &[ManyDeliveries],
+    ] {
+        let violation = find_violation(|_| features.to_vec(), &mut Coverage::default());
+        assert_eq!(
+            violation.is_some(),
+            RULES_VERSION == 2,
+            "{features:?}: {violation:?}"
+        );
+    }
+}
+
+#[test]
+fn a_history_without_concurrency_or_discrepancy_has_no_flag() {
+    let mut features = vec![Sequential, Counts, Imports, Reservations];
+    if RULES_VERSION >= 3 {
+        features.extend([ReusedWaybills, Retries]);
+    }
+    assert_eq!(
+        find_violation(|_| features.clone(), &mut Coverage::default()),
+        None
+    );
+}

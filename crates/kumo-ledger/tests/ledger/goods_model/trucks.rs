@@ -1,0 +1,216 @@
+//! Trucks, whose waybills share names.
+
+use kumo_ledger::query::HandoffItem;
+use kumo_log::EntryId;
+use rand::RngExt;
+use serde_json::{Value, json};
+
+use super::Feature::*;
+use super::RULES_VERSION;
+use super::device::WriteOptions;
+use super::world::{ShelfKey, World};
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum TruckState {
+    InTransit,
+    /// The sender has cancelled the handoff, but the goods will arrive.
+    CancelledInError,
+    Delivered(u64),
+    Returned,
+}
+
+#[derive(Clone)]
+pub struct Truck {
+    waybill: String,
+    pub source: ShelfKey,
+    pub destination: ShelfKey,
+    pub quantity: u64,
+    pub state: TruckState,
+    offer_id: EntryId,
+    acceptance_ids: Vec<EntryId>,
+    cancellation_ids: Vec<EntryId>,
+    /// An acceptance by name that was saved although its writer saw no handoff.
+    pub unchecked_id: Option<EntryId>,
+}
+
+impl Truck {
+    pub fn has_duplicate_end(&self) -> bool {
+        self.acceptance_ids.len() > 1 || self.cancellation_ids.len() > 1
+    }
+
+    pub fn has_end(&self, id: EntryId) -> bool {
+        self.acceptance_ids.contains(&id) || self.cancellation_ids.contains(&id)
+    }
+
+    pub fn matches(&self, handoff: &HandoffItem) -> bool {
+        handoff.handoff.split('~').next() == Some(&self.waybill)
+            && (&*handoff.from, &*handoff.item) == self.source
+            && handoff.to == self.destination.0
+    }
+}
+
+fn build_waybill(
+    operation_type: &str,
+    name: &str,
+    (from, item): ShelfKey,
+    to: &str,
+    quantity: u64,
+) -> Value {
+    json!({"type": operation_type, "handoff": name, "from": from, "to": to, "item": item, "quantity": quantity})
+}
+
+impl World {
+    pub fn send_truck(&mut self, mut source: ShelfKey, to: &'static str, quantity: u64) {
+        let mut destination = (to, source.1);
+        let mut waybill = match self.devices[0].rules_version == 1 || self.random.random_bool(0.2) {
+            true => format!("unique-{}", self.step),
+            false => format!("WB-{}", self.random.random_range(0..3)),
+        };
+        let is_used = |truck: &Truck| {
+            (&truck.waybill, truck.source, truck.destination) == (&waybill, source, destination)
+        };
+        if !self.is_enabled(ReusedWaybills) && self.trucks.iter().any(is_used) {
+            return;
+        }
+        if self.is_enabled(ReusedWaybills)
+            && self.random.random_bool(0.5)
+            && let Some(last) = self
+                .trucks
+                .last()
+                .filter(|truck| truck.waybill.starts_with("WB"))
+        {
+            (waybill, source, destination) = (last.waybill.clone(), last.source, last.destination);
+        }
+        let offer = build_waybill("handoff.offer", &waybill, source, destination.0, quantity);
+        if let Some(offer_id) = self.record_changes(offer, &[(source, -(quantity as i64))]) {
+            self.trucks.push(Truck {
+                waybill,
+                source,
+                destination,
+                quantity,
+                state: TruckState::InTransit,
+                offer_id,
+                acceptance_ids: Vec::new(),
+                cancellation_ids: Vec::new(),
+                unchecked_id: None,
+            });
+        }
+    }
+
+    /// A truck arrives or returns, or a device that has no record of that records it too.
+    pub fn end_trip(&mut self) {
+        let index = self
+            .trucks
+            .len()
+            .saturating_sub(self.random.random_range(1..4));
+        let Some(truck) = self.trucks.get(index).cloned() else {
+            return;
+        };
+        if self.is_enabled(Sequential) && truck.state != TruckState::InTransit {
+            return;
+        }
+        let is_acceptance = match truck.state {
+            TruckState::Returned
+                if !self.is_enabled(DisputedHandoffs)
+                    || self.devices[0].rules_version < RULES_VERSION =>
+            {
+                false
+            }
+            TruckState::Delivered(_) if !self.is_enabled(DisputedHandoffs) => true,
+            _ => self.random.random_bool(0.6),
+        };
+        let ids = if is_acceptance {
+            &truck.acceptance_ids
+        } else {
+            &truck.cancellation_ids
+        };
+        if !ids.iter().any(|&id| self.device().has_entry(id)) {
+            match is_acceptance {
+                true => self.accept_truck(index),
+                false => self.cancel_truck(index),
+            }
+        }
+    }
+
+    fn cancel_truck(&mut self, index: usize) {
+        let (truck, handoffs) = (self.trucks[index].clone(), self.device().list_handoffs());
+        let handoff = handoffs
+            .iter()
+            .find(|handoff| truck.matches(handoff) && handoff.quantity == truck.quantity);
+        let Some(handoff) = handoff.filter(|_| self.device().has_entry(truck.offer_id)) else {
+            return;
+        };
+        let (state, change) = match truck.state {
+            // Version 1 keeps no record of a cancellation, so a later acceptance stays an early receipt.
+            TruckState::InTransit
+                if self.is_enabled(DisputedHandoffs)
+                    && self.devices[0].rules_version > 1
+                    && self.random.random_bool(0.5) =>
+            {
+                (TruckState::CancelledInError, 0)
+            }
+            TruckState::InTransit => (TruckState::Returned, truck.quantity as i64),
+            state => (state, 0),
+        };
+        if let Some(id) = self.record_changes(
+            json!({"type": "handoff.cancel", "handoff": handoff.handoff}),
+            &[(truck.source, change)],
+        ) {
+            self.trace.push(format!("truck {index} returns {change}"));
+            self.trucks[index].state = state;
+            self.trucks[index].cancellation_ids.push(id);
+        }
+    }
+
+    pub fn accept_truck(&mut self, index: usize) {
+        let (truck, handoffs) = (self.trucks[index].clone(), self.device().list_handoffs());
+        let (quantity, change) = match truck.state {
+            TruckState::Delivered(quantity) => (quantity, 0),
+            TruckState::Returned => (0, 0),
+            _ => {
+                let quantity =
+                    truck.quantity - u64::from(truck.quantity > 1 && self.random.random_bool(0.2));
+                (quantity, quantity)
+            }
+        };
+        let build_acceptance =
+            |name: &str| json!({"type": "handoff.accept", "handoff": name, "quantity": quantity});
+        let changes = [(truck.destination, change as i64)];
+        let id = match handoffs.iter().find(|handoff| truck.matches(handoff)) {
+            Some(handoff) if self.random.random_bool(0.7) => {
+                self.record_changes(build_acceptance(&handoff.handoff), &changes)
+            }
+            None if self.is_enabled(SkippedPrechecks)
+                && truck.waybill.starts_with("unique")
+                && change > 0 =>
+            {
+                let options = WriteOptions {
+                    skips_precheck: true,
+                    ..WriteOptions::default()
+                };
+                self.trucks[index].unchecked_id =
+                    self.write_entry(&build_acceptance(&truck.waybill), options);
+                (self.trucks[index].unchecked_id).inspect(|_| {
+                    self.shelves.get_mut(&truck.destination).unwrap().quantity += change
+                })
+            }
+            _ => self.record_changes(
+                build_waybill(
+                    "handoff.accept",
+                    &truck.waybill,
+                    truck.source,
+                    truck.destination.0,
+                    quantity,
+                ),
+                &changes,
+            ),
+        };
+        if let Some(id) = id {
+            self.trace.push(format!("truck {index} delivers {change}"));
+            self.trucks[index].acceptance_ids.push(id);
+            if truck.state != TruckState::Returned {
+                self.trucks[index].state = TruckState::Delivered(quantity);
+            }
+        }
+    }
+}
