@@ -106,7 +106,7 @@ impl DataDirectory {
         // The identity comes last, so that an interrupted call can be repeated.
         write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
         sync_directory(&self.path.join(".."))?;
-        marker::record_unused_key(&self.prepare_data_path()?)
+        marker::record_unused_key(&self.prepare_data_path()?, &self.runtime_directory)
     }
 
     /// Reads `identity.json`.

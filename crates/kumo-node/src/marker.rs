@@ -14,10 +14,13 @@ use kumo_store::{BootMarker, FileBootMarker, MemoryBootMarker};
 use crate::directory::{create_private_directory, sync_directory, write_private_file};
 use crate::{Identity, SetupError, generate_random_bytes};
 
-/// An empty file in `data/` that exists from the creation of a key to its first use.
+/// A file in `data/` that names the runtime directory of a key's first marker, until the key's first use.
 const UNUSED_KEY_FILE: &str = "unused-key";
 /// The extension of the file with the inode number and change time of that, which no copy of it has.
 const INODE_EXTENSION: &str = "inode";
+
+/// An empty file in `data/` that exists if the last process had a durable marker.
+const DURABLE_FLAG_FILE: &str = "has-durable-marker";
 
 /// `XDG_RUNTIME_DIR`, or else a directory of this user in shared memory or the temporary directory.
 pub(crate) fn get_default_runtime_directory() -> PathBuf {
@@ -70,11 +73,19 @@ pub(crate) fn create_marker(
         .map_err(SetupError::for_file(&path))
 }
 
-/// Records in `data_path` that its key is unused. Unlike the marker, the record survives a reboot and a
-/// change of the runtime directory. It does not survive a wipe, or a restore from a copy.
-pub(crate) fn record_unused_key(data_path: &Path) -> Result<(), SetupError> {
+/// Records in `data_path` that its key is unused, and has its marker in `runtime_directory`. The first
+/// process may then use another one. The record does not survive a wipe, or a restore from a copy.
+pub(crate) fn record_unused_key(
+    data_path: &Path,
+    runtime_directory: &Path,
+) -> Result<(), SetupError> {
     create_private_directory(data_path)?;
-    create_inode_record(&data_path.join(UNUSED_KEY_FILE))?;
+    let directory =
+        fs::canonicalize(runtime_directory).map_err(SetupError::for_file(runtime_directory))?;
+    create_inode_record(
+        &data_path.join(UNUSED_KEY_FILE),
+        &directory.to_string_lossy(),
+    )?;
     sync_directory(&data_path.join(".."))
 }
 
@@ -90,8 +101,21 @@ pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
     Ok(())
 }
 
-fn create_inode_record(path: &Path) -> Result<(), SetupError> {
-    write_private_file(path, "")?;
+/// Whether the key is unused. A disk image keeps the record, so the marker of the key's creation must exist
+/// too. If that is not the one at `marker_path`, it is deleted, so that it shows this only once.
+fn take_unused_marker(data_path: &Path, identity: &Identity, marker_path: &Path) -> bool {
+    let record_path = data_path.join(UNUSED_KEY_FILE);
+    let is_unused = |path: &Path| FileBootMarker::new(path).read_marker() == Some(Vec::new());
+    matches_inode_record(&record_path)
+        && (is_unused(marker_path)
+            || fs::read_to_string(&record_path).is_ok_and(|directory| {
+                let path = get_marker_path(Path::new(&directory), identity);
+                is_unused(&path) && fs::remove_file(path).is_ok()
+            }))
+}
+
+fn create_inode_record(path: &Path, content: &str) -> Result<(), SetupError> {
+    write_private_file(path, content)?;
     let inode = describe_inode(path).map_err(SetupError::for_file(path))?;
     write_private_file(&path.with_extension(INODE_EXTENSION), &inode)
 }
@@ -134,7 +158,7 @@ pub(crate) fn open_marker(
     let link =
         get_marker_path(&get_user_runtime_directory(), identity).with_added_extension("latest");
     let is_superseded = kumo_platform::read_marker_link(&link).is_some_and(|latest| latest != path);
-    if !is_used && !is_superseded && matches_inode_record(&data_path.join(UNUSED_KEY_FILE)) {
+    if !is_used && !is_superseded && take_unused_marker(data_path, identity, &path) {
         marker
             .write_marker(&[])
             .map_err(SetupError::for_file(&path))?;
@@ -144,8 +168,13 @@ pub(crate) fn open_marker(
             tracing::warn!("cannot record which runtime directory has the boot marker: {error}");
         }
     }
+    let flag_path = data_path.join(DURABLE_FLAG_FILE);
     if let Some(directory) = durable_directory {
-        marker = marker.with_durable_copy(get_durable_path(directory, data_path, identity)?);
+        let path = get_durable_path(directory, data_path, identity)?;
+        create_durable_marker(directory, &path, &flag_path)?;
+        marker = marker.with_durable_copy(path);
+    } else if flag_path.exists() {
+        fs::remove_file(&flag_path).map_err(SetupError::for_file(&flag_path))?;
     }
     Ok((Box::new(marker), Some(lock)))
 }
@@ -187,6 +216,27 @@ fn get_durable_path(
         return Err(SetupError::for_file(directory)(io::Error::other(message)));
     }
     Ok(directory.join(format_durable_name(identity)))
+}
+
+/// Creates the marker at `path` only once. If it is missing later, its medium is probably not mounted, and
+/// would return with outdated votes.
+fn create_durable_marker(
+    directory: &Path,
+    path: &Path,
+    flag_path: &Path,
+) -> Result<(), SetupError> {
+    if !flag_path.exists() {
+        kumo_platform::open_marker_file(path).map_err(SetupError::for_file(path))?;
+        sync_directory(directory)?;
+        // A node starts even on a full disk.
+        if let Err(error) = write_private_file(flag_path, "") {
+            tracing::warn!("cannot record the use of durable_marker_directory: {error}");
+        }
+    } else if !path.exists() {
+        let message = "the marker is missing from durable_marker_directory; mount its medium, or create this as an empty file if the medium was replaced";
+        return Err(SetupError::for_file(path)(io::Error::other(message)));
+    }
+    Ok(())
 }
 
 fn format_durable_name(identity: &Identity) -> String {

@@ -2,9 +2,11 @@
 
 use std::io;
 
-use kumo_confirm::Marker;
+use kumo_confirm::{ChainSize, Marker};
 use kumo_log::codec;
-use kumo_store::BootMarker;
+use kumo_store::{BootMarker, Storage};
+
+use crate::startup::get_chain_size;
 
 /// The boot marker and a copy of its content.
 #[derive(Debug)]
@@ -14,6 +16,8 @@ pub(crate) struct MarkerState {
     votes: Option<Marker>,
     /// The greatest confirmed length since boot, or in the growth record.
     confirmed_length: u64,
+    /// The sizes that the chain has had since its last durable one.
+    unsynced_sizes: Vec<ChainSize>,
     /// The epoch for which this process last began to write the growth record.
     pub growth_epoch: Option<u64>,
     /// Whether no earlier process has held a checkpoint since boot.
@@ -33,6 +37,7 @@ impl MarkerState {
         Self {
             confirmed_length: marker.read_growth_record().max(confirmed_length),
             is_first_since_boot: confirmed_length == 0,
+            unsynced_sizes: Vec::new(),
             growth_epoch: None,
             marker,
             votes,
@@ -69,12 +74,26 @@ impl MarkerState {
         Ok(())
     }
 
-    pub fn raise_confirmed_length(&mut self, confirmed_length: u64) -> io::Result<()> {
-        if confirmed_length <= self.confirmed_length {
-            return Ok(());
+    /// Notes the chain of `storage`, whose length the marker gets once it is durable.
+    pub fn record_chain(&mut self, storage: &Storage) {
+        self.unsynced_sizes
+            .extend(storage.chain().map(get_chain_size));
+        self.raise_confirmed_length(storage);
+    }
+
+    /// Writes the durable confirmed length. With a greater one, a durable marker would take a power loss
+    /// for a restore.
+    pub fn raise_confirmed_length(&mut self, storage: &Storage) {
+        let durable_count = storage.history().durable_checkpoint_count();
+        let sizes =
+            (self.unsynced_sizes).extract_if(.., |size| size.checkpoint_count <= durable_count);
+        let length = sizes.map(|size| size.confirmed_length).max();
+        if let Some(length) = length.filter(|length| *length > self.confirmed_length) {
+            self.confirmed_length = length;
+            if let Err(error) = self.write_votes(self.votes) {
+                tracing::warn!("cannot write the boot marker: {error}");
+            }
         }
-        self.confirmed_length = confirmed_length;
-        self.write_votes(self.votes)
     }
 
     /// The record only adds evidence of a restore, so a hub works without it.

@@ -34,10 +34,11 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
     let (cause, remedy) = match reason {
         WaitReason::Electing => {
             let cause = "the confirmers are electing a leader".to_owned();
-            if hubs.iter().filter_map(|hub| hub.1).all(|state| state == DiskState::Current) {
-                return cause;
+            let remedy = "if that lasts, run `kumo status` on each hub, since one may have a full disk or still fetch data";
+            if hubs.iter().all(|hub| hub.1 == Some(DiskState::Current)) {
+                return format!("{cause}; {remedy}");
             }
-            (cause, "if that lasts, run `kumo status` on each hub that rebooted or lost data".to_owned())
+            (cause, remedy.to_owned())
         }
         WaitReason::CatchingUp => {
             return "the hub has restarted without its boot marker, and first fetches the checkpoints that its peers report; if that never ends, run `kumo confirmer trust-disk` on it".to_owned();
@@ -67,6 +68,10 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count }) => (
             format!("with {hub_count} of {planned_count} planned hubs, a reboot looks like a restore from before the others were added"),
             format!("connect a hub that was added later; if there is none, {remedy}"),
+        ),
+        WaitReason::NoQuorum(QuorumError::LostMajority) if hub_count == 1 => (
+            "the only known hub has not kept its data, or has rebooted between `kumo init` and its first start".to_owned(),
+            "if the database has never run, run `kumo confirmer trust-disk` on it; otherwise connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run that command".to_owned(),
         ),
         WaitReason::NoQuorum(QuorumError::LostMajority) => (
             format!("fewer than {majority} of the {hub_count} known hubs have kept their data"),

@@ -43,6 +43,8 @@ pub(crate) enum RecordKind {
     FirstDisk = b'0',
     /// Present once the view is known to need no rebuild after an upgrade.
     ViewChecked = b'V',
+    /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
+    Candidacy = b'N',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.

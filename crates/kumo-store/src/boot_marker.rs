@@ -59,6 +59,8 @@ pub struct FileBootMarker {
     /// The file of the last write.
     file: Option<fs::File>,
     durable_path: Option<PathBuf>,
+    /// The device and inode of the first durable write.
+    durable_file_id: Option<(u64, u64)>,
     growth_path: Option<PathBuf>,
 }
 
@@ -69,6 +71,7 @@ impl FileBootMarker {
             path: path.into(),
             file: None,
             durable_path: None,
+            durable_file_id: None,
             growth_path: None,
         }
     }
@@ -109,8 +112,7 @@ impl BootMarker for FileBootMarker {
             io::Error::new(error.kind(), format!("{}: {error}", path.display()))
         };
         if let Some(path) = &self.durable_path {
-            open_marker_file(path)
-                .and_then(|file| write_file(&file, content).and_then(|()| file.sync_data()))
+            write_durable_copy(path, &mut self.durable_file_id, content)
                 .map_err(|error| add_path(path, error))?;
         }
         let result = record_marker_content(&self.path, content)
@@ -137,6 +139,28 @@ impl BootMarker for FileBootMarker {
         let mut directories = path.ancestors().skip(1).take(created_count);
         directories.try_for_each(kumo_platform::sync_directory)
     }
+}
+
+/// Fails if `path` is no longer the file with `first_id`, as after its medium was unmounted. A later
+/// process could find that file again, and would trust its outdated votes.
+fn write_durable_copy(
+    path: &Path,
+    first_id: &mut Option<(u64, u64)>,
+    content: &[u8],
+) -> io::Result<()> {
+    let file = match first_id {
+        Some(_) => fs::File::options().read(true).write(true).open(path)?,
+        None => open_marker_file(path)?,
+    };
+    let identity = read_file_identity(&file)?;
+    let id = (identity.device_id, identity.file_id);
+    if *first_id.get_or_insert(id) != id {
+        return Err(io::Error::other(
+            "the file was replaced; mount its medium again, or restart the node",
+        ));
+    }
+    write_file(&file, content)?;
+    file.sync_data()
 }
 
 fn open_with_directory(path: &Path) -> io::Result<fs::File> {

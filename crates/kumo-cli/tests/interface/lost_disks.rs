@@ -330,6 +330,56 @@ fn failed_starts_do_not_hide_a_truncated_wal() {
     );
 }
 
+#[test]
+fn an_image_from_before_the_first_start_does_not_vote() {
+    for runtime_name in ["runtime", "other-runtime"] {
+        let mut hub = TestNode::initialize(&["--name", "hub"]);
+        // Moving the directory keeps the inodes and change times of its files, as an image does.
+        let (data_path, image_path) = (hub.data_directory().join("data"), hub.get_path("image"));
+        fs::rename(&data_path, &image_path).unwrap();
+        hub.start(&[]);
+        hub.run_json(&["confirmer", "trust-disk"]);
+        hub.wait_until_ready();
+        receive_rice(&hub);
+        power_off(&mut hub);
+        wipe_data(&hub);
+        fs::rename(&image_path, &data_path).unwrap();
+        hub.runtime_name = runtime_name;
+        hub.start(&[]);
+        assert_eq!(get_status(&hub)["confirmer_state"], "recovering");
+    }
+}
+
+#[test]
+fn a_hub_neither_votes_nor_starts_without_the_medium_of_its_marker() {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let [mount_path, medium_path] = ["mount", "medium"].map(|name| root.path().join(name));
+    fs::create_dir(&mount_path).unwrap();
+    let mut hub = TestNode::initialize(&["--name", "hub"]);
+    let setting = format!("durable_marker_directory = {mount_path:?}");
+    fs::write(hub.data_directory().join("kumo.toml"), setting).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    fs::rename(&mount_path, &medium_path).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+    let path = "/v1/operations?wait=confirmed&timeout_ms=1000";
+    let receipt = hub.post(path, &build_receive("south", "salt", 1));
+    assert_eq!(receipt.body["status"], "tentative");
+    power_off(&mut hub);
+    let serve = [
+        "serve",
+        "--no-discovery",
+        "--api=127.0.0.1:0",
+        "--listen=127.0.0.1:0",
+    ];
+    hub.assert_command_fails(&serve, b"", "mount its medium");
+    fs::rename(&medium_path, &mount_path).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+}
+
 fn check_leftover_marker(is_marker_used: bool, lose_disk: fn(&TestNode)) {
     let mut founder = match is_marker_used {
         true => TestNode::start_founder(),

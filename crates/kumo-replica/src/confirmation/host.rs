@@ -131,10 +131,11 @@ impl Host for ConfirmerHost<'_> {
         if std::mem::take(&mut self.driver.has_refused_entries) {
             return Proposal::Failed;
         }
-        if self
-            .driver
-            .healing
-            .must_delay_proposal(self.storage, self.peers, self.env)
+        if self.driver.is_awaiting_history()
+            || self
+                .driver
+                .healing
+                .must_delay_proposal(self.storage, self.peers, self.env)
         {
             return Proposal::Idle;
         }

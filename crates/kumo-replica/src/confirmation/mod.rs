@@ -89,6 +89,7 @@ pub(crate) struct ConfirmationDriver {
     unsaved_vote: Option<VoteRecord>,
     /// Whether storage refused the last attempt to save the vote.
     is_vote_refused: bool,
+    is_awaiting_history: bool,
     needs_fresh_entry: bool,
     /// Whether the process started with a disk that is known to have lost data.
     has_lost_data: bool,
@@ -122,6 +123,7 @@ impl ConfirmationDriver {
             was_idle: true,
             unsaved_vote: None,
             is_vote_refused: false,
+            is_awaiting_history: false,
             needs_fresh_entry: false,
             has_lost_data,
             planned_confirmer_count,
@@ -168,15 +170,43 @@ impl ConfirmationDriver {
     }
 
     pub fn handle_chain_change(&mut self, storage: &ChainStorage, env: &Environment) {
-        if let Err(error) = self
-            .marker
-            .raise_confirmed_length(storage.chain().confirmed_length())
-        {
-            tracing::warn!("cannot write the boot marker: {error}");
-        }
+        self.marker.record_chain(storage);
         self.progress_at = env.now();
         self.pending_requests
             .discard_obsolete(env.now(), storage.chain());
+    }
+
+    /// Call it before the view shows what a sync has made durable.
+    pub fn handle_sync(&mut self, storage: &kumo_store::Storage) {
+        self.marker.raise_confirmed_length(storage);
+    }
+
+    /// Whether this new confirmer withholds its votes, because it has lost history since it was a candidate.
+    pub fn is_awaiting_history(&self) -> bool {
+        self.is_awaiting_history
+    }
+
+    /// A saved promotion may be confirmed days later, when its candidate has pruned or must fast-forward.
+    /// A node that has lost data waits in the state machine instead, where it can still join an election of all.
+    fn update_history_wait(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &Peers,
+        history_repair: &HistoryRepair,
+        env: &Environment,
+    ) {
+        let is_new = RecordKind::Candidacy.is_present(storage) && storage.is_confirmer(&env.key());
+        let is_incomplete = is_new && !history_repair.has_complete_history(storage, peers, env);
+        if is_new
+            && !is_incomplete
+            && let Err(error) = RecordKind::Candidacy.set_present(storage, false)
+        {
+            tracing::debug!("cannot delete the record of a candidacy: {error}");
+        }
+        let is_awaiting =
+            is_incomplete && self.machine().map(Confirmer::disk_state) != Some(DiskState::Lost);
+        self.has_new_entries |=
+            std::mem::replace(&mut self.is_awaiting_history, is_awaiting) && !is_awaiting;
     }
 
     pub fn write_growth_record(&mut self, confirmed_length: u64) {
@@ -215,6 +245,7 @@ impl ConfirmationDriver {
         history_repair: &HistoryRepair,
         env: &mut Environment,
     ) {
+        self.update_history_wait(storage, peers, history_repair, env);
         let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
             || !storage.is_confirmer(&env.key())
             || history_repair.has_complete_history(storage, peers, env);
@@ -250,6 +281,7 @@ impl ConfirmationDriver {
         }
         self.save_vote(storage, peers, env);
         self.update_loss_record(storage);
+        self.handle_sync(storage);
         if self.needs_fresh_entry || self.unsaved_vote.is_some() {
             env.wake_at(now + STORAGE_RETRY_DELAY);
         }
@@ -391,13 +423,19 @@ impl ConfirmationDriver {
         output: Output,
     ) {
         match output {
-            // A candidate that cannot save its own promise would keep the others waiting for it.
-            Output::Send { message, .. }
-                if self.is_vote_refused && !matches!(message.body, Body::Resign { .. }) => {}
             Output::Send {
                 recipients,
-                message,
+                mut message,
             } => {
+                // A candidate that cannot save its own promise would keep the others waiting for it. A
+                // refused pre-vote still shows them that this node is reachable.
+                if self.is_vote_refused || self.is_awaiting_history {
+                    match &mut message.body {
+                        Body::Resign { .. } => {}
+                        Body::PreVoteReply { is_granted, .. } => *is_granted = false,
+                        _ => return,
+                    }
+                }
                 if matches!(&message.body, Body::Acknowledge { signatures, .. } if !signatures.is_empty())
                 {
                     env.counters_mut().acknowledgment_count += recipients.len() as u64;
@@ -595,7 +633,15 @@ impl ConfirmationDriver {
         let mut machine = self.take_machine(storage, env);
         if probe.candidate == Some(env.key()) {
             machine.request_recovery();
-            if machine.is_current() && is_caught_up {
+            // A gap that is exempt now must not hold the new confirmer back.
+            let has_no_gap = storage.history().find_missing_range(0).is_none();
+            if machine.is_current()
+                && is_caught_up
+                && (storage.is_confirmer(&env.key())
+                    || RecordKind::Candidacy
+                        .set_present(storage, has_no_gap)
+                        .is_ok())
+            {
                 env.emit_event(Event::ProbeSucceeded(probe));
             }
         } else if probe.candidate.is_none()

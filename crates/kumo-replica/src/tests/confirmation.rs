@@ -61,3 +61,17 @@ fn only_durable_votes_confirm_an_entry() {
     assert_eq!(run_confirmer(&mut Fixture::new(HUB), false), 0);
     assert_eq!(run_confirmer(&mut Fixture::new(HUB), true), 1);
 }
+
+#[test]
+fn the_marker_has_only_a_durable_confirmed_length() {
+    let (mut node, marker) = (Fixture::new(HUB), MemoryBootMarker::default());
+    let read_marker = || MarkerState::read(Box::new(marker.clone()));
+    let mut driver = ConfirmationDriver::new(read_marker(), false, None);
+    confirm_entry(&mut node);
+    let storage = get_running(&mut node.storage);
+    driver.handle_chain_change(storage, &node.env);
+    assert_eq!(read_marker().confirmed_length(), 0);
+    storage.sync_now().unwrap();
+    driver.handle_sync(storage);
+    assert_eq!(read_marker().confirmed_length(), 1);
+}

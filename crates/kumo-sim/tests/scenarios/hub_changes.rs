@@ -58,11 +58,14 @@ fn a_member_is_promoted_only_with_the_checkpoints_of_the_admin() -> TestResult {
 
 #[test]
 fn a_member_without_a_link_to_the_holder_of_the_history_is_not_promoted() -> TestResult {
-    let mut cluster = start_founder_and_candidates()?;
-    cluster.block_direction(FOUNDER, 1);
-    cluster.block_direction(1, FOUNDER);
+    let (mut cluster, candidate) = (start_cluster_with(create_snapshot_config(1, 2))?, 2);
+    cluster.isolate_nodes(&[FOUNDER]);
+    write_history(&mut cluster, 40)?;
+    cluster.converge()?;
+    cluster.block_direction(FOUNDER, candidate);
     run_seconds(&mut cluster, 60)?;
-    assert_promotion_is_refused(&mut cluster, 1)?;
+    assert_promotion_is_refused(&mut cluster, candidate)?;
+    assert!(get_status(&cluster, candidate).is_candidate);
     finish_scenario(&mut cluster)
 }
 
@@ -91,6 +94,48 @@ fn only_the_operator_waives_history_that_its_holder_cannot_read() -> TestResult 
         "{error}"
     );
     Ok(())
+}
+
+#[test]
+fn a_hub_whose_promotion_is_confirmed_late_votes_only_with_all_history() -> TestResult {
+    let (candidate, admin) = (1, 2);
+    let mut cluster = start_cluster_with(ClusterConfig {
+        confirmer_count: 1,
+        ..create_snapshot_config(3, 0)
+    })?;
+    cluster.stall_bulk_lane(admin);
+    let changes = build_changes(&cluster, &[(candidate, CONFIRMER_ROLES)]);
+    let change = cluster.change_membership(admin, changes)?;
+    let state = wait_for_reply(&mut cluster, change)?;
+    assert!(matches!(state, WriteState::Saved(_)), "{state:?}");
+    cluster.isolate_nodes(&[admin]);
+    cluster.stop_node(candidate, false);
+    write_history(&mut cluster, 40)?;
+    (0..20).for_each(|_| cluster.truncate_file(FOUNDER, FIRST_SEGMENT));
+    cluster.heal_network();
+    cluster.start_node(candidate)?;
+    wait_until_confirmed(&mut cluster, change)?;
+    let write = save_operations(&mut cluster, FOUNDER, &[PUT])?;
+    run_seconds(&mut cluster, 60)?;
+    assert!(!cluster.is_confirmed(write));
+    cluster.trust_disk(candidate)?;
+    wait_until_confirmed(&mut cluster, write)
+}
+
+#[test]
+fn a_linked_hub_with_a_full_disk_is_not_reported_as_unreachable() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    confirm_write(&mut cluster, FOUNDER)?;
+    (0..3).for_each(|hub| cluster.stop_node(hub, true));
+    (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+    cluster.set_free_bytes(2, Some(0));
+    run_seconds(&mut cluster, 30)?;
+    let wait = get_status(&cluster, FOUNDER).confirmation_wait.unwrap();
+    assert!(
+        wait.contains("full disk") && !wait.contains("unreachable"),
+        "{wait}"
+    );
+    finish_scenario(&mut cluster)
 }
 
 #[test]
