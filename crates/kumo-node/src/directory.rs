@@ -92,8 +92,13 @@ impl DataDirectory {
         settings.validate()?;
         create_private_directory(&self.path)?;
         let lock = self.lock();
-        let has_data =
-            fs::read_dir(self.data_path()).is_ok_and(|mut entries| entries.next().is_some());
+        let has_data = fs::read_dir(self.data_path()).is_ok_and(|mut entries| {
+            !entries.all(|entry| {
+                entry.is_ok_and(|entry| {
+                    marker::is_unused_key_file(&entry.file_name().to_string_lossy())
+                })
+            })
+        });
         if self.is_initialized() || has_data {
             return Err(SetupError::AlreadyInitialized(self.path.clone()));
         }
@@ -103,10 +108,10 @@ impl DataDirectory {
             self.update_settings(settings.clone())?;
         }
         self.write_api_token(&hex::encode(generate_random_bytes::<32>()))?;
-        // The identity comes last, so that an interrupted call can be repeated.
-        write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())?;
         sync_directory(&self.path.join(".."))?;
-        marker::record_unused_key(&self.prepare_data_path()?, &self.runtime_directory)
+        marker::record_unused_key(&self.prepare_data_path()?, &self.runtime_directory)?;
+        // The identity comes last, so that an interrupted call can be repeated.
+        write_private_file(&self.path.join(IDENTITY_FILE), &identity.to_json())
     }
 
     /// Reads `identity.json`.
@@ -276,6 +281,24 @@ mod tests {
         };
         directory.initialize(&identity, &settings).unwrap();
         (root, directory, identity)
+    }
+
+    #[test]
+    fn an_interrupted_initialization_can_be_repeated() {
+        let (_root, directory, identity) = create_directory();
+        let initialize =
+            || directory.initialize(&Identity::generate(identity.database), &Settings::default());
+        let remove_identity = || fs::remove_file(directory.path().join(IDENTITY_FILE)).unwrap();
+        remove_identity();
+        initialize().unwrap();
+
+        // A file at the path of `data/` fails the record of the unused key.
+        remove_identity();
+        fs::remove_dir_all(directory.data_path()).unwrap();
+        fs::write(directory.data_path(), "").unwrap();
+        initialize().unwrap_err();
+        fs::remove_file(directory.data_path()).unwrap();
+        initialize().unwrap();
     }
 
     #[test]

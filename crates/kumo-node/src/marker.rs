@@ -89,6 +89,11 @@ pub(crate) fn record_unused_key(
     sync_directory(&data_path.join(".."))
 }
 
+/// Whether `name`, in `data/`, is a file of that record, or a temporary one.
+pub(crate) fn is_unused_key_file(name: &str) -> bool {
+    name.starts_with(UNUSED_KEY_FILE) || name.starts_with(".tmp")
+}
+
 /// Durably deletes that record. Call it before the process sends anything.
 pub(crate) fn record_key_use(data_path: &Path) -> Result<(), SetupError> {
     for extension in ["", INODE_EXTENSION] {
