@@ -90,6 +90,15 @@ mod tests {
             "1.50",
             ".5",
             "4006381333931",
+            "12JAN27",
+            "Dec 2027",
+            "MAR-27",
+            "3 août",
+            "(12)",
+            "$5",
+            "3 PM",
+            "true",
+            "१२",
         ] {
             assert_eq!(format_field(&json!(text)), format!("'{text}"));
         }

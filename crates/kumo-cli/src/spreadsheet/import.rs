@@ -8,7 +8,8 @@ use encoding_rs::Encoding;
 use kumo_ledger::names::clean_name;
 
 use super::needs_escape;
-use super::quotes::check_quotes;
+use super::quotes::{check_quotes, split_line};
+use super::shifts::check_shifts;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is searched for in this many non-empty rows.
@@ -51,6 +52,8 @@ impl Row {
 pub struct Sheet {
     pub rows: Vec<Row>,
     pub ignored_columns: Vec<String>,
+    /// The non-empty rows above the header, which are ignored.
+    pub title_row_numbers: Vec<u64>,
 }
 
 /// Parses `bytes`. An error names the first invalid row.
@@ -79,26 +82,21 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &CsvOptions) -> Result<
     let mut closest = None;
     for delimiter in DELIMITERS {
         let mut records = read_records(&text, delimiter);
-        let mut title_rows = Vec::new();
+        let mut titles = Vec::new();
         for (number, record, source) in records.by_ref().take(MAX_HEADER_SEARCH_ROWS) {
-            title_rows.push((number, source));
             let match_count = count_required(&record);
             if match_count == schema.required.len() {
-                let (header, records) = (get_column_names(&record), Vec::from_iter(records));
-                let sources = records.iter().map(|(number, _, source)| (*number, *source));
-                for (number, source) in title_rows.into_iter().chain(sources) {
-                    let is_row = |line: &str| has_row_form(line, delimiter.into(), &header, schema);
-                    check_quotes(source, delimiter.into(), is_row)
-                        .with_context(|| format!("row {number}"))?;
-                }
-                let records = records
+                let header_index = titles.len();
+                let records = titles
                     .into_iter()
-                    .map(|(number, record, _)| (number, record));
-                return read_body(&header, records, schema);
+                    .chain([(number, record, source)])
+                    .chain(records);
+                return read_table(records.collect(), header_index, delimiter, schema);
             }
             if match_count > closest.as_ref().map_or(0, |(count, _)| *count) {
                 closest = Some((match_count, get_column_names(&record)));
             }
+            titles.push((number, record, source));
         }
     }
     let found = closest.map(|(_, names)| names).unwrap_or_default();
@@ -114,9 +112,57 @@ pub fn read_rows(bytes: &[u8], schema: &Schema, options: &CsvOptions) -> Result<
     )
 }
 
-/// Whether `line` has every required cell, one of which is a number or a hexadecimal key.
-fn has_row_form(line: &str, delimiter: char, header: &[String], schema: &Schema) -> bool {
-    let cells = header.iter().zip(line.split(delimiter).map(str::trim));
+/// Reads the non-empty `records` of a file, of which the one at `header_index` is the header.
+fn read_table(
+    records: Vec<(u64, StringRecord, &str)>,
+    header_index: usize,
+    delimiter: u8,
+    schema: &Schema,
+) -> Result<Sheet> {
+    let header = get_column_names(&records[header_index].1);
+    let is_row = |line: &str| has_row_form(split_line(line, delimiter.into()), &header, schema);
+    for (number, record, source) in &records {
+        check_quotes(
+            source,
+            delimiter.into(),
+            record.len() < header.len(),
+            is_row,
+        )
+        .with_context(|| format!("row {number}"))?;
+    }
+    let mut title_row_numbers = Vec::new();
+    for (number, record, source) in &records[..header_index] {
+        // A title often has a date or a time, which is no quantity.
+        let is_date = |cell: &str| cell.contains(['/', '-', ':']) || cell.matches('.').count() > 1;
+        let cells = record
+            .iter()
+            .map(|cell| if is_date(cell) { "date" } else { cell });
+        ensure!(
+            !has_row_form(cells, &header, schema),
+            "row {number}: it looks like data, but is above the header in row {}; move the header to the top, or delete this row if it is a title",
+            records[header_index].0
+        );
+        title_row_numbers.extend((!source.starts_with("sep=")).then_some(*number));
+    }
+    let body = Vec::from_iter(
+        (records.into_iter().skip(header_index + 1))
+            .map(|(number, record, _)| (number, record))
+            .filter(|(_, record)| get_column_names(record) != header),
+    );
+    check_shifts(&header, &body, delimiter, schema)?;
+    Ok(Sheet {
+        title_row_numbers,
+        ..read_body(&header, &body, schema)?
+    })
+}
+
+/// Whether `cells` has every required cell, one of which is a number or a hexadecimal key.
+fn has_row_form<'a>(
+    cells: impl Iterator<Item = &'a str> + Clone,
+    header: &[String],
+    schema: &Schema,
+) -> bool {
+    let cells = header.iter().zip(cells);
     let cells =
         cells.filter(|(name, cell)| schema.required.contains(&name.as_str()) && !cell.is_empty());
     let is_number = |cell: &str| {
@@ -176,11 +222,7 @@ fn clean_cell(cell: &str) -> &str {
         .unwrap_or(cell)
 }
 
-fn read_body(
-    header: &[String],
-    records: impl Iterator<Item = (u64, StringRecord)>,
-    schema: &Schema,
-) -> Result<Sheet> {
+fn read_body(header: &[String], records: &[(u64, StringRecord)], schema: &Schema) -> Result<Sheet> {
     let find_column = |name: &String| {
         schema
             .required
@@ -198,22 +240,13 @@ fn read_body(
         );
     }
     let mut rows = Vec::new();
-    for (number, record) in records.filter(|(_, record)| get_column_names(record) != header) {
-        if let Some(cell) = record
-            .iter()
-            .skip(header.len())
-            .find(|cell| !cell.is_empty())
-        {
-            bail!(
-                "row {number}: the cell {cell:?} is beyond the last column; quote a cell that contains the delimiter"
-            );
-        }
+    for (number, record) in records {
         let cells = columns
             .iter()
-            .zip(&record)
+            .zip(record)
             .filter_map(|(column, cell)| Some(((*column)?, clean_cell(cell).to_owned())));
         let row = Row {
-            number,
+            number: *number,
             cells: cells.collect(),
         };
         if let Some(column) = schema
@@ -230,15 +263,28 @@ fn read_body(
         {
             bail!("row {number}: {column} has a line break; is a closing quote missing?");
         }
+        // Cleaning a name removes the escape character, and would keep the rest of its sequence.
+        if let Some((column, cell)) = (row.cells.iter())
+            .find(|(column, cell)| **column != "note" && cell.contains(['\u{1b}', '\u{9b}']))
+        {
+            bail!(
+                "row {number}: {column} {cell:?} has a terminal colour code; save the file without colours"
+            );
+        }
         rows.push(row);
     }
     ensure!(!rows.is_empty(), "the file has no rows below its header");
-    let ignored_columns = header
-        .iter()
-        .filter(|name| !name.is_empty() && find_column(name).is_none());
+    let describe_column = |index: usize| match header[index].as_str() {
+        "" => (records.iter())
+            .any(|(_, record)| record.get(index).is_some_and(|cell| !cell.is_empty()))
+            .then(|| format!("unnamed column {}", index + 1)),
+        name => Some(name.to_owned()),
+    };
+    let ignored_indexes = (0..header.len()).filter(|index| columns[*index].is_none());
     Ok(Sheet {
         rows,
-        ignored_columns: ignored_columns.cloned().collect(),
+        ignored_columns: ignored_indexes.filter_map(describe_column).collect(),
+        title_row_numbers: Vec::new(),
     })
 }
 
@@ -308,6 +354,66 @@ mod tests {
             read_cells(file.as_bytes()).unwrap(),
             [["rice", "", "1"], ["5\" pipe", "", "2"]]
         );
+    }
+
+    #[test]
+    fn ambiguous_rows_are_errors() {
+        for (file, expected) in [
+            (
+                "item,unit,quantity\nrice,\",20\nnets,\",30\n",
+                "row 2: a quote joins 2 rows",
+            ),
+            (
+                "item,unit,quantity\n\"rice, red\",\",20\nnets,\",30\n",
+                "row 2: a quote joins 2 rows",
+            ),
+            (
+                "item,unit,size,quantity,price\nrice,\",\",20,7\n",
+                "row 2: a quote joins several cells",
+            ),
+            (
+                "beans,5\nitem,quantity\nrice,1\n",
+                "row 1: it looks like data",
+            ),
+            (
+                "item,quantity,lot\nsoap,75,\nrice,1,200,\n",
+                "row 3: 1,200 may be",
+            ),
+            (
+                "item,quantity,lot\nsoap,2,500,\nrice,1,200,\n",
+                "row 2: 2,500 may be",
+            ),
+            (
+                "item,quantity,lot\nsoap,75\nrice,1,200\n",
+                "row 3: 1,200 may be",
+            ),
+            ("item,quantity,\nrice,1,200\n", "row 2: 1,200 may be"),
+            ("item,quantity,lot\nrice,12,5,\n", "row 2: 12,5 may be"),
+            (
+                "quantity,item,lot\n1,soap,\n5,rice, red,\n",
+                "row 3: it has 4 cells",
+            ),
+            (
+                "item,quantity\n\x1b[31mrice\x1b[0m,1\n",
+                "terminal colour code",
+            ),
+        ] {
+            let message = format!("{:#}", read_cells(file.as_bytes()).unwrap_err());
+            assert!(message.contains(expected), "{file:?}: {message}");
+        }
+    }
+
+    #[test]
+    fn trailing_delimiters_and_dated_titles_are_not_ambiguous() {
+        for file in [
+            "item,quantity,lot\nrice,1,A,\nsalt,2,,\n",
+            "item,quantity,lot\nrice,1,A\nsalt,2,,,\n",
+            "item,quantity,price,lot\nrice,1,200,A\nsalt,2,,\n",
+            "Stock,2027-01-08\nitem,comment,quantity,lot\nrice,\"torn\nwet\",1,A\nsalt,,2\n",
+        ] {
+            let expected = [["rice", "A", "1"], ["salt", "", "2"]];
+            assert_eq!(read_cells(file.as_bytes()).unwrap(), expected, "{file:?}");
+        }
     }
 
     #[test]

@@ -2,29 +2,72 @@
 
 use anyhow::{Result, bail};
 
-/// Checks the quoted cells of the record at the start of `text`. `is_row` says whether a line has the form
-/// of a row of the table.
-pub fn check_quotes(mut text: &str, delimiter: char, is_row: impl Fn(&str) -> bool) -> Result<()> {
-    loop {
+/// Checks the quoted cells of the record at the start of `source`. `is_row` says whether a line has the form
+/// of a row of the table, and `is_short` whether the record has fewer cells than the header.
+pub fn check_quotes(
+    source: &str,
+    delimiter: char,
+    is_short: bool,
+    is_row: impl Fn(&str) -> bool,
+) -> Result<()> {
+    let mut text = source;
+    let record_end = loop {
         if let Some(quoted) = text.strip_prefix('"') {
             let Some((content, remainder)) = split_at_closing_quote(quoted) else {
                 bail!("a quote opens a cell and is never closed");
             };
-            let next = remainder.trim_start_matches(' ').chars().next();
-            let is_cell_end = next.is_none_or(|next| next == delimiter || next == '\n');
-            if content.contains('\n') && (!is_cell_end || content.lines().any(&is_row)) {
+            if content.contains('\n')
+                && (!is_cell_end(remainder, delimiter) || content.lines().any(&is_row))
+            {
                 let line_count = content.lines().count();
                 bail!(
                     "a quote opens a cell that contains {line_count} lines of the table; is its closing quote missing?"
+                );
+            }
+            if is_short && content.starts_with(delimiter) && content.ends_with(delimiter) {
+                bail!(
+                    "a quote joins several cells of the row; replace each ditto mark with its value"
                 );
             }
             text = remainder;
         }
         match text.find([delimiter, '\n']) {
             Some(offset) if !text[offset..].starts_with('\n') => text = &text[offset + 1..],
-            _ => return Ok(()),
+            offset => break source.len() - text.len() + offset.unwrap_or(text.len()),
         }
+    };
+    let record = &source[..record_end];
+    if record.contains('\n')
+        && let row_count @ 2.. = record.lines().filter(|line| is_row(line)).count()
+    {
+        bail!(
+            "a quote joins {row_count} rows of the table; is it a ditto mark, or is its closing quote missing?"
+        );
     }
+    Ok(())
+}
+
+/// Splits one `line` into cells. A quote that does not enclose a whole cell is text.
+pub fn split_line(line: &str, delimiter: char) -> impl Iterator<Item = &str> + Clone {
+    let mut remainder = Some(line);
+    std::iter::from_fn(move || {
+        let text = remainder?;
+        let quoted = text.strip_prefix('"').and_then(split_at_closing_quote);
+        let quoted = quoted.filter(|(content, suffix)| {
+            !content.starts_with(delimiter) && is_cell_end(suffix, delimiter)
+        });
+        let mut parts = quoted
+            .map_or(text, |(_, suffix)| suffix)
+            .splitn(2, delimiter);
+        let cell = parts.next()?;
+        remainder = parts.next();
+        Some(quoted.map_or(cell, |(content, _)| content).trim())
+    })
+}
+
+fn is_cell_end(text: &str, delimiter: char) -> bool {
+    let next = text.trim_start_matches(' ').chars().next();
+    next.is_none_or(|next| next == delimiter || next == '\n')
 }
 
 fn split_at_closing_quote(text: &str) -> Option<(&str, &str)> {
