@@ -1,9 +1,13 @@
 //! The `search` parameter of the ledger's lists.
 
+use icu_properties::CodePointSetData;
+use icu_properties::props::DefaultIgnorableCodePoint;
+use kumo_ledger::names::clean_name;
 use kumo_ledger::query::{
     HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem, StockItem, TaskItem,
 };
 use unicode_normalization::UnicodeNormalization;
+use unicode_normalization::char::{canonical_combining_class, is_combining_mark};
 
 /// The unfiltered list is read in steps of this many rows.
 const STEP_ROW_COUNT: usize = 1024;
@@ -36,16 +40,54 @@ impl Searchable for TaskItem {
     }
 }
 
-/// Appends `text` in lower case, decomposed, and without Latin, Greek and Cyrillic diacritics.
+/// Appends the clean form of `text` in lower case, decomposed, and without diacritics.
 fn append_folded(output: &mut String, text: &str) {
-    let is_diacritic = |character: &char| ('\u{300}'..='\u{36f}').contains(character);
-    let characters = text.nfkd().filter(|character| !is_diacritic(character));
+    let text = clean_name(text);
+    let characters = text
+        .nfkd()
+        .filter(|character| !is_optional_mark(*character));
     // Mapping to upper case first makes "ß" equal to "ss", and "ς" to "σ".
     output.extend(
         characters
             .flat_map(char::to_uppercase)
-            .flat_map(char::to_lowercase),
+            .flat_map(char::to_lowercase)
+            .map(remove_stroke),
     );
+}
+
+/// Whether people omit `character` when they type a word: a Latin, Greek, Cyrillic, Hebrew, Arabic or Syriac
+/// diacritic, a tatweel, a nukta or a joiner. The vowel signs of Indic scripts and Thai distinguish words.
+fn is_optional_mark(character: char) -> bool {
+    const NUKTA_CLASS: u8 = 7;
+    match character {
+        '\0'..'\u{300}' => false,
+        '\u{640}' => true,
+        '\u{300}'..'\u{750}' | '\u{870}'..'\u{900}' => is_combining_mark(character),
+        _ => {
+            canonical_combining_class(character) == NUKTA_CLASS
+                || CodePointSetData::new::<DefaultIgnorableCodePoint>().contains(character)
+        }
+    }
+}
+
+/// Returns the base of a lower-case letter with a stroke or hook, which Unicode does not decompose.
+fn remove_stroke(letter: char) -> char {
+    match letter {
+        'ƀ' | 'ɓ' => 'b',
+        'đ' | 'ð' | 'ɖ' | 'ɗ' => 'd',
+        'ǥ' => 'g',
+        'ħ' => 'h',
+        'ɨ' => 'i',
+        'ƙ' => 'k',
+        'ł' => 'l',
+        'ø' => 'o',
+        'ŧ' => 't',
+        'ʉ' => 'u',
+        'ƴ' => 'y',
+        'ƶ' => 'z',
+        '\u{671}' => '\u{627}',
+        _ => letter,
+    }
 }
 
 /// Returns one page of the items of `list` that contain every word of `search`.

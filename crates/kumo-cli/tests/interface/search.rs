@@ -78,3 +78,25 @@ fn search_cursor_does_not_skip_a_row_inserted_after_the_page() {
         json!(["b rice", "d rice"])
     );
 }
+
+#[test]
+fn search_ignores_other_scripts_diacritics_and_invisible_characters() {
+    let node = TestNode::start_founder();
+    let cases = [
+        ("أرز", "ارز"),
+        ("سكّر", "سكر"),
+        ("סֻכָּר", "סכר"),
+        ("đường trắng", "duong+trang"),
+        ("Mydło", "mydlo"),
+        ("KIT417", "KIT417%1D"),
+        ("KIT418", "%E2%80%8FKIT418"),
+        ("کمک\u{200c}های", "کمکهای"),
+        ("दाल", "दाल"),
+        ("दल", "दल"),
+    ];
+    node.write_confirmed(&cases.map(|(item, _)| build_receive("north", item, 1)));
+    for (item, search) in cases {
+        let items = collect_field(&node, &format!("/v1/stock?search={search}"), "item");
+        assert_eq!(items, json!([item]), "{search}");
+    }
+}
