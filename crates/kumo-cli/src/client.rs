@@ -1,19 +1,33 @@
 //! HTTP client of a running node, used by every client command.
 
+pub mod pages;
+
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use kumo_node::{DataDirectory, is_valid_token};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header, redirect};
-use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a refused connection is retried, so that a command can directly follow `kumo serve &`.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
+/// How long a write whose result is unknown is repeated with its idempotency key.
+const WRITE_RETRY_TIMEOUT: Duration = Duration::from_secs(5);
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// While a response is pending, the node gets a second, trivial request this often.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A request fails once such a probe has had no response for this long.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(15);
+/// The same during the upload of a file, whose bytes can delay the probe on a slow link.
+const UPLOAD_PROBE_TIMEOUT: Duration = Duration::from_secs(60);
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_');
 
 /// Selects the node that a client command calls.
@@ -32,15 +46,25 @@ pub struct ConnectionArguments {
 }
 
 /// An error response of the API.
-#[derive(Debug, Deserialize, thiserror::Error)]
-#[error("{message} ({code})")]
+#[derive(Debug, Default, Deserialize, Serialize, thiserror::Error)]
+#[error("{message} ({code}){}", self.describe_doubt())]
 pub struct ResponseError {
     /// Stable identifier of the cause, such as `insufficient_stock`.
     pub code: String,
     /// Description of the cause.
     pub message: String,
     /// The line of an NDJSON body that caused the error, from 1.
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub line: Option<usize>,
+    /// Whether the write may be saved despite the error.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub possibly_saved: bool,
+    /// Whether the write is certainly saved.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub saved: bool,
+    /// The key with which a possibly saved write can be repeated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub idempotency_key: Option<String>,
 }
 
 impl ResponseError {
@@ -49,7 +73,26 @@ impl ResponseError {
         Self {
             code: code.to_owned(),
             message: message.into(),
-            line: None,
+            ..Self::default()
+        }
+    }
+
+    /// Says that the command's write is saved despite the error.
+    pub fn mark_saved(self) -> Self {
+        Self {
+            possibly_saved: true,
+            saved: true,
+            ..self
+        }
+    }
+
+    fn describe_doubt(&self) -> String {
+        match &self.idempotency_key {
+            _ if self.saved || !self.possibly_saved => String::new(),
+            Some(key) => {
+                format!("; the write may be saved, so repeat it only with --idempotency-key {key}")
+            }
+            None => "; the request may have taken effect".to_owned(),
         }
     }
 }
@@ -155,8 +198,26 @@ impl Client {
 
     /// Sends `request`. A response with an error status becomes a [`ResponseError`].
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
-        let response = (send_when_listening(request).await)
+        Ok(self.open_response(request).await?.0)
+    }
+
+    /// Returns the successful response to `request`, and whether that request is a write.
+    async fn open_response(&self, request: RequestBuilder) -> Result<(Response, bool)> {
+        let request = request
+            .build()
             .map_err(|error| describe_failure(&self.api_url, error))?;
+        let is_write = !request.method().is_safe();
+        let probe_timeout = match request.body().map(|body| body.as_bytes()) {
+            Some(None) => UPLOAD_PROBE_TIMEOUT,
+            _ => PROBE_TIMEOUT,
+        };
+        let send = send_when_listening(RequestBuilder::from_parts(self.http.clone(), request));
+        let response = (self.wait_while_responsive(probe_timeout, send).await)
+            .map_err(|error| mark_unknown_result(error, is_write))?
+            .map_err(|error| {
+                let is_sent = !(error.is_builder() || error.is_connect());
+                mark_unknown_result(describe_failure(&self.api_url, error), is_write && is_sent)
+            })?;
         let status = response.status();
         let media_type = response.headers().get(header::CONTENT_TYPE);
         let is_page = media_type.is_some_and(|value| value.as_bytes().starts_with(b"text/html"));
@@ -166,53 +227,130 @@ impl Client {
             self.api_url
         );
         if status.is_success() {
-            return Ok(response);
+            return Ok((response, is_write));
         }
-        let body: ErrorBody = (response.json().await).with_context(|| {
-            format!("{} answered {status} without an error object", self.api_url)
-        })?;
-        Err(body.error.into())
+        let body = self.read_body(response).await.unwrap_or_default();
+        Err(match serde_json::from_slice::<ErrorBody>(&body) {
+            Ok(body) => body.error.into(),
+            // A proxy's 502 or 504 does not say whether the node received the request.
+            Err(_) => mark_unknown_result(
+                anyhow!("{} answered {status} without an error object", self.api_url),
+                is_write && status.is_server_error(),
+            ),
+        })
+    }
+
+    /// Awaits `step` of a request, which may take any time while the node answers probes.
+    async fn wait_while_responsive<T>(
+        &self,
+        probe_timeout: Duration,
+        step: impl Future<Output = T>,
+    ) -> Result<T> {
+        let wait_for_silence = async {
+            loop {
+                tokio::time::sleep(PROBE_INTERVAL).await;
+                let probe = self.http.head(format!("{}/", self.api_url));
+                if probe
+                    .timeout(probe_timeout)
+                    .send()
+                    .await
+                    .is_err_and(|error| error.is_timeout())
+                {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            output = step => Ok(output),
+            () = wait_for_silence => Err(anyhow!("no response from the node at {}: it has stopped answering", self.api_url)),
+        }
+    }
+
+    /// Returns the next part of the body of `response`, or `None` at its end.
+    pub async fn read_chunk(&self, response: &mut Response) -> Result<Option<Bytes>> {
+        (self
+            .wait_while_responsive(PROBE_TIMEOUT, response.chunk())
+            .await?)
+            .map_err(|error| describe_failure(&self.api_url, error))
+    }
+
+    async fn read_body(&self, mut response: Response) -> Result<Vec<u8>> {
+        let mut body = Vec::new();
+        while let Some(chunk) = self.read_chunk(&mut response).await? {
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body)
     }
 
     /// Sends `request` and parses the JSON response.
     pub async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
-        let response = self.send_request(request).await?;
-        response
-            .json()
-            .await
-            .context("cannot parse the node's response")
+        let (response, is_write) = self.open_response(request).await?;
+        let body = (self.read_body(response).await)
+            .map_err(|error| mark_unknown_result(error, is_write))?;
+        serde_json::from_slice(&body).map_err(|error| {
+            let message = anyhow!("cannot parse the node's response: {error}");
+            mark_unknown_result(message, is_write && error.is_eof())
+        })
     }
 
-    /// Calls `visit` with each item of every page of the list at `path`.
-    pub async fn visit_items<T: DeserializeOwned>(
+    /// Sends the write `request` with `key`, or else a random idempotency key, and repeats it while its result is
+    /// unknown. If it stays unknown, the error has the key.
+    pub async fn send_write(
         &self,
-        path: &str,
-        filters: &[(&str, &str)],
-        mut visit: impl FnMut(T),
-    ) -> Result<()> {
-        #[derive(Deserialize)]
-        struct Page<T> {
-            items: Vec<T>,
-            next: Option<String>,
-        }
-        let mut cursor = None;
-        loop {
-            let request = (self.build_request(Method::GET, path).query(filters))
-                .query(&[("limit", crate::http::limits::MAX_PAGE_LIMIT)])
-                .query(&[("after", cursor)]);
-            let page: Page<T> = self.fetch_json(request).await?;
-            page.items.into_iter().for_each(&mut visit);
-            cursor = page.next;
-            if cursor.is_none() {
-                return Ok(());
+        request: RequestBuilder,
+        key: Option<HeaderValue>,
+    ) -> Result<Box<RawValue>> {
+        let key = match key {
+            Some(key) => key,
+            None => hex::encode(kumo_node::generate_random_bytes::<16>()).try_into()?,
+        };
+        let request = request
+            .header("idempotency-key", &key)
+            .build()
+            .map_err(|error| describe_failure(&self.api_url, error))?;
+        let send_attempt = async || {
+            let attempt = request.try_clone().context("the body is a stream")?;
+            self.fetch_json(RequestBuilder::from_parts(self.http.clone(), attempt))
+                .await
+        };
+        let mut error = match send_attempt().await {
+            Ok(body) => return Ok(body),
+            Err(error) => error.downcast::<ResponseError>()?,
+        };
+        if error.possibly_saved {
+            // A failed retry says nothing about the first attempt.
+            let retry = async {
+                loop {
+                    tokio::time::sleep(WRITE_RETRY_INTERVAL).await;
+                    if let Ok(body) = send_attempt().await {
+                        return body;
+                    }
+                }
+            };
+            if let Ok(body) = tokio::time::timeout(WRITE_RETRY_TIMEOUT, retry).await {
+                return Ok(body);
             }
+            error.idempotency_key = Some(String::from_utf8_lossy(key.as_bytes()).into_owned());
         }
+        Err(error.into())
     }
 
     /// Sends a `GET` request to `path` and parses the JSON response.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.fetch_json(self.build_request(Method::GET, path)).await
     }
+}
+
+/// Converts `error` into one that says that the request may have taken effect, if `is_possibly_saved`.
+fn mark_unknown_result(error: anyhow::Error, is_possibly_saved: bool) -> anyhow::Error {
+    if !is_possibly_saved {
+        return error;
+    }
+    anyhow::Error::new(ResponseError {
+        possibly_saved: true,
+        ..ResponseError::new("failed", format!("{error:#}"))
+    })
 }
 
 fn describe_failure(api_url: &str, error: reqwest::Error) -> anyhow::Error {

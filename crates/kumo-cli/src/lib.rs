@@ -5,6 +5,7 @@ mod bench;
 mod client;
 mod commands;
 mod http;
+mod log_queue;
 mod output;
 mod process;
 mod spreadsheet;
@@ -16,8 +17,14 @@ use clap::Parser;
 use serde_json::json;
 
 use crate::client::ResponseError;
+use crate::output::PrintedFailure;
 #[cfg(feature = "fuzzing")]
 pub use crate::{commands::import::fuzzing::check_csv, http::build_router};
+
+/// The command failed, but its write is saved.
+const SAVED_EXIT_CODE: u8 = 3;
+/// The command failed, and its write may be saved.
+const POSSIBLY_SAVED_EXIT_CODE: u8 = 4;
 
 const HELP_FOOTER: &str = if cfg!(all(feature = "cluster-tools", target_os = "linux")) {
     "Start with `kumo demo`, or `kumo init --data-dir DIRECTORY --name NAME`."
@@ -44,7 +51,7 @@ struct Arguments {
 pub fn run() -> ExitCode {
     let arguments = Arguments::try_parse().unwrap_or_else(|error| {
         if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
-            print_json_error("usage", error.to_string().trim());
+            print_json_error(ResponseError::new("usage", error.to_string().trim()));
         }
         error.exit()
     });
@@ -56,19 +63,28 @@ pub fn run() -> ExitCode {
     }
     let message = format!("{error:#}");
     eprintln!("error: {message}");
-    if arguments.json && !error.is::<output::PrintedFailure>() {
-        let response = error.downcast_ref::<ResponseError>();
-        print_json_error(
-            response.map_or("failed", |response| &response.code),
-            &message,
-        );
+    let is_printed = error.is::<PrintedFailure>();
+    let response = match error.downcast::<PrintedFailure>() {
+        Ok(PrintedFailure(response)) => response,
+        Err(error) => (error.downcast()).unwrap_or_else(|_| ResponseError::new("failed", "")),
+    };
+    let exit_code = match (response.saved, response.possibly_saved) {
+        (true, _) => SAVED_EXIT_CODE.into(),
+        (_, true) => POSSIBLY_SAVED_EXIT_CODE.into(),
+        _ => ExitCode::FAILURE,
+    };
+    if arguments.json && !is_printed {
+        print_json_error(ResponseError {
+            message,
+            ..response
+        });
     }
-    ExitCode::FAILURE
+    exit_code
 }
 
-fn print_json_error(code: &str, message: &str) {
+fn print_json_error(error: ResponseError) {
     // Standard error has the message too, so a closed standard output loses nothing.
-    let _ = output::print_json(&json!({"error": {"code": code, "message": message}}));
+    let _ = output::print_json(&json!({"error": error}));
 }
 
 /// Whether the reader of standard output has left, as in `kumo history | head`.

@@ -25,10 +25,21 @@ pub fn print_result(is_json: bool, value: &impl Serialize, text: &str) -> io::Re
     }
 }
 
+/// Converts the `result` of printing a saved write's outcome, so that an error does not invite a second write.
+pub fn check_write_output(result: io::Result<()>) -> anyhow::Result<()> {
+    match result {
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            let message = format!("the write is saved, but standard output failed: {error}");
+            Err(ResponseError::new("failed", message).mark_saved().into())
+        }
+        _ => Ok(()),
+    }
+}
+
 /// A failure that standard output already describes.
 #[derive(Debug, thiserror::Error)]
 #[error(transparent)]
-pub struct PrintedFailure(ResponseError);
+pub struct PrintedFailure(pub ResponseError);
 
 /// Prints a result that the user needs even after a `failure`, such as the receipt of a saved write, and
 /// returns that failure. The JSON object then has a member `error`, so the output stays one document.
@@ -41,7 +52,7 @@ pub fn print_outcome(
     let Some(failure) = failure else {
         return Ok(print_result(is_json, &json, text)?);
     };
-    json["error"] = serde_json::json!({"code": failure.code, "message": failure.message});
+    json["error"] = serde_json::json!(failure);
     // A closed standard output must not turn the failure into a success.
     let _ = print_result(is_json, &json, text);
     Err(PrintedFailure(failure).into())

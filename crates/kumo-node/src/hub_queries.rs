@@ -25,6 +25,13 @@ impl Node {
         })
     }
 
+    /// Returns the nearest hub's present checkpoint count, even while it is busy with queries. It returns `None`
+    /// if no hub that supports the request answers within `timeout`.
+    pub async fn ping_hub(&self, timeout: Duration) -> Result<Option<u64>, NodeError> {
+        let answer = self.query_hub(Request::PING_QUERY.into(), timeout).await?;
+        Ok(answer.and_then(|bytes| Some(u64::from_le_bytes(bytes[..].try_into().ok()?))))
+    }
+
     /// Answers members' calls of [`query_hub`](Self::query_hub) one at a time, until the node stops.
     /// Call it at most once per node.
     pub async fn serve_hub_queries<F: Future<Output = Option<Bytes>>>(

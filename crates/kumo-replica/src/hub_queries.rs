@@ -1,4 +1,6 @@
 //! Carries a member's query to the nearest confirmer, and the signed answer back. Both are opaque bytes.
+//!
+//! The exception is [`Request::PING_QUERY`], which never waits for other queries.
 
 use std::collections::VecDeque;
 
@@ -10,12 +12,20 @@ use kumo_sync::{
 };
 use rand::RngExt;
 
-use crate::{Reply, RequestId, environment::Environment};
+use crate::{Reply, Request, RequestId, environment::Environment};
 
-/// One more query makes the oldest one fail.
+/// One more query makes the oldest one that is not running fail.
 const MAX_OPEN_QUERIES: usize = 32;
+/// The same for pings, which are counted apart so that they pass a busy node.
+const MAX_OPEN_PINGS: usize = 4096;
 const MAX_QUERY_BYTES: usize = 16 << 10;
 const MAX_PATH_LENGTH: usize = 4;
+
+impl Request {
+    /// The body of a [`Request::QueryHub`] that a confirmer answers at once, with its checkpoint count as 8
+    /// little-endian bytes.
+    pub const PING_QUERY: &str = "\"Ping1\"";
+}
 
 #[derive(Clone, Copy, PartialEq)]
 enum Requester {
@@ -77,7 +87,13 @@ impl HubQueries {
             None
         } else if chain.confirmers().find_index(&env.key()).is_some() {
             let is_member = |key| Access::of(Some(chain.membership()), key) == Access::Member;
-            (self.has_server && query.path.iter().all(is_member)).then_some(Stage::Queued)
+            let is_permitted = query.path.iter().all(is_member);
+            if is_permitted && query.body == Request::PING_QUERY {
+                let body = Bytes::copy_from_slice(&chain.checkpoint_count().to_le_bytes());
+                let answer = QueryAnswer::sign(env.keypair(), &env.database(), &query, body);
+                return send_answer(peers, env, &query, Requester::Peer(link), Some(answer));
+            }
+            (self.has_server && is_permitted).then_some(Stage::Queued)
         } else {
             forward_query(peers, &query)
         };
@@ -142,8 +158,16 @@ impl HubQueries {
         let Some(stage) = stage else {
             return send_answer(peers, env, &query, requester, None);
         };
-        if self.open.len() == MAX_OPEN_QUERIES
-            && let Some(oldest) = self.open.pop_front()
+        let is_ping = query.body == Request::PING_QUERY;
+        let is_same_kind = |open: &OpenQuery| (open.query.body == Request::PING_QUERY) == is_ping;
+        let max_count = if is_ping {
+            MAX_OPEN_PINGS
+        } else {
+            MAX_OPEN_QUERIES
+        };
+        if self.open.iter().filter(|open| is_same_kind(open)).count() == max_count
+            && let Some(oldest) =
+                self.remove_query(|open| is_same_kind(open) && open.stage != Stage::Running)
         {
             send_answer(peers, env, &oldest.query, oldest.requester, None);
         }

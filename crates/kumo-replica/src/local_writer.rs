@@ -28,7 +28,7 @@ use crate::{
 };
 
 /// The most operations in one write.
-pub const MAX_WRITE_OPERATIONS: usize = 10_000;
+pub const MAX_WRITE_OPERATIONS: usize = 250_000;
 /// The largest operation. The rest of an entry is for its heads.
 pub const MAX_OPERATION_BYTES: usize = MAX_ENTRY_BYTES - (64 << 10);
 /// The most entry bytes in one write.

@@ -82,8 +82,8 @@ async fn export_bundle(client: &Client, path: &Path, from_checkpoint: Option<u64
         .query(&[("from_checkpoint", from_checkpoint)]);
     let mut response = client.send_request(request).await?;
     let progress = create_progress_bar("bytes", None);
-    while let Some(chunk) = response
-        .chunk()
+    while let Some(chunk) = client
+        .read_chunk(&mut response)
         .await
         .context("the node ended the export; see its log")?
     {

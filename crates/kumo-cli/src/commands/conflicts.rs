@@ -67,10 +67,8 @@ pub async fn run_conflicts_command(
     .query(&action.wait)
     .json(&action.annotations);
     print_receipts(
-        client,
-        request,
+        client.fetch_json(request).await?,
         action.wait.get_expectation(Expectation::Applied),
         is_json,
     )
-    .await
 }

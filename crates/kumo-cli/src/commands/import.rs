@@ -12,13 +12,14 @@ use kumo_chain::{MAX_NAME_BYTES, Role};
 use kumo_ledger::names::clean_name;
 use kumo_log::PublicKey;
 use reqwest::Method;
+use reqwest::header::HeaderValue;
 use serde_json::{Value, json};
 
-use self::stock::import_stock;
+use self::stock::{group_rows, import_stock};
 use super::member::{ChangeFlags, describe_change, send_change};
-use super::write::read_input;
+use super::write::{parse_header_value, read_input};
 use crate::client::{Client, ConnectionArguments};
-use crate::output::print_result;
+use crate::output::{check_write_output, print_result};
 use crate::spreadsheet::{CsvOptions, Row, Schema, parse_quantity, read_rows};
 
 const MEMBER_SCHEMA: Schema = Schema {
@@ -49,6 +50,9 @@ pub enum ImportCommand {
         /// Add every row to the present stock, as for a delivery, even if it was imported before.
         #[arg(long)]
         repeat: bool,
+        /// A retry of --repeat with the same key saves nothing [default: a random key].
+        #[arg(long, value_parser = parse_header_value, requires = "repeat")]
+        idempotency_key: Option<HeaderValue>,
     },
 }
 
@@ -96,6 +100,9 @@ pub async fn import_file(
         }
     };
     if source.dry_run {
+        if matches!(command, ImportCommand::Stock { .. }) {
+            group_rows(&items)?;
+        }
         let values: Vec<&Value> = items.iter().map(|(_, value)| value).collect();
         let lines: Vec<String> = values.iter().map(ToString::to_string).collect();
         return Ok(print_result(
@@ -107,9 +114,13 @@ pub async fn import_file(
     let client = Client::from_arguments(connection)?;
     let (result, text) = match command {
         ImportCommand::Members { flags, .. } => import_members(&client, &items, &flags).await?,
-        ImportCommand::Stock { repeat, .. } => import_stock(&client, &items, repeat).await?,
+        ImportCommand::Stock {
+            repeat,
+            idempotency_key,
+            ..
+        } => import_stock(&client, &items, repeat, idempotency_key).await?,
     };
-    Ok(print_result(is_json, &result, &text)?)
+    check_write_output(print_result(is_json, &result, &text))
 }
 
 fn read_items(
@@ -124,6 +135,12 @@ fn read_items(
             eprintln!(
                 "warning: the columns {:?} are ignored",
                 sheet.ignored_columns
+            );
+        }
+        if !sheet.title_row_numbers.is_empty() {
+            eprintln!(
+                "warning: the rows {:?} are above the header, and are ignored",
+                sheet.title_row_numbers
             );
         }
         let mut items = Vec::new();

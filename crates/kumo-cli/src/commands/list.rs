@@ -5,14 +5,13 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
 use kumo_ledger::query::{ConflictItem, StockChangeItem};
-use reqwest::Method;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use crate::client::Client;
-use crate::http::limits::MAX_PAGE_LIMIT;
-use crate::output::{Table, create_progress_bar};
+use crate::client::pages::{ListRange, PageEnd, ViewSelection};
+use crate::client::{Client, ResponseError};
+use crate::output::{PrintedFailure, Table, create_progress_bar};
 use crate::spreadsheet::CsvExport;
 
 /// A list of the API, and the fields that a table or CSV file shows.
@@ -226,21 +225,6 @@ pub struct HistoryFilter {
     writer: Option<String>,
 }
 
-#[derive(Deserialize)]
-struct Page<'a> {
-    #[serde(borrow)]
-    items: Vec<&'a RawValue>,
-    #[serde(flatten)]
-    end: PageEnd,
-}
-
-#[derive(Deserialize, Serialize)]
-struct PageEnd {
-    next: Option<String>,
-    confirmed_length: u64,
-    length: u64,
-}
-
 enum Format {
     Json,
     Table(Table),
@@ -252,7 +236,7 @@ impl Format {
     fn write_items(
         &mut self,
         output: &mut impl Write,
-        items: &[&RawValue],
+        items: &[Box<RawValue>],
         previous_count: u64,
     ) -> Result<()> {
         let parse_items = || {
@@ -365,26 +349,35 @@ pub async fn print_list<F: clap::Args + Serialize>(
     };
     let progress = (!io::stdout().is_terminal()).then(|| create_progress_bar("rows", None));
     let mut output = BufWriter::new(io::stdout());
-    let limit = options.limit.unwrap_or(u64::MAX);
-    let mut cursor = options.after;
+    let range = ListRange {
+        view: ViewSelection {
+            view: Some(options.view),
+            min_confirmed_length: options.min_confirmed_length,
+            timeout_ms: options.timeout_ms,
+        },
+        after: options.after,
+        limit: options.limit,
+    };
     let mut item_count = 0;
-    loop {
-        let page_limit = (limit - item_count).min(MAX_PAGE_LIMIT as u64);
-        let request = (client.build_request(Method::GET, list.path).query(&filter))
-            .query(&[("view", Some(&options.view)), ("after", cursor.as_ref())])
-            .query(&[
-                ("limit", Some(page_limit)),
-                ("min_confirmed_length", options.min_confirmed_length),
-                ("timeout_ms", options.timeout_ms),
-            ]);
-        let body = client.send_request(request).await?.bytes().await?;
-        let page: Page = serde_json::from_slice(&body)?;
-        format.write_items(&mut output, &page.items, item_count)?;
-        item_count += page.items.len() as u64;
+    let write_page = |items: Vec<Box<RawValue>>| {
+        format.write_items(&mut output, &items, item_count)?;
+        item_count += items.len() as u64;
         progress.iter().for_each(|bar| bar.set_position(item_count));
-        if page.end.next.is_none() || item_count >= limit {
-            return format.write_end(&mut output, &page.end, item_count);
+        Ok(())
+    };
+    match client
+        .visit_pages(list.path, &filter, range, write_page)
+        .await
+    {
+        Ok(end) => format.write_end(&mut output, &end, item_count),
+        // The document is open, so the error becomes its last member.
+        Err(error) if is_json && item_count > 0 && !error.is::<io::Error>() => {
+            let error = error
+                .downcast()
+                .unwrap_or_else(|error| ResponseError::new("failed", format!("{error:#}")));
+            let _ = writeln!(output, r#"],"error":{}}}"#, serde_json::json!(error));
+            Err(PrintedFailure(error).into())
         }
-        cursor = page.end.next;
+        Err(error) => Err(error),
     }
 }

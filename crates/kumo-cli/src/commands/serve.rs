@@ -18,6 +18,7 @@ use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::http::status::convert_clock_offset;
 use crate::http::{build_router, divide_blocking_pool, serve_connections, serve_searches};
+use crate::log_queue::LogQueue;
 use crate::output::print_json;
 
 /// How long responses in progress may take after the node has stopped.
@@ -102,9 +103,11 @@ pub struct ServeArguments {
 
 /// Runs the node until SIGINT or SIGTERM. With `is_json`, it prints its addresses once it listens.
 pub fn serve_node(arguments: ServeArguments, is_json: bool) -> Result<()> {
+    let (log_queue, _flush_guard) =
+        LogQueue::start_thread().context("cannot start the log thread")?;
     let logger = tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
-        .with_writer(std::io::stderr)
+        .with_writer(move || log_queue.clone())
         .log_internal_errors(false);
     // The library's only warning is about the size of its cache, which holds no filter or index here.
     let filter = Targets::new()

@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 use kumo_ledger::query::ReservationItem;
 use serde_json::Value;
 
 use crate::client::{Client, ConnectionArguments, ResponseError};
 use crate::http::fleet::{SiteMerge, Transfer, TransferUnit};
+use crate::http::hub::HubProgress;
 use crate::http::status::{NodeState, Status};
 use crate::http::{Lengths, WithLengths};
 use crate::output::{create_progress_bar, format_cell, print_outcome};
@@ -86,10 +87,35 @@ async fn fetch_status(client: &Client) -> Result<Value> {
 async fn wait_for_status(connection: &ConnectionArguments) -> Result<Value> {
     let deadline = Instant::now() + STARTUP_TIMEOUT;
     loop {
-        match fetch_status(&Client::from_arguments(connection)?).await {
+        let client = Client::from_arguments(connection)?;
+        let result =
+            tokio::time::timeout_at((deadline + POLL_INTERVAL * 2).into(), fetch_status(&client))
+                .await;
+        match result.unwrap_or_else(|_| {
+            Err(anyhow!(
+                "no response from the node at {} for {STARTUP_TIMEOUT:?}",
+                client.api_url()
+            ))
+        }) {
             Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
             result => return result,
         }
+    }
+}
+
+/// Returns the nearest hub's checkpoint count: 0 if no hub can report one, and `None` if the node must be asked
+/// again.
+async fn fetch_hub_count(connection: &ConnectionArguments) -> Result<Option<u64>> {
+    let client = Client::from_arguments(connection)?;
+    match client
+        .get_json::<HubProgress>("/v1/hub")
+        .await
+        .map_err(anyhow::Error::downcast::<ResponseError>)
+    {
+        Ok(progress) => Ok(Some(progress.checkpoint_count.unwrap_or(0))),
+        Err(Ok(error)) if error.code == "not_found" => Ok(Some(0)),
+        Err(Ok(error)) if ["catching_up", "stopping"].contains(&&*error.code) => Ok(None),
+        Err(error) => Err(error?.into()),
     }
 }
 
@@ -101,6 +127,8 @@ async fn wait_until_caught_up(
     let mut route_deadline = None;
     // Under load the peers are always slightly ahead, so their count at the previous poll is the target.
     let mut previous_count = None;
+    // On a slow link, the node knows of a checkpoint only once it has arrived, so the hub is asked once.
+    let mut hub_count = None;
     loop {
         let json = wait_for_status(connection).await?;
         let status: Status = serde_json::from_value(json.clone())?;
@@ -109,11 +137,19 @@ async fn wait_until_caught_up(
                 "the node cannot catch up: the database uses newer rules than its release";
             return Ok((json, Some(ResponseError::new("catching_up", message))));
         }
-        let target_count = previous_count.unwrap_or(status.known_checkpoint_count);
+        hub_count = hub_count.filter(|_| status.quorum);
+        let target_count = previous_count
+            .unwrap_or(status.known_checkpoint_count)
+            .max(hub_count.unwrap_or(0));
         previous_count = status.quorum.then_some(status.known_checkpoint_count);
         let applied_count = (status.applied_checkpoint_count).unwrap_or(status.checkpoint_count);
         if status.state != NodeState::Ready || applied_count < target_count {
             route_deadline = None;
+        } else if status.quorum && hub_count.is_none() {
+            hub_count = fetch_hub_count(connection).await?;
+            if hub_count.is_some() {
+                continue;
+            }
         } else if status.quorum {
             return Ok((json, None));
         } else if *route_deadline.get_or_insert(Instant::now() + ROUTE_TIMEOUT) <= Instant::now() {

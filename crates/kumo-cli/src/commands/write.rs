@@ -4,14 +4,14 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use reqwest::Method;
 use reqwest::header::{self, HeaderValue};
-use reqwest::{Method, RequestBuilder};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::client::{Client, ResponseError, encode_path_segment};
 use crate::http::NDJSON_MEDIA_TYPE;
-use crate::output::print_outcome;
+use crate::output::{check_write_output, print_outcome};
 
 /// The only value of `--wait`.
 const CONFIRMED: &str = "confirmed";
@@ -74,7 +74,7 @@ pub struct WriteArguments {
     /// Save the operations even if the latest view rejects them.
     #[arg(long)]
     no_precheck: bool,
-    /// A retry with the same key returns the first receipt and saves nothing.
+    /// A retry with the same key returns the first receipt and saves nothing [default: a random key].
     #[arg(long, value_parser = parse_header_value)]
     idempotency_key: Option<HeaderValue>,
     #[command(flatten)]
@@ -90,7 +90,7 @@ pub struct ReceiptArguments {
     wait: WaitArguments,
 }
 
-fn parse_header_value(text: &str) -> Result<HeaderValue> {
+pub fn parse_header_value(text: &str) -> Result<HeaderValue> {
     HeaderValue::from_bytes(text.as_bytes()).context("expected text without control characters")
 }
 
@@ -123,7 +123,7 @@ pub async fn write_operations(
     ensure!(!has_errors, "the input is not valid {}", encoding.name());
     ensure!(!text.trim().is_empty(), "the input has no operation");
     let is_single = serde_json::from_str::<&RawValue>(&text).is_ok();
-    let mut request = (client.build_request(Method::POST, "/v1/operations"))
+    let request = (client.build_request(Method::POST, "/v1/operations"))
         .header(
             header::CONTENT_TYPE,
             if is_single {
@@ -135,14 +135,14 @@ pub async fn write_operations(
         .query(&arguments.wait)
         .query(&[("precheck", !arguments.no_precheck)])
         .body(text.into_owned());
-    if let Some(key) = arguments.idempotency_key {
-        request = request.header("idempotency-key", key);
-    }
+    let response = client
+        .send_write(request, arguments.idempotency_key)
+        .await?;
     let expectation = arguments.wait.get_expectation(match arguments.no_precheck {
         true => Expectation::Saved,
         false => Expectation::Applied,
     });
-    print_receipts(client, request, expectation, is_json).await
+    print_receipts(response, expectation, is_json)
 }
 
 pub async fn print_receipt(
@@ -156,7 +156,7 @@ pub async fn print_receipt(
         .build_request(Method::GET, &path)
         .query(&arguments.wait);
     let expectation = arguments.wait.get_expectation(Expectation::Saved);
-    print_receipts(client, request, expectation, is_json).await
+    print_receipts(client.fetch_json(request).await?, expectation, is_json)
 }
 
 #[derive(Deserialize)]
@@ -198,10 +198,9 @@ impl Receipt<'_> {
     }
 }
 
-/// Sends `request`, whose response is one receipt or an object with a list of them, and prints those.
-pub async fn print_receipts(
-    client: &Client,
-    request: RequestBuilder,
+/// Prints `response`, which is one receipt or an object with a list of them.
+pub fn print_receipts(
+    response: Box<RawValue>,
     expectation: Expectation,
     is_json: bool,
 ) -> Result<()> {
@@ -210,7 +209,7 @@ pub async fn print_receipts(
         #[serde(borrow)]
         items: Option<Vec<Receipt<'a>>>,
     }
-    let json = client.send_request(request).await?.text().await?;
+    let json = String::from(Box::<str>::from(response));
     let receipts = match serde_json::from_str::<Receipts>(&json)?.items {
         Some(receipts) => receipts,
         None => vec![serde_json::from_str(&json)?],
@@ -221,7 +220,12 @@ pub async fn print_receipts(
         (false, false) => Vec::from_iter(receipts.iter().map(Receipt::format_line)).join("\n"),
     };
     match (receipts.iter()).find_map(|receipt| receipt.find_failure(expectation)) {
-        None => Ok(writeln!(io::stdout(), "{text}")?),
-        failure => print_outcome(is_json, serde_json::from_str(&json)?, &text, failure),
+        None => check_write_output(writeln!(io::stdout(), "{text}")),
+        failure => print_outcome(
+            is_json,
+            serde_json::from_str(&json)?,
+            &text,
+            failure.map(ResponseError::mark_saved),
+        ),
     }
 }

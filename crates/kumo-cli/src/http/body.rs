@@ -105,17 +105,22 @@ impl Default for ResponseBudget {
 }
 
 impl ResponseBudget {
+    /// Counts `byte_count` against the budget until the permit is dropped.
+    pub fn reserve_bytes(&self, byte_count: u64) -> ApiResult<OwnedSemaphorePermit> {
+        let permit_count = byte_count.min(MAX_BUFFERED_RESPONSE_BYTES as u64) as u32;
+        self.0.clone().try_acquire_many_owned(permit_count).map_err(|_| {
+            let message = format!("the responses that clients have not received yet exceed {MAX_BUFFERED_RESPONSE_BYTES} bytes; retry later, or lower limit");
+            ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
+        })
+    }
+
     /// Counts a large, complete body against the budget until it has been sent. A stream paces itself.
     pub async fn admit_response(&self, response: Response) -> ApiResult {
         let byte_count = response.body().size_hint().exact().unwrap_or(0);
         if byte_count <= MAX_SMALL_RESPONSE_BYTES as u64 {
             return Ok(response);
         }
-        let permit_count = byte_count.min(MAX_BUFFERED_RESPONSE_BYTES as u64) as u32;
-        let permit = self.0.clone().try_acquire_many_owned(permit_count).map_err(|_| {
-            let message = format!("the responses that clients have not received yet exceed {MAX_BUFFERED_RESPONSE_BYTES} bytes; retry later, or lower limit");
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, "overloaded", message)
-        })?;
+        let permit = self.reserve_bytes(byte_count)?;
         let (parts, body) = response.into_parts();
         let bytes = axum::body::to_bytes(body, usize::MAX).await;
         let buffer = Buffer {

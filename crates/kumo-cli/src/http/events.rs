@@ -11,6 +11,7 @@ use axum::http::HeaderMap;
 use axum::response::sse::{self, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use kumo_log::EntryId;
+use kumo_node::is_confirmed;
 use kumo_view::{Event, ViewKind, ViewReader};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -20,6 +21,7 @@ use utoipa::ToSchema;
 use super::entry_json::{EntryWriter, HistoryItem};
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
+use super::limits::MAX_SMALL_RESPONSE_BYTES;
 use super::operations::{OutcomeName, get_reason_name};
 use super::read::Cost;
 use super::request::{Parameters, serialize_as_text};
@@ -29,6 +31,8 @@ use super::state::ApiState;
 const MAX_STEP_EVENT_COUNT: usize = 64;
 /// An `entries` event for more entries has only their range.
 const MAX_INLINE_ENTRY_COUNT: u64 = 100;
+/// How long a resumed stream waits for the view to reach the confirmed length of its cursor.
+const RESUME_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The data of an event. `type` is also the event's name.
 #[derive(Serialize, ToSchema)]
@@ -65,18 +69,6 @@ pub enum EventData {
 }
 
 impl EventData {
-    fn from_entries(positions: Range<u64>, reader: &ViewReader) -> Self {
-        let Range { start, end } = positions;
-        let items = (end - start <= MAX_INLINE_ENTRY_COUNT)
-            .then(|| reader.read_history(start, (end - start) as usize).ok());
-        let items = items
-            .flatten()
-            .filter(|items| items.len() as u64 == end - start);
-        let mut writer = EntryWriter::new(reader);
-        let items = items.map(|items| items.iter().map(|item| writer.format_item(item)).collect());
-        Self::Entries { start, end, items }
-    }
-
     fn encode(&self, cursor: Cursor) -> sse::Event {
         let name = match self {
             Self::Start { .. } => "start",
@@ -135,11 +127,17 @@ struct Subscription {
     state: ApiState,
     cursor: Cursor,
     _permit: OwnedSemaphorePermit,
+    /// The size of the items in the last step's events.
+    step_bytes: usize,
+    /// Their share of the budget for responses.
+    step_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Subscription {
     /// Waits for the next events. Returns `None` once the node stops.
     async fn wait_for_events(mut self) -> Option<(Vec<sse::Event>, Self)> {
+        // The connection asks for more events only once it has nearly sent the previous ones.
+        (self.step_bytes, self.step_permit) = (0, None);
         let node = self.state.node.clone();
         let is_own_cursor = self.cursor.process_nonce == self.state.process_nonce;
         let probe = || {
@@ -149,6 +147,7 @@ impl Subscription {
             has_news
                 .then(|| Some((end_sequence, node.read_view(ViewKind::Latest).ok()?)))
                 .flatten()
+                .filter(|(_, reader)| reader.confirmed_length() >= self.cursor.confirmed_length)
         };
         let (end_sequence, reader) = node.wait_until(Duration::MAX, probe).await?;
         let step = move || {
@@ -157,11 +156,7 @@ impl Subscription {
                 .min(MAX_STEP_EVENT_COUNT as u64);
             let page = node.read_events(self.cursor.next_sequence, limit as usize);
             let events = match is_own_cursor && page.first_sequence == self.cursor.next_sequence {
-                true => page
-                    .events
-                    .into_iter()
-                    .filter_map(|event| self.convert_event(event, &reader))
-                    .collect(),
+                true => self.convert_events(page.events, &reader),
                 false => self.summarize_gap(end_sequence, &reader),
             };
             Ok((events, self))
@@ -169,10 +164,64 @@ impl Subscription {
         Cost::Heavy.run(step).await.ok()
     }
 
+    /// Converts a prefix of `events`, which ends once its items are large.
+    fn convert_events(&mut self, events: Vec<Event>, reader: &ViewReader) -> Vec<sse::Event> {
+        let convert = |event| {
+            (self.step_bytes <= MAX_SMALL_RESPONSE_BYTES).then(|| self.convert_event(event, reader))
+        };
+        events.into_iter().map_while(convert).flatten().collect()
+    }
+
+    /// The event has only the range if its entries are many, or do not fit into the budget for responses.
+    fn build_entries_event(&mut self, positions: Range<u64>, reader: &ViewReader) -> EventData {
+        let Range { start, end } = positions;
+        let items = (end - start <= MAX_INLINE_ENTRY_COUNT)
+            .then(|| self.read_items(start, (end - start) as usize, reader));
+        EventData::Entries {
+            start,
+            end,
+            items: items.flatten(),
+        }
+    }
+
+    fn read_items(
+        &mut self,
+        start: u64,
+        count: usize,
+        reader: &ViewReader,
+    ) -> Option<Vec<Box<RawValue>>> {
+        let items = reader
+            .read_history(start, count)
+            .ok()
+            .filter(|items| items.len() == count)?;
+        let mut writer = EntryWriter::new(reader);
+        let items = Vec::from_iter(items.iter().map(|item| writer.format_item(item)));
+        self.step_bytes += items.iter().map(|item| item.get().len()).sum::<usize>();
+        if self.step_bytes > MAX_SMALL_RESPONSE_BYTES {
+            self.step_permit = Some(
+                self.state
+                    .responses
+                    .reserve_bytes(self.step_bytes as u64)
+                    .ok()?,
+            );
+        }
+        Some(items)
+    }
+
+    /// A cursor's confirmed length can come from a view that is newer than its next `event`, so this omits what
+    /// the event says about the positions below it.
     fn convert_event(&mut self, event: Event, reader: &ViewReader) -> Option<sse::Event> {
         self.cursor.next_sequence += 1;
+        let confirmed_length = self.cursor.confirmed_length;
+        let is_final = |id| {
+            is_confirmed(reader, id)
+                && matches!(reader.get_receipt(id), Ok(Some(receipt)) if receipt.position < confirmed_length)
+        };
         let data = match event {
-            Event::Appended { start, end } => EventData::from_entries(start..end, reader),
+            Event::Appended { end, .. } if end <= confirmed_length => return None,
+            Event::Appended { start, end } => {
+                self.build_entries_event(start.max(confirmed_length)..end, reader)
+            }
             Event::Confirmed { end, .. } if end <= self.cursor.confirmed_length => return None,
             Event::Confirmed { end, .. } => {
                 let start = std::mem::replace(&mut self.cursor.confirmed_length, end);
@@ -182,9 +231,10 @@ impl Subscription {
                 position,
                 are_changes_listed,
             } => EventData::Reorder {
-                position,
+                position: position.max(confirmed_length),
                 outcomes_listed: are_changes_listed,
             },
+            Event::OutcomeChanged { id, .. } if is_final(id) => return None,
             Event::OutcomeChanged { id, outcome } => EventData::Outcome {
                 id,
                 outcome: OutcomeName::new(outcome.is_applied()),
@@ -203,7 +253,7 @@ impl Subscription {
             outcomes_listed: false,
         }];
         if reader.length() > start {
-            events.push(EventData::from_entries(start..reader.length(), reader));
+            events.push(self.build_entries_event(start..reader.length(), reader));
         }
         if reader.confirmed_length() > start {
             events.push(EventData::Confirmed {
@@ -231,10 +281,28 @@ impl Subscription {
     }
 }
 
+/// A view that lacks the client's confirmed prefix may have other entries at its positions.
+async fn wait_for_confirmed_prefix(state: &ApiState, expected_length: u64) -> ApiResult<()> {
+    let has_prefix = |reader: &ViewReader| reader.confirmed_length() >= expected_length;
+    let reader = state
+        .node
+        .wait_for_view(ViewKind::Latest, RESUME_TIMEOUT, has_prefix)
+        .await?;
+    if has_prefix(&reader) {
+        return Ok(());
+    }
+    let message = format!(
+        "the last event has confirmed length {expected_length}, and this node has {}; retry later, or use another node",
+        reader.confirmed_length()
+    );
+    Err(ApiError::catching_up(message).with_lengths((&reader).into()))
+}
+
 /// Streams changes to the latest view.
 ///
 /// To resume, also after a restart or on another node, pass the id of the last event received. A
-/// change may then be repeated or summarized, and is never skipped.
+/// change may then be repeated or summarized, and is never skipped. A node that has confirmed less
+/// than the client answers 503 `catching_up`.
 #[utoipa::path(get, path = "/v1/events",
     params(("Last-Event-ID" = Option<String>, Header, nullable = false, description = "The id of the last event received."),
         ("after" = Option<String>, Query, description = "The same, for a client that cannot set the header.")),
@@ -244,6 +312,9 @@ pub async fn stream_events(
     headers: HeaderMap,
     parameters: Parameters,
 ) -> ApiResult {
+    if parameters.read.view_id.is_some() {
+        return Err(ApiError::bad_request("an event stream takes no `view_id`"));
+    }
     let header = headers
         .get("last-event-id")
         .map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
@@ -252,8 +323,11 @@ pub async fn stream_events(
         .or(parameters.page.after)
         .map(|text| text.parse())
         .transpose()?;
+    if let Some(cursor) = resumed {
+        wait_for_confirmed_prefix(&state, cursor.confirmed_length).await?;
+    }
     let next_sequence = state.node.get_next_event_sequence();
-    let lengths = Lengths::from(&parameters.read.open_view(&state.node).await?);
+    let lengths = Lengths::from(&parameters.read.open_view(&state).await?);
     let Lengths {
         confirmed_length,
         length,
@@ -275,6 +349,8 @@ pub async fn stream_events(
         _permit: state.acquire_permit()?,
         state,
         cursor,
+        step_bytes: 0,
+        step_permit: None,
     };
     let events = stream::unfold(subscription, Subscription::wait_for_events).flat_map(stream::iter);
     let events = stream::iter([first_event])

@@ -176,7 +176,7 @@ pub async fn list_fleet(
     Parameters { read, page, route }: Parameters<FleetQuery>,
 ) -> ApiResult {
     let after = page.parse_key_cursor()?.map(hex::encode);
-    let reader = read.open_view(&state.node).await?;
+    let reader = read.open_view(&state).await?;
     let mut members = state.node.list_fleet().await?;
     respond_from_view(reader, Cost::Heavy, move |_| {
         members.retain(|member| route.selects_member(member));

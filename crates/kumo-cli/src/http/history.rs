@@ -112,7 +112,7 @@ pub async fn list_checkpoints(
         parameters.page.limit(),
     );
     respond_from_view(
-        parameters.read.open_view(&state.node).await?,
+        parameters.read.open_view(&state).await?,
         Cost::Heavy,
         move |reader| {
             let checkpoint_count = reader.chain().checkpoint_count();
@@ -156,7 +156,7 @@ struct Digest {
     responses((status = 200, description = "The hashes", body = inline(WithLengths<Digest>))))]
 pub async fn get_digest(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
     respond_from_view(
-        parameters.read.open_view(&state.node).await?,
+        parameters.read.open_view(&state).await?,
         Cost::Light,
         |reader| {
             let digest = reader.digest();

@@ -100,7 +100,7 @@ pub async fn respond_with_page<F: Send + 'static, T: Serialize + 'static>(
     list: fn(&ViewReader, &F, PageRequest<'_>) -> Result<Page<T>, QueryError>,
 ) -> ApiResult {
     let cost = Cost::heavy_if(is_scan || page.limit() > DEFAULT_PAGE_LIMIT);
-    respond_from_view(read.open_view(&state.node).await?, cost, move |reader| {
+    respond_from_view(read.open_view(state).await?, cost, move |reader| {
         let request = PageRequest {
             after: page.after.as_deref(),
             limit: page.limit(),
@@ -267,7 +267,7 @@ pub async fn get_value(
     parameters: Parameters,
 ) -> ApiResult {
     respond_from_view(
-        parameters.read.open_view(&state.node).await?,
+        parameters.read.open_view(&state).await?,
         Cost::Light,
         move |reader| {
             query::get_value(reader, &key)?

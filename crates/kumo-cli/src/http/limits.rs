@@ -6,12 +6,18 @@ use std::time::Duration;
 pub const MAX_PAGE_LIMIT: usize = 10_000;
 /// The number of items in a page when the request has no `limit`.
 pub const DEFAULT_PAGE_LIMIT: usize = 1_000;
+/// The most pinned views.
+pub const MAX_PINNED_VIEWS: usize = 64;
+/// A pinned view expires after this long without a read.
+pub const PINNED_VIEW_IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// A page of checkpoints ends early once its cuts have this many lengths.
 pub const MAX_PAGE_CUT_LENGTHS: usize = 200_000;
 /// The search for a conflict's competitors covers this many entries before it.
 pub const MAX_COMPETITOR_DISTANCE: u64 = 200_000;
 /// The most operations in one NDJSON body.
 pub const MAX_LINE_COUNT: usize = 10_000;
+/// The same with `bulk=true`.
+pub const MAX_BULK_LINE_COUNT: usize = 250_000;
 /// The largest NDJSON body.
 pub const MAX_NDJSON_BYTES: usize = 64 << 20;
 /// The largest JSON body.
@@ -28,6 +34,8 @@ pub const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(8);
 pub const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the rest of a refused body is read before the error is sent.
 pub const BODY_DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
+/// After its last response, a connection's input is discarded for at most this long.
+pub const LINGER_TIMEOUT: Duration = Duration::from_secs(600);
 /// The most bytes in the bodies of all requests in progress. More get a 429.
 pub const MAX_BUFFERED_BODY_BYTES: usize = 256 << 20;
 /// The most bytes in the large responses to reads that clients have not received yet. More get a 429.

@@ -89,7 +89,7 @@ pub async fn list_members(State(state): State<ApiState>, parameters: Parameters)
         parameters.page.limit(),
     );
     respond_from_view(
-        parameters.read.open_view(&state.node).await?,
+        parameters.read.open_view(&state).await?,
         Cost::Heavy,
         move |reader| {
             let mut members = reader

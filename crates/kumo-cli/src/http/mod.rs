@@ -12,6 +12,7 @@ mod error_codes;
 mod events;
 pub mod fleet;
 mod history;
+pub mod hub;
 pub mod invitations;
 mod ledger;
 mod lengths;
@@ -21,6 +22,7 @@ mod metrics;
 mod names;
 mod openapi;
 mod operations;
+pub mod pinned_views;
 mod read;
 mod recovery;
 mod repair_wait;
@@ -43,7 +45,7 @@ use kumo_node::Node;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-pub use self::audit::serve_searches;
+pub use self::audit::{UnmarkedEntry, serve_searches};
 use self::error::ApiError;
 pub use self::lengths::Lengths;
 pub use self::operations::NDJSON_MEDIA_TYPE;
@@ -72,8 +74,12 @@ fn list_routes() -> OpenApiRouter<ApiState> {
         .routes(routes!(ledger::list_values))
         .routes(routes!(ledger::get_value))
         .routes(routes!(audit::routes::list_history))
+        .routes(routes!(audit::routes::list_unmarked_receipts))
         .routes(routes!(history::list_checkpoints))
         .routes(routes!(history::get_digest))
+        .routes(routes!(pinned_views::pin_view))
+        .routes(routes!(pinned_views::release_view))
+        .routes(routes!(hub::get_hub_progress))
         .routes(routes!(events::stream_events))
         .routes(routes!(members::list_members, members::post_members))
         .routes(routes!(members::delete_member))

@@ -18,7 +18,8 @@ use utoipa::{IntoParams, ToSchema};
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::limits::{
-    DEFAULT_TIMEOUT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES, MAX_LINE_COUNT, MAX_NDJSON_BYTES,
+    DEFAULT_TIMEOUT, MAX_BULK_LINE_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_JSON_BYTES,
+    MAX_LINE_COUNT, MAX_NDJSON_BYTES,
 };
 use super::names::resolve_operation_names;
 use super::read::{Cost, WithLengths, respond_from_view};
@@ -50,6 +51,9 @@ pub enum Wait {
 pub struct WriteQuery {
     /// With `false`, an operation is saved even if the latest view rejects it.
     precheck: Option<bool>,
+    /// With `true`, an NDJSON body may have 250,000 lines. Other writes wait while it is evaluated.
+    #[serde(default)]
+    bulk: bool,
     /// Also waits for confirmation. After `timeout_ms` the receipt is still a 200, and `tentative`.
     #[param(inline)]
     wait: Option<Wait>,
@@ -165,7 +169,7 @@ struct ParsedBody {
 }
 
 impl ParsedBody {
-    fn parse(body: &Bytes, is_ndjson: bool) -> ApiResult<Self> {
+    fn parse(body: &Bytes, is_ndjson: bool, max_line_count: usize) -> ApiResult<Self> {
         let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         if !is_ndjson {
             return Ok(Self {
@@ -179,11 +183,11 @@ impl ParsedBody {
         let lines: Vec<_> = (1..)
             .zip(lines)
             .filter(|(_, line)| !line.is_empty())
-            .take(MAX_LINE_COUNT + 1)
+            .take(max_line_count + 1)
             .collect();
-        if lines.len() > MAX_LINE_COUNT {
+        if lines.len() > max_line_count {
             return Err(ApiError::too_large(format!(
-                "the body has more than {MAX_LINE_COUNT} lines"
+                "the body has more than {max_line_count} lines"
             )));
         }
         let mut parsed = Self::default();
@@ -296,7 +300,12 @@ pub async fn post_operations(
     let (shared_body, node) = (body.clone(), state.node.clone());
     let (ParsedBody { operations, lines }, idempotency) = parse_cost
         .run(move || {
-            let parsed = ParsedBody::parse(&shared_body, is_ndjson)?;
+            let max_line_count = if route.bulk {
+                MAX_BULK_LINE_COUNT
+            } else {
+                MAX_LINE_COUNT
+            };
+            let parsed = ParsedBody::parse(&shared_body, is_ndjson, max_line_count)?;
             let idempotency = key.map(|key| Idempotency {
                 key,
                 body: parsed.compute_hash(),
@@ -350,7 +359,7 @@ async fn explain_rejection(
         Cost::for_write(body.len() > MAX_LIGHT_EXPLAINED_BYTES),
     );
     let explain = move || {
-        let mut operation = ParsedBody::parse(&body, is_ndjson)?
+        let mut operation = ParsedBody::parse(&body, is_ndjson, MAX_BULK_LINE_COUNT)?
             .operations
             .swap_remove(index);
         resolve_operation_names(&node, &mut operation)?;
@@ -479,7 +488,7 @@ pub async fn get_receipt(
 ) -> ApiResult {
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let Parameters { read, route, .. } = parameters;
-    let mut reader = read.open_view(&state.node).await?;
+    let mut reader = read.open_view(&state).await?;
     if route.wait.is_some() && !is_confirmed(&reader, id) {
         drop(reader);
         reader = state

@@ -2,7 +2,6 @@
 
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use kumo_node::Node;
 use kumo_view::{ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -11,6 +10,7 @@ use utoipa::ToSchema;
 use super::error::{ApiError, ApiResult};
 use super::lengths::Lengths;
 use super::request::{ReadQuery, ViewName};
+use super::state::ApiState;
 pub use super::work::Cost;
 
 impl Lengths {
@@ -78,7 +78,20 @@ impl ReadQuery {
     }
 
     /// Returns the selected view, after waiting for `min_confirmed_length`.
-    pub async fn open_view(&self, node: &Node) -> ApiResult<ViewReader> {
+    pub async fn open_view(&self, state: &ApiState) -> ApiResult<ViewReader> {
+        if let Some(view_id) = self.view_id {
+            if self.min_confirmed_length.is_some() {
+                return Err(ApiError::bad_request(
+                    "query parameters `view_id` and `min_confirmed_length` exclude each other",
+                ));
+            }
+            let reader = state.pinned_views.get_view(view_id)?;
+            return Ok(match self.view {
+                ViewName::Latest => reader,
+                ViewName::Confirmed => reader.to_confirmed(),
+            });
+        }
+        let node = &state.node;
         let Some(minimum) = self.min_confirmed_length else {
             return Ok(node.read_view(self.view_kind())?);
         };

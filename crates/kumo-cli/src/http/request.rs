@@ -32,6 +32,8 @@ pub struct ReadQuery {
     #[serde(default)]
     #[param(inline)]
     pub view: ViewName,
+    /// Reads a view that `POST /v1/views` has pinned. It excludes `min_confirmed_length`.
+    pub view_id: Option<u64>,
     /// Waits until the view's confirmed length is at least this; 504 `timeout` otherwise.
     pub min_confirmed_length: Option<u64>,
     /// How long to wait, in milliseconds. The default is 30,000.
@@ -98,8 +100,9 @@ impl PageQuery {
 #[serde(deny_unknown_fields)]
 pub struct NoParameters {}
 
-const SHARED_PARAMETERS: [&str; 5] = [
+const SHARED_PARAMETERS: [&str; 6] = [
     "view",
+    "view_id",
     "min_confirmed_length",
     "timeout_ms",
     "limit",

@@ -1,7 +1,8 @@
 //! Accepts connections, within the limits on their number and on the time that a client may stall.
 
 use std::collections::VecDeque;
-use std::pin::pin;
+use std::ops::{Deref, DerefMut};
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 
 use axum::Router;
@@ -11,15 +12,15 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::sync::{Semaphore, watch};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutWriter;
 use tokio_util::sync::CancellationToken;
 
 use super::limits::{
-    CONNECTION_IDLE_TIMEOUT, MAX_CONNECTIONS, MAX_HEADER_BYTES, MAX_UNAUTHENTICATED_CONNECTIONS,
-    RESPONSE_IDLE_TIMEOUT, UNAUTHENTICATED_TIMEOUT,
+    BODY_IDLE_TIMEOUT, CONNECTION_IDLE_TIMEOUT, LINGER_TIMEOUT, MAX_CONNECTIONS, MAX_HEADER_BYTES,
+    MAX_UNAUTHENTICATED_CONNECTIONS, RESPONSE_IDLE_TIMEOUT, UNAUTHENTICATED_TIMEOUT,
 };
 
 /// A request extension: whether the request's connection has ever carried the token.
@@ -93,7 +94,8 @@ async fn serve_connection(
 ) {
     let (sender, mut has_token) = watch::channel(false);
     let (authentication, router) = (
-        ConnectionAuthentication(sender),
+        // `sender` outlives the service, so that `wait_for_token` continues while input is discarded.
+        ConnectionAuthentication(sender.clone()),
         TowerToHyperService::new(router),
     );
     let service = service_fn(move |mut request| {
@@ -103,11 +105,20 @@ async fn serve_connection(
     });
     let mut stream = TimeoutWriter::new(stream);
     stream.set_timeout(Some(RESPONSE_IDLE_TIMEOUT));
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
-        .max_buf_size(MAX_HEADER_BYTES)
-        .serve_connection(TokioIo::new(Box::pin(stream)), service);
+    let (stream_sender, returned_stream) = oneshot::channel();
+    let stream = Pin::new(StreamGuard(Some((Box::pin(stream), stream_sender))));
+    let serve = async {
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(CONNECTION_IDLE_TIMEOUT)
+            .max_buf_size(MAX_HEADER_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        if shutdown.watch(connection).await.is_ok()
+            && let Ok(mut stream) = returned_stream.await
+        {
+            let _ = timeout(LINGER_TIMEOUT, discard_input(&mut stream)).await;
+        }
+    };
     let wait_for_token = async {
         let wait = async {
             while !*has_token.borrow()
@@ -121,9 +132,41 @@ async fn serve_connection(
         *has_token.borrow()
     };
     tokio::select! {
-        _ = shutdown.watch(connection) => {}
+        () = serve => {}
         false = wait_for_token => {}
     }
+}
+
+/// Sends its stream back when hyper drops it, instead of closing it.
+struct StreamGuard<S>(Option<(S, oneshot::Sender<S>)>);
+
+impl<S> Deref for StreamGuard<S> {
+    type Target = S;
+
+    fn deref(&self) -> &S {
+        &self.0.as_ref().expect("only drop takes the stream").0
+    }
+}
+
+impl<S> DerefMut for StreamGuard<S> {
+    fn deref_mut(&mut self) -> &mut S {
+        &mut self.0.as_mut().expect("only drop takes the stream").0
+    }
+}
+
+impl<S> Drop for StreamGuard<S> {
+    fn drop(&mut self) {
+        if let Some((stream, sender)) = self.0.take() {
+            let _ = sender.send(stream);
+        }
+    }
+}
+
+/// Reads until the client closes `stream` or pauses. Closing a socket with unread data resets it, so a client that
+/// is still sending a refused body would never see the response.
+async fn discard_input(stream: &mut (impl AsyncRead + Unpin)) {
+    let mut buffer = vec![0; 16 << 10];
+    while let Ok(Ok(1..)) = timeout(BODY_IDLE_TIMEOUT, stream.read(&mut buffer)).await {}
 }
 
 #[cfg(test)]

@@ -8,6 +8,7 @@ use tokio::sync::Semaphore;
 
 use super::body::{BodyBudget, ResponseBudget};
 use super::limits::MAX_CONCURRENT_REQUESTS;
+use super::pinned_views::PinnedViews;
 use super::request_metrics::RequestMetrics;
 
 /// What every handler shares.
@@ -22,6 +23,7 @@ pub struct Shared {
     pub request_permits: Arc<Semaphore>,
     pub bodies: BodyBudget,
     pub responses: ResponseBudget,
+    pub pinned_views: PinnedViews,
     pub request_metrics: RequestMetrics,
 }
 
@@ -42,6 +44,7 @@ impl ApiState {
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             bodies: BodyBudget::default(),
             responses: ResponseBudget::default(),
+            pinned_views: PinnedViews::default(),
             request_metrics: RequestMetrics::default(),
         }))
     }

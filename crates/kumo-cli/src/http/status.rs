@@ -248,7 +248,7 @@ pub async fn get_status(
     Parameters { read, .. }: Parameters,
 ) -> ApiResult {
     if read.min_confirmed_length.is_some() {
-        read.open_view(&state.node).await?;
+        read.open_view(&state).await?;
     }
     let (status, lengths) = collect_status(&state.node, read.view_kind()).await?;
     lengths.respond(status)

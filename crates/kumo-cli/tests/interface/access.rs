@@ -155,3 +155,19 @@ fn requests_beyond_the_concurrency_limit_are_refused_until_others_end() {
     drop(streams);
     wait_until("a new stream is admitted", || open_stream().is_some());
 }
+
+#[test]
+fn a_client_that_sends_its_whole_body_first_receives_the_error() {
+    const BODY_BYTES: usize = 32 << 20;
+    let node = TestNode::start_founder();
+    for (token, pause_ms, expected) in [("wrong", 0, "401"), (&node.token, 1500, "413")] {
+        let mut stream = TcpStream::connect(node.api_url.trim_start_matches("http://")).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        write!(stream, "POST /v1/operations HTTP/1.1\r\nAuthorization: Bearer {token}\r\nContent-Length: {BODY_BYTES}\r\n\r\n").unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(pause_ms));
+        stream.write_all(&vec![b' '; BODY_BYTES]).unwrap();
+        let mut response = String::new();
+        stream.read_to_string(&mut response).unwrap();
+        assert_eq!(response.split(' ').nth(1), Some(expected), "{response}");
+    }
+}

@@ -1,6 +1,6 @@
 //! `GET /v1/events`.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::process::Command;
 
 use reqwest::Method;
@@ -156,4 +156,49 @@ fn confirmed_ranges_have_no_gap_across_a_fast_forward() {
     // The hub supplies its snapshot while it still rebuilds its own view.
     hub.wait_until_ready();
     assert_eq!(device.get_items("/v1/kv"), hub.get_items("/v1/kv"));
+}
+
+#[test]
+fn a_node_that_lacks_the_confirmed_prefix_of_a_cursor_resumes_only_after_catching_up() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    hub.write_confirmed(&[build_receive("north", "rice", 1)]);
+    let (cursor, _, start) = open_events(&hub, None).next().unwrap();
+    let receipt = tablet.write(build_receive("south", "salt", 1));
+    let request = tablet.build_request(Method::GET, &format!("/v1/events?after={cursor}"));
+    assert_eq!(request.send().unwrap().status(), 503);
+    tablet.reconnect(&hub);
+    let (_, entry_ids) = follow_until_confirmed(
+        open_events(&tablet, Some(&cursor)),
+        start["confirmed_length"].clone(),
+        &hub.get("/v1/digest").expect_ok()["length"],
+    );
+    assert_eq!(entry_ids, [receipt["id"].clone()]);
+}
+
+#[test]
+fn unsent_items_count_against_the_budget_for_responses() {
+    let node = TestNode::start_founder();
+    let (_, _, start) = open_events(&node, None).next().unwrap();
+    // JSON takes 6 bytes for each of these characters, so one event has about 50 MB.
+    let put = json!({"type": "kv.put", "key": "k", "value": 1, "note": "\u{1}".repeat(1000)});
+    node.write_confirmed(&vec![
+        json!({"type": "batch", "operations": vec![put; 800]});
+        10
+    ]);
+    // The cursor of another process gets all entries in one event.
+    let path = format!("/v1/events?after=0-0-{}", start["confirmed_length"]);
+    let streams = [(); 3].map(|()| {
+        let mut response = node.build_request(Method::GET, &path).send().unwrap();
+        let mut text = String::new();
+        while !text.contains("\"items\"") && !text.contains("event: confirmed") {
+            assert_eq!(
+                response.by_ref().take(1).read_to_string(&mut text).unwrap(),
+                1
+            );
+        }
+        (response, text.contains("\"items\""))
+    });
+    assert_eq!(streams.map(|(_, has_items)| has_items), [true, true, false]);
 }

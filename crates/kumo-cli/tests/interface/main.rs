@@ -10,6 +10,7 @@ mod events;
 mod fleet;
 mod formats;
 mod formats_2;
+mod interruptions;
 mod invitations;
 mod lost_disks;
 mod member_guards;

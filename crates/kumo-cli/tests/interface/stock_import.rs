@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::corrections::correct_all_groups;
 use crate::formats::start_with_first_rules;
-use crate::support::{TestNode, build_issue};
+use crate::support::{TestNode, build_issue, build_receive, format_lines};
 
 const IMPORT: &[&str] = &["import", "stock", "-"];
 const FILE: &[u8] = b"site,item,quantity\nnorth,salt,5\nnorth,rice,10\nnorth,rice,10\n";
@@ -77,5 +77,70 @@ fn a_file_with_more_rows_than_one_request_has_lines_counts_once() {
     assert!(
         node.run_text(IMPORT, file.as_bytes())
             .contains("nothing was saved")
+    );
+}
+
+#[test]
+fn a_conflict_in_a_long_file_rejects_no_other_lot() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    hub.run_text(IMPORT, b"site,item,quantity\nnorth,salt,5\n");
+    hub.write_confirmed(&[build_issue("north", "salt", 1)]);
+    let rows = String::from_iter((0..10_000).map(|index| format!("south,item-{index},1\n")));
+    let file = format!("site,item,quantity\nnorth,salt,5\nnorth,tea,7\n{rows}");
+    tablet.run_text(IMPORT, file.as_bytes());
+    tablet.reconnect(&hub);
+    assert_eq!(
+        hub.get_quantities("?site=north"),
+        json!({"north/salt/": 4, "north/tea/": 7})
+    );
+}
+
+#[test]
+fn a_lot_that_the_first_release_imported_is_refused_after_it_has_left() {
+    let hub = start_with_first_rules("hub", &[]);
+    let receive = build_receive("delta", "insulin", 20);
+    hub.post_lines("", format_lines(&[receive.clone(), receive]))
+        .expect_ok();
+    hub.write(build_issue("delta", "insulin", 40));
+    for other_row in ["", "west,oil,1\n"] {
+        let file = format!("site,item,quantity\ndelta,insulin,40\n{other_row}");
+        hub.assert_command_fails(
+            IMPORT,
+            file.as_bytes(),
+            "was already received with the quantity 40",
+        );
+    }
+    hub.run_text(IMPORT, b"site,item,quantity\ndelta,oil,40\n");
+    assert_eq!(hub.get_quantities("?site=delta"), json!({"delta/oil/": 40}));
+}
+
+#[test]
+fn a_lot_with_more_notes_than_a_batch_has_operations_keeps_every_note() {
+    let node = TestNode::start_founder();
+    let rows = String::from_iter((0..2500).map(|index| format!("north,lamp,1,serial {index}\n")));
+    node.run_text(
+        IMPORT,
+        format!("site,item,quantity,note\n{rows}").as_bytes(),
+    );
+    assert_eq!(node.get_quantities(""), json!({"north/lamp/": 2500}));
+    assert_eq!(
+        node.get_items("/v1/history")
+            .to_string()
+            .matches("serial ")
+            .count(),
+        2500
+    );
+}
+
+#[test]
+fn ignored_cells_get_a_warning() {
+    let file = b"north,tea,many\nsite,item,,quantity,\nnorth,rice,A1,5,\n";
+    let output = TestNode::create().run_command(&[IMPORT, &["--dry-run"]].concat(), file);
+    assert_eq!(
+        String::from_utf8_lossy(&output.stderr),
+        "warning: the columns [\"unnamed column 3\"] are ignored\n\
+         warning: the rows [1] are above the header, and are ignored\n"
     );
 }

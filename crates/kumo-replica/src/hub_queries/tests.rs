@@ -112,3 +112,33 @@ fn a_query_above_the_limit_fails_the_oldest_and_a_lost_link_fails_all() {
         MAX_OPEN_QUERIES
     );
 }
+
+#[test]
+fn a_busy_confirmer_finishes_its_running_query_and_answers_pings() {
+    let (chain, mut peers, mut env, mut queries) = create_node();
+    queries.serve_query(&mut peers, &mut env, RequestId(1), None);
+    let bodies = ["search"; MAX_OPEN_QUERIES + 1]
+        .into_iter()
+        .chain([Request::PING_QUERY]);
+    for (index, body) in bodies.enumerate() {
+        let query = Query {
+            nonce: [index as u8; 16],
+            path: Vec::new(),
+            body: body.into(),
+        };
+        queries.handle_query(&chain, &mut peers, &mut env, LINK, query);
+    }
+    queries.serve_query(&mut peers, &mut env, RequestId(2), Some("page".into()));
+    let answers = std::iter::from_fn(|| peers.poll_transmit()).filter_map(|transmit| {
+        match Message::decode(&transmit.bytes) {
+            Ok(Message::Answer { nonce, answer }) => {
+                Some((usize::from(nonce[0]), answer.is_some()))
+            }
+            _ => None,
+        }
+    });
+    assert_eq!(
+        Vec::from_iter(answers),
+        [(1, false), (MAX_OPEN_QUERIES + 1, true), (0, true)]
+    );
+}

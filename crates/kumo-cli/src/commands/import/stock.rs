@@ -3,24 +3,26 @@
 //! The entry that receives a lot also creates a marker: a key-value row with the quantity, on the condition
 //! that there is none. So of two nodes that import a lot while they are apart, only the first applies.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap, HashSet};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use kumo_ledger::names::clean_name;
-use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_QUANTITY};
+use kumo_ledger::{IMPORT_MARKER_PREFIX, MAX_LIST_LENGTH, MAX_QUANTITY, MAX_TEXT_BYTES};
 use kumo_log::Hash;
-use reqwest::{Method, header};
+use reqwest::Method;
+use reqwest::header::{self, HeaderValue};
 use serde_json::{Value, json};
 
 use super::Items;
 use crate::client::{Client, ResponseError};
-use crate::http::NDJSON_MEDIA_TYPE;
-use crate::http::limits::MAX_LINE_COUNT;
+use crate::http::limits::{MAX_BULK_LINE_COUNT, MAX_LINE_COUNT};
+use crate::http::{NDJSON_MEDIA_TYPE, UnmarkedEntry};
 
 const MARKER_HEX_DIGITS: usize = 20;
 
 /// The rows of a file with one site, item and lot.
-struct Lot {
+pub struct Lot {
     marker: String,
     row_numbers: Vec<u64>,
     quantity: u64,
@@ -33,6 +35,7 @@ pub async fn import_stock(
     client: &Client,
     items: &Items,
     is_repeat_allowed: bool,
+    idempotency_key: Option<HeaderValue>,
 ) -> Result<(Value, String)> {
     let mut lots = group_rows(items)?;
     if !is_repeat_allowed {
@@ -55,7 +58,7 @@ pub async fn import_stock(
         }
     }
     if !lots.is_empty() {
-        save_lots(client, &lots).await?;
+        save_lots(client, &lots, idempotency_key, !is_repeat_allowed).await?;
     }
     let saved_count: usize = lots.iter().map(|lot| lot.row_numbers.len()).sum();
     let skipped_count = items.len() - saved_count;
@@ -79,8 +82,8 @@ fn compute_marker(stock: &Value) -> String {
     )
 }
 
-fn group_rows(items: &Items) -> Result<Vec<Lot>> {
-    let get_quantity = |operation: &Value| operation["quantity"].as_u64().unwrap_or_default();
+pub fn group_rows(items: &Items) -> Result<Vec<Lot>> {
+    let mut note_indexes = HashMap::<_, usize>::new();
     let (mut lots, mut indexes) = (Vec::new(), HashMap::new());
     for (number, operation) in items {
         let index = *indexes
@@ -101,14 +104,58 @@ fn group_rows(items: &Items) -> Result<Vec<Lot>> {
             lot.quantity <= MAX_QUANTITY,
             "nothing was imported: row {number}: the lot's total is above {MAX_QUANTITY} (overflow)"
         );
-        match (lot.operations.iter_mut()).find(|other| other["note"] == operation["note"]) {
-            Some(other) => {
-                other["quantity"] = (get_quantity(other) + get_quantity(operation)).into()
+        match note_indexes.entry((index, get_note(operation))) {
+            Entry::Occupied(entry) => add_quantity(&mut lot.operations[*entry.get()], operation),
+            Entry::Vacant(entry) => {
+                entry.insert(lot.operations.len());
+                lot.operations.push(operation.clone());
             }
-            None => lot.operations.push(operation.clone()),
         }
     }
+    ensure!(
+        lots.len() <= MAX_BULK_LINE_COUNT,
+        "nothing was imported: the file has {} lots, and the limit is {MAX_BULK_LINE_COUNT}; split it",
+        lots.len()
+    );
+    for lot in &mut lots {
+        // The marker is one more operation of the batch.
+        if lot.operations.len() >= MAX_LIST_LENGTH {
+            join_notes(&mut lot.operations);
+        }
+        ensure!(
+            lot.operations.len() < MAX_LIST_LENGTH,
+            "nothing was imported: row {}: the notes of this lot's {} rows exceed the size of one entry; shorten them",
+            lot.row_numbers[0],
+            lot.row_numbers.len()
+        );
+    }
     Ok(lots)
+}
+
+fn get_quantity(operation: &Value) -> u64 {
+    operation["quantity"].as_u64().unwrap_or_default()
+}
+
+fn get_note(operation: &Value) -> Option<&str> {
+    operation["note"].as_str()
+}
+
+fn add_quantity(target: &mut Value, operation: &Value) {
+    target["quantity"] = (get_quantity(target) + get_quantity(operation)).into();
+}
+
+/// Merges consecutive `operations` of one lot while their notes fit into one note.
+fn join_notes(operations: &mut Vec<Value>) {
+    operations.dedup_by(|operation, target| {
+        let note =
+            Vec::from_iter(get_note(target).into_iter().chain(get_note(operation))).join("; ");
+        let is_merged = note.len() <= MAX_TEXT_BYTES;
+        if is_merged {
+            target["note"] = note.into();
+            add_quantity(target, operation);
+        }
+        is_merged
+    });
 }
 
 /// Drops the lots that were imported with the same quantity. Fails at one that may or may not be counted.
@@ -131,6 +178,9 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
             .get(&lot.marker)
             .is_none_or(|quantity| *quantity != lot.quantity)
     });
+    if lots.is_empty() {
+        return Ok(lots);
+    }
     // A stored site may have another spelling than the file's.
     let sites = BTreeSet::from_iter(
         lots.iter()
@@ -153,10 +203,14 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
             })
             .await?;
     }
+    let unmarked_imports = list_unmarked_imports(client, &sites).await?;
     for lot in &lots {
         let cause = match (imported.get(&lot.marker), on_hand.get(&lot.marker)) {
             (Some(quantity), _) => format!("was already imported with the quantity {quantity}"),
             (None, Some(quantity)) => format!("already has the quantity {quantity}"),
+            (None, None) if unmarked_imports.contains(&(lot.marker.clone(), lot.quantity)) => {
+                format!("was already received with the quantity {}", lot.quantity)
+            }
             (None, None) => continue,
         };
         let (number, stock) = (
@@ -174,28 +228,74 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
     Ok(lots)
 }
 
-async fn save_lots(client: &Client, lots: &[Lot]) -> Result<()> {
-    let mut lines = lots.chunks(lots.len().div_ceil(MAX_LINE_COUNT));
-    let format_line =
-        |lots: &[Lot]| match Vec::from_iter(lots.iter().flat_map(|lot| &lot.operations))[..] {
-            [operation] => format!("{operation}\n"),
-            ref operations => format!("{}\n", json!({"type": "batch", "operations": operations})),
-        };
-    let request = (client.build_request(Method::POST, "/v1/operations"))
-        .header(header::CONTENT_TYPE, NDJSON_MEDIA_TYPE)
-        .body(String::from_iter(lines.clone().map(format_line)));
-    let error = match client.fetch_json::<Value>(request).await {
-        Ok(body) if body["items"].as_array().map(Vec::len) == Some(lines.len()) => return Ok(()),
-        Ok(_) => bail!("the response of {} lacks the receipts", client.api_url()),
-        Err(error) => error,
+/// Returns the marker and total quantity of each lot in each write that may be an import by release 0.1.0.
+async fn list_unmarked_imports(
+    client: &Client,
+    sites: &BTreeSet<&str>,
+) -> Result<HashSet<(String, u64)>> {
+    let filters = Vec::from_iter(
+        sites
+            .first()
+            .filter(|_| sites.len() == 1)
+            .map(|site| ("site", *site)),
+    );
+    let mut totals = HashMap::<_, u64>::new();
+    let add_entry = |entry: UnmarkedEntry| {
+        for receipt in &entry.receipts {
+            let key = (entry.log, entry.timestamp_ms, compute_marker(receipt));
+            let total = totals.entry(key).or_default();
+            *total = total.saturating_add(get_quantity(receipt));
+        }
     };
-    let line = (error.downcast_ref::<ResponseError>())
-        .and_then(|error| lines.nth(error.line?.saturating_sub(1)));
-    let numbers = line.into_iter().flatten().flat_map(|lot| &lot.row_numbers);
-    Err(
-        match Vec::from_iter(numbers.map(u64::to_string)).join(" or ") {
-            numbers if numbers.is_empty() => error,
-            numbers => error.context(format!("nothing was imported: row {numbers}")),
-        },
-    )
+    (client.visit_items("/v1/unmarked-receipts", &filters, add_entry).await).context(
+        "nothing was imported: cannot check whether release 0.1.0 imported these lots; use an upgraded hub, or an upgraded node with a link to one",
+    )?;
+    Ok(totals
+        .into_iter()
+        .map(|((_, _, marker), total)| (marker, total))
+        .collect())
+}
+
+/// Writes one entry per lot, so that a conflict rejects no other lot.
+async fn save_lots(
+    client: &Client,
+    lots: &[Lot],
+    key: Option<HeaderValue>,
+    has_markers: bool,
+) -> Result<()> {
+    let format_line = |lot: &Lot| match &lot.operations[..] {
+        [operation] => format!("{operation}\n"),
+        operations => format!("{}\n", json!({"type": "batch", "operations": operations})),
+    };
+    let request = (client.build_request(Method::POST, "/v1/operations"))
+        .query(&[("bulk", (lots.len() > MAX_LINE_COUNT).then_some(true))])
+        .header(header::CONTENT_TYPE, NDJSON_MEDIA_TYPE)
+        .body(String::from_iter(lots.iter().map(format_line)));
+    let mut error = match client.send_write(request, key).await {
+        Ok(body) => {
+            let body: Value = serde_json::from_str(body.get())?;
+            ensure!(
+                body["items"].as_array().map(Vec::len) == Some(lots.len()),
+                "the response of {} lacks the receipts",
+                client.api_url()
+            );
+            return Ok(());
+        }
+        Err(error) => error.downcast::<ResponseError>()?,
+    };
+    let lot = (error.line).and_then(|line| lots.get(line.saturating_sub(1)));
+    let context = match lot.map(|lot| lot.row_numbers[0]) {
+        Some(number) if error.code == "too_large" => {
+            format!(
+                "nothing was imported: the file exceeds the size of one write at row {number}; split it"
+            )
+        }
+        Some(number) => format!("nothing was imported: row {number}"),
+        None if error.possibly_saved && has_markers => {
+            error.idempotency_key = None;
+            "repeat the import, which adds no lot twice".to_owned()
+        }
+        None => return Err(error.into()),
+    };
+    Err(anyhow::Error::new(error).context(context))
 }

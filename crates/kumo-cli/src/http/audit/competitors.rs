@@ -41,7 +41,7 @@ pub async fn list_competitors(
     let own_key = state.node.public_key();
     let cursor = page.parse_numeric_cursor()?;
     respond_from_scan(
-        read.open_view(&state.node).await?,
+        read.open_view(&state).await?,
         move |reader, cancellation| {
             let position = read_receipt(reader, id, own_key)?.position;
             let conflict = reader.read_history(position, 1)?.remove(0);

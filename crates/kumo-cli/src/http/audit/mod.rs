@@ -6,6 +6,8 @@ pub mod competitors;
 mod page;
 pub mod routes;
 mod search;
+mod unmarked;
 mod writer;
 
 pub use search::serve_searches;
+pub use unmarked::UnmarkedEntry;

@@ -10,7 +10,9 @@ use serde_json::value::RawValue;
 use utoipa::IntoParams;
 
 use super::card::{CardLine, CardSearch};
+use super::page::PartialPage;
 use super::search::Search;
+use super::unmarked::{UnmarkedEntry, UnmarkedSearch};
 use super::writer::WriterSearch;
 use crate::http::entry_json::HistoryItem;
 use crate::http::error::{ApiError, ApiResult};
@@ -39,7 +41,7 @@ pub async fn list_card_lines(
     Parameters { read, page, route }: Parameters<CardQuery>,
 ) -> ApiResult {
     let skipped_count = page.parse_numeric_cursor()?.unwrap_or(0);
-    let reader = read.open_view(&state.node).await?;
+    let reader = read.open_view(&state).await?;
     let read_card = |[site, item]: [String; 2]| {
         let search = CardSearch {
             site,
@@ -79,7 +81,7 @@ pub async fn list_history(
     Parameters { read, page, route }: Parameters<HistoryQuery>,
 ) -> ApiResult {
     let (start, limit) = (page.get_start(route.from)?, page.limit());
-    let reader = read.open_view(&state.node).await?;
+    let reader = read.open_view(&state).await?;
     let Some(writer) = route.writer.filter(|writer| !writer.is_empty()) else {
         return respond_with_history(state, reader, start, limit).await;
     };
@@ -100,6 +102,37 @@ pub async fn list_history(
     }
     let search = Search::Writer(WriterSearch { keys, start, limit });
     lengths.respond(read_page(&state.node, &reader, search).await?)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct UnmarkedQuery {
+    /// Only receipts at this site.
+    site: Option<String>,
+}
+
+/// Lists the entries that may be an import of stock by release 0.1.0.
+///
+/// The list is empty if a later release created the database. A device that has pruned its history asks a hub.
+#[utoipa::path(get, path = "/v1/unmarked-receipts", params(UnmarkedQuery, ReadQuery, PageQuery),
+    responses((status = 200, description = "One page", body = inline(List<UnmarkedEntry>))))]
+pub async fn list_unmarked_receipts(
+    State(state): State<ApiState>,
+    Parameters { read, page, route }: Parameters<UnmarkedQuery>,
+) -> ApiResult {
+    let search = Search::Unmarked(UnmarkedSearch {
+        site: (route.site.filter(|site| !site.is_empty()))
+            .map(|site| clean_name(&site).into_owned()),
+        start: page.get_start(None)?,
+        limit: page.limit(),
+    });
+    let reader = read.open_view(&state).await?;
+    // An offline 0.1.0 device's import can follow a rules upgrade in the order, so the search covers all of it.
+    Lengths::from(&reader).respond(match reader.chain().membership().get_rules_version_at(0) {
+        ..2 => read_page(&state.node, &reader, search).await?,
+        _ => PartialPage::default().into(),
+    })
 }
 
 async fn read_page(

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use bytes::Bytes;
 use kumo_node::{MAX_ANSWER_BYTES, Node};
 use kumo_view::{ViewError, ViewKind, ViewReader};
@@ -14,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::card::CardSearch;
 use super::card_index::{CardIndex, SEGMENT_LENGTH};
 use super::page::PartialPage;
+use super::unmarked::UnmarkedSearch;
 use super::writer::WriterSearch;
 use crate::http::error::{ApiError, ApiResult};
 use crate::http::history::explain_history_error;
@@ -21,6 +23,8 @@ use crate::http::read::run_scan;
 use crate::http::waivers;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
+/// After a failed query, a hub that answers a ping within this time is reachable.
+const PING_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a hub waits until its view has a device's confirmed prefix.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(2);
 const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
@@ -29,6 +33,7 @@ const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 pub enum Search {
     Card(CardSearch),
     Writer(WriterSearch),
+    Unmarked(UnmarkedSearch),
 }
 
 /// What a device sends to a hub, as JSON. A hub answers no version that it does not know.
@@ -57,6 +62,9 @@ impl Search {
                 _ if page.is_full => {}
                 Self::Card(search) => search.search_tail(&reader, &mut page, cancellation)?,
                 Self::Writer(search) => search.search_tail(&reader, &mut page, cancellation)?,
+                Self::Unmarked(search) => {
+                    search.search_range(&reader, end..reader.length(), &mut page, cancellation)?
+                }
             }
             Ok(page)
         })
@@ -76,6 +84,12 @@ impl Search {
                     search.search_confirmed(&node, &open_index(&node), &reader, end, cancellation)
                 }
                 Self::Writer(search) => search.search_confirmed(&reader, end),
+                Self::Unmarked(search) => {
+                    let mut page = PartialPage::default();
+                    search
+                        .search_range(&reader, 0..end, &mut page, cancellation)
+                        .map(|()| page)
+                }
             })
         })
         .await
@@ -92,7 +106,14 @@ impl Search {
         };
         let query = serde_json::to_vec(&query).map_err(ApiError::internal)?;
         let Some(answer) = node.query_hub(query.into(), ANSWER_TIMEOUT).await? else {
-            return Ok(None);
+            return match node.ping_hub(PING_TIMEOUT).await? {
+                Some(_) => Err(ApiError::new(
+                    StatusCode::SERVICE_UNAVAILABLE,
+                    "hub_busy",
+                    "this node has pruned that history, and its hub is too busy or too far behind to search it; retry later",
+                )),
+                None => Ok(None),
+            };
         };
         run_scan(move |_| {
             let json =
