@@ -36,6 +36,8 @@ pub(crate) enum Table {
     LastCount = b'c',
     /// By site: its [`Deliveries`].
     Deliveries = b'd',
+    /// By name and destination: the source, item and lot of each unmatched early receipt.
+    UnmatchedSources = b'e',
     /// By name: a [`Handoff`].
     Handoff = b'h',
     /// By site: its [`Inflows`].

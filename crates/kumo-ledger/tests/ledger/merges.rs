@@ -487,3 +487,26 @@ fn offer_and_its_retry_after_a_restore_are_one_handoff() {
         "north rice 60, south rice 40",
     );
 }
+
+#[test]
+fn early_receipt_with_another_lot_than_its_offer_requests_recounts() {
+    for is_offer_first in [true, false] {
+        let (mut hub, mut tablet) = create_devices(100);
+        tablet.write(build_transfer(
+            "handoff.accept",
+            json!({"handoff": "h", "lot": "L7", "quantity": 30}),
+        ));
+        if !is_offer_first {
+            synchronize_device(&mut hub, &mut tablet);
+        }
+        hub.write(build_offer(30));
+        synchronize_device(&mut hub, &mut tablet);
+        assert_eq!(hub.list_stock()[1].needs_recount, RULES_VERSION >= 3);
+        hub.write(build_acceptance("h", 30));
+        assert_books(
+            &hub,
+            "north rice 70, south rice 30, south rice 30",
+            "north rice 70, south rice 30?, south rice 30?",
+        );
+    }
+}

@@ -177,6 +177,7 @@ impl ExactExecutor<'_, '_> {
             EXCESS_QUANTITY,
         )?;
         self.check_other_open_offers(offer)?;
+        self.check_early_near_matches(waybill, true)?;
         self.update_offer(offer, |row| row.delivery = Some(delivery))?;
         self.update_waybill(waybill, |row| row.last_delivery = Some(delivery))?;
         self.credit_stock(&destination, delivery.quantity, report)

@@ -7,6 +7,7 @@ mod closing;
 mod count;
 mod decision;
 mod legacy;
+mod near_match;
 mod observe;
 mod offer;
 mod rejection;

@@ -201,6 +201,7 @@ impl ExactExecutor<'_, '_> {
                 .open_handoff(offer)?
                 .map(|alias| (offer.name.to_vec(), alias));
             self.update_waybill(offer.get_waybill(), |row| row.open_offers.push(id))?;
+            self.check_early_near_matches(offer.get_waybill(), false)?;
         } else if old.is_open() && !new.is_open() {
             let name = old.alias.as_ref().map_or(offer.name, |(_, alias)| alias);
             let slot = self.base.resolve_row(Table::Handoff, &[name]);
@@ -317,7 +318,8 @@ impl ExactExecutor<'_, '_> {
         })?;
         let slot = self.resolve_early_receipt(waybill, number);
         self.write_record(slot, &delivery);
-        Ok(())
+        self.set_unmatched(waybill, true)?;
+        self.check_open_near_match(waybill)
     }
 
     /// Gives `offer` the oldest early receipt of its waybill, unless it is delivered.
@@ -336,6 +338,10 @@ impl ExactExecutor<'_, '_> {
         let delivery = self.read_record(slot)?;
         self.base.transaction.delete(slot);
         self.update_waybill(waybill, |row| row.matched_receipt_count += 1)?;
+        self.set_unmatched(
+            waybill,
+            row.matched_receipt_count + 1 < row.early_receipt_count,
+        )?;
         self.update_offer(offer, |row| row.delivery = delivery)?;
         self.request_recounts_if_reused(waybill)
     }

@@ -27,7 +27,7 @@ pub enum Violation {
         expected: u64,
     },
     RejectedGuarantee(EntryId, &'static str),
-    OrderDependence([Vec<String>; 2]),
+    OrderDependence(ShelfKey, [(u64, bool); 2]),
     Transit(&'static str),
     NoConvergence,
 }
@@ -107,19 +107,28 @@ impl World {
         let has_guesses = [ReusedWaybills, Upgrade, Imports]
             .iter()
             .any(|feature| self.features.contains(feature));
-        let mut stocks = hubs.map(|hub| hub.format_stock());
-        // So is that of a row whose count only one of two reports of a truck has seen. Its flag is certain.
-        if self.features.contains(&Counts)
-            && self.trucks.iter().any(|truck| truck.has_duplicate_end())
-        {
-            for row in stocks.iter_mut().flatten().filter(|row| row.ends_with('?')) {
-                row.retain(|character| !character.is_ascii_digit());
+        // So is that of a row whose count only one of two reports of a truck has seen.
+        let has_duplicate_end = self.features.contains(&Counts)
+            && self.trucks.iter().any(|truck| truck.has_duplicate_end());
+        for &key in self.shelves.keys().filter(|_| !has_guesses) {
+            let [first, second] = hubs.each_ref().map(|hub| {
+                let rows = query::list_stock(&hub.replay, Some(key.0), Some(key.1), ALL)
+                    .unwrap()
+                    .items;
+                rows.first()
+                    .map_or((0, false), |row| (row.quantity, row.needs_recount))
+            });
+            // An early receipt is flagged if it meets a similar handoff before its own offer.
+            let has_near_match = self.trucks.iter().any(|truck| {
+                truck.destination == key && self.trucks.iter().any(|other| truck.is_similar(other))
+            });
+            let is_quantity_valid =
+                first.0 == second.0 || (has_duplicate_end && first.1 && second.1);
+            if !is_quantity_valid || (first.1 != second.1 && !has_near_match) {
+                return Err(Violation::OrderDependence(key, [first, second]));
             }
         }
-        match has_guesses || stocks[0] == stocks[1] {
-            true => Ok(()),
-            false => Err(Violation::OrderDependence(stocks)),
-        }
+        Ok(())
     }
 
     /// Lists the shelves whose records are wrong or incomplete through no fault of the rules.

@@ -34,6 +34,11 @@ pub struct Truck {
 }
 
 impl Truck {
+    pub fn is_similar(&self, other: &Self) -> bool {
+        (&self.waybill, self.destination.0) == (&other.waybill, other.destination.0)
+            && (self.source.0 == other.source.0) != (self.source.1 == other.source.1)
+    }
+
     pub fn has_duplicate_end(&self) -> bool {
         self.acceptance_ids.len() > 1 || self.cancellation_ids.len() > 1
     }
@@ -124,7 +129,7 @@ impl World {
         } else {
             &truck.cancellation_ids
         };
-        if !ids.iter().any(|&id| self.device().has_entry(id)) {
+        if !ids.iter().any(|&id| self.has_seen_write(id)) {
             match is_acceptance {
                 true => self.accept_truck(index),
                 false => self.cancel_truck(index),
@@ -137,7 +142,7 @@ impl World {
         let handoff = handoffs
             .iter()
             .find(|handoff| truck.matches(handoff) && handoff.quantity == truck.quantity);
-        let Some(handoff) = handoff.filter(|_| self.device().has_entry(truck.offer_id)) else {
+        let Some(handoff) = handoff.filter(|_| self.has_seen_write(truck.offer_id)) else {
             return;
         };
         let (state, change) = match truck.state {

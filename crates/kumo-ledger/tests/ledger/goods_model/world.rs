@@ -53,6 +53,8 @@ pub struct World {
     pub trucks: Vec<Truck>,
     pub movements: BTreeMap<EntryId, Movement>,
     pub guaranteed_ids: Vec<EntryId>,
+    /// The retry of each write that has one.
+    retry_ids: BTreeMap<EntryId, EntryId>,
     /// The shelves with a movement that a crew was told the ledger has not recorded.
     pub unverifiable_keys: BTreeSet<ShelfKey>,
     pub trace: Vec<String>,
@@ -87,6 +89,7 @@ impl World {
             trucks: Vec::new(),
             movements: BTreeMap::new(),
             guaranteed_ids: Vec::new(),
+            retry_ids: BTreeMap::new(),
             unverifiable_keys: BTreeSet::new(),
             trace: vec![format!("rules version {rules_version}")],
         }
@@ -134,6 +137,8 @@ impl World {
         self.merge_all();
         // In a long history, a later count or flag hides most errors.
         let step_count = *[20, 40, 80, 140].choose(&mut self.random).unwrap();
+        let [second_item_share, merge_probability] =
+            [(); 2].map(|()| *[0.0, 0.1, 0.5].choose(&mut self.random).unwrap());
         let max_skew = *[1, 10, 150].choose(&mut self.random).unwrap();
         let clock_offsets = DEVICE_NAMES.map(|_| self.random.random_range(-max_skew..max_skew));
         let [upgrade_step, deliveries_step] =
@@ -155,13 +160,15 @@ impl World {
                 let build_acceptance = |index: u32| json!({"type": "handoff.accept", "handoff": index.to_string(), "from": "port", "to": "north", "item": "soap", "quantity": 1});
                 self.record_changes(build_batch((0..64).map(build_acceptance)), &[]);
             }
-            self.run_step();
+            self.run_step(second_item_share, merge_probability);
         }
     }
 
-    fn run_step(&mut self) {
+    fn run_step(&mut self, second_item_share: f64, merge_probability: f64) {
         let [site, to] = SITES.sample_array(&mut self.random).unwrap();
-        let [item, other_item] = ITEMS.sample_array(&mut self.random).unwrap();
+        let mut items = ITEMS;
+        items.rotate_left(usize::from(self.random.random_bool(second_item_share)));
+        let [item, other_item] = items;
         let (key, quantity) = ((site, item), self.random.random_range(1..6_i64));
         let issue = build_stock("issue", key, json!({"quantity": quantity}));
         let transfer = json!({"type": "stock.move", "from": site, "to": to, "item": item, "quantity": quantity});
@@ -200,7 +207,7 @@ impl World {
             35 if self.is_enabled(Removal) => {
                 self.confirm_change(self.devices[0].revoked_name.xor(Some("cy")))
             }
-            36 if self.random.random_bool(0.5) => self.merge_all(),
+            36 if self.random.random_bool(merge_probability) => self.merge_all(),
             37.. => self.pull_from_random_device(),
             _ => {}
         }
@@ -260,8 +267,20 @@ impl World {
         self.trace
             .push("the writer is restored, and retries".to_owned());
         self.pull_from_random_device();
-        self.write_entry(operation, options);
+        if let Some(retry_id) = self.write_entry(operation, options) {
+            self.retry_ids.insert(id, retry_id);
+        }
         Some(id)
+    }
+
+    /// Whether the current device has the entry `id` or its retry.
+    pub fn has_seen_write(&self, id: EntryId) -> bool {
+        let device = &self.devices[self.device_index];
+        device.has_entry(id)
+            || self
+                .retry_ids
+                .get(&id)
+                .is_some_and(|&retry_id| device.has_entry(retry_id))
     }
 
     fn record_movement(&mut self, operation: Value, changes: Vec<(ShelfKey, i64)>) {
