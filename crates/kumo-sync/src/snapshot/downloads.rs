@@ -302,9 +302,14 @@ impl Downloads {
         is_confirmer: impl Fn(LinkId) -> bool,
         build_request: impl FnOnce(LinkId, u64, Vec<Hash>) -> SnapshotMessage,
     ) -> Duration {
+        // A relay may pass a range in which this node was removed, and ignores its requests meanwhile.
+        let reports_removal = |link| {
+            let status = peers.get(link).and_then(|peer| peer.status);
+            status.is_some_and(|status| status.is_receiver_removed)
+        };
         if let Some(Download { request, .. }) = self.download
             && let Some(link) = request.source()
-            && request.get_deadline(peers, STALL_TIMEOUT) <= Some(now)
+            && (reports_removal(link) || request.get_deadline(peers, STALL_TIMEOUT) <= Some(now))
         {
             send_message(peers, link, SnapshotMessage::ChunkRequest(Vec::new()));
             self.postpone_source(now, link);

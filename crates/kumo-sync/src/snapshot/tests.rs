@@ -496,3 +496,25 @@ fn a_peer_that_compares_no_chain_gets_its_next_checkpoint_before_a_snapshot() {
         assert_eq!(supplier.offer(&snapshot), expected);
     }
 }
+
+#[test]
+fn a_download_does_not_wait_for_a_source_that_reports_this_node_as_removed() {
+    let (mut peers, mut downloads) = (Peers::default(), Downloads::default());
+    add_peer(&mut peers, HUB, LinkKind::Upstream, 0..50);
+    downloads.handle_offer(
+        HUB,
+        create_snapshot(50),
+        Supply::Recommended,
+        Duration::ZERO,
+    );
+    downloads.start(create_snapshot(50), &BTreeSet::new());
+    for is_receiver_removed in [false, true] {
+        let status = Status {
+            is_receiver_removed,
+            ..Status::default()
+        };
+        peers.handle_status(HUB, status);
+        downloads.advance(Duration::ZERO, &mut peers, |_| false, build_request);
+        assert_eq!(downloads.target().is_none(), is_receiver_removed);
+    }
+}
