@@ -2,10 +2,11 @@
 
 use anyhow::Result;
 use reqwest::Method;
+use reqwest::header::HeaderValue;
 use serde::Serialize;
 
 use super::list::{CONFLICT_GROUPS, CONFLICTS, ConflictFilter, ListArguments, print_list};
-use super::write::{Expectation, WaitArguments, print_receipts};
+use super::write::{Expectation, WaitArguments, parse_header_value, print_receipts};
 use crate::client::{Client, encode_path_segment};
 
 #[derive(Debug, clap::Args)]
@@ -34,6 +35,9 @@ struct ActionArguments {
     id: Option<String>,
     #[command(flatten)]
     annotations: Annotations,
+    /// A retry with the same key saves nothing [default: a random key].
+    #[arg(long, value_parser = parse_header_value)]
+    idempotency_key: Option<HeaderValue>,
     #[command(flatten)]
     wait: WaitArguments,
 }
@@ -67,7 +71,7 @@ pub async fn run_conflicts_command(
     .query(&action.wait)
     .json(&action.annotations);
     print_receipts(
-        client.fetch_json(request).await?,
+        client.send_write(request, action.idempotency_key).await?,
         action.wait.get_expectation(Expectation::Applied),
         is_json,
     )

@@ -14,10 +14,11 @@ pub fn check_shifts(
     delimiter: u8,
     schema: &Schema,
 ) -> Result<()> {
-    let min_cell_count = records.iter().map(|(_, record)| record.len()).min();
     let required_end = (header.iter())
         .rposition(|name| schema.required.contains(&name.as_str()))
         .map_or(0, |index| index + 1);
+    let cell_counts = records.iter().map(|(_, record)| record.len());
+    let min_cell_count = cell_counts.filter(|count| *count >= required_end).min();
     let quantity_index = header.iter().position(|name| name == "quantity");
     for (number, record) in records {
         let find_text = |start| record.iter().skip(start).find(|cell| !cell.is_empty());

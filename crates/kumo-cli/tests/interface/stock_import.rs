@@ -144,3 +144,37 @@ fn ignored_cells_get_a_warning() {
          warning: the rows [1] are above the header, and are ignored\n"
     );
 }
+
+#[test]
+fn a_pruned_device_asks_a_hub_for_imports_of_the_first_release() {
+    let mut hub = start_with_first_rules("hub", &[]);
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.write_confirmed(&[
+        build_receive("delta", "insulin", 40),
+        build_issue("delta", "insulin", 40),
+    ]);
+    hub.write_until_snapshot();
+    let tablet = hub.start_member("new-tablet", &["writer"]);
+    assert_eq!(tablet.get("/v1/history").status, 410);
+    let file = b"site,item,quantity\ndelta,insulin,40\n";
+    tablet.assert_command_fails(IMPORT, file, "was already received with the quantity 40");
+
+    // More searches than a node keeps open.
+    let barrier = std::sync::Barrier::new(48);
+    let fetch_card = || {
+        barrier.wait();
+        tablet.get("/v1/stock-card?site=delta&item=insulin")
+    };
+    let responses = std::thread::scope(|scope| {
+        [(); 48]
+            .map(|()| scope.spawn(fetch_card))
+            .map(|request| request.join().unwrap())
+    });
+    for response in responses.iter().filter(|response| response.status != 200) {
+        response.assert_error(503, "hub_busy", "retry");
+    }
+
+    hub.kill();
+    tablet.assert_command_fails(IMPORT, file, "cannot check whether release 0.1.0");
+}
