@@ -79,7 +79,7 @@ pub async fn follow_chain(
     drop(chosen);
     let mut summary = FollowSummary::default();
     let status = own.get_status().await?;
-    let is_empty = status.name.is_none() && own_count == 0 && status.own_unconfirmed_count == 0;
+    let is_empty = own_count + status.unconfirmed_entry_count + status.staged_entry_count == 0;
     if is_empty || shared_count != Some(own_count.min(chain.checkpoint_count())) {
         let (bundle_path, suffix) = (
             download_path.join("bundle"),

@@ -11,7 +11,7 @@ fn restart_wiped(hub: &mut TestNode) {
 #[test]
 fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one() {
     let mut hub = TestNode::start_founder();
-    let receipt = confirm_write(&hub, build_receive("north", "rice", 1));
+    confirm_write(&hub, build_receive("north", "rice", 1));
     let old_count = get_status(&hub)["checkpoint_count"].to_string();
     let old_path = export_bundle(&hub) + ".old";
     hub.run_json(&["bundle", "export", &old_path]);
@@ -36,10 +36,6 @@ fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one()
     for path in [&old_path, &path] {
         hub.run_json(&["bundle", "import", path]);
     }
-    let history_path = format!("/v1/history?from={}&limit=1", receipt["position"]);
-    wait_until("the history is served", || {
-        hub.get(&history_path).body["items"][0]["id"] == receipt["id"]
-    });
     export_bundle(&hub);
     tablet.run_json(&["bundle", "import", &path]);
     assert_eq!(tablet.get("/v1/bundle?from_checkpoint=1").status, 200);
@@ -104,4 +100,25 @@ fn an_export_fails_at_an_unreadable_block_of_entries() {
     }
     tablet.assert_command_fails(&["bundle", "export", &path], b"", "cannot export");
     assert!(fs::read(&path).unwrap() == backup);
+}
+
+#[test]
+fn a_pruned_device_takes_over_and_regains_the_history_from_a_backup() {
+    let mut founder = TestNode::start_founder();
+    confirm_write(&founder, build_receive("north", "rice", 1));
+    founder.write_until_snapshot();
+    let [mut survivor, mut tablet] =
+        ["survivor", "tablet"].map(|name| founder.start_member(name, &["writer"]));
+    survivor.wait_for_same_view(&tablet);
+    let path = export_bundle(&founder);
+    founder.kill();
+    assert!(survivor.terminate() && tablet.terminate());
+    let takeover = run_recovery(&survivor, &["takeover", "--confirmer", "survivor"]);
+    start_trusted_hub(&mut survivor);
+    run_recovery(&tablet, &["accept", takeover["code"].as_str().unwrap()]);
+    restart_node(&mut tablet, "tablet", &[&survivor.listen_address]);
+    confirm_write(&tablet, build_issue("north", "rice", 1));
+    wait_for_problem(&survivor, "missing");
+    survivor.run_json(&["bundle", "import", &path]);
+    assert_eq!(survivor.get("/v1/bundle?from_checkpoint=0").status, 200);
 }

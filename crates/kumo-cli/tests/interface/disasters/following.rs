@@ -8,7 +8,7 @@ use std::{thread, time::Duration};
 
 use super::*;
 
-/// Forwards connections to `target` at about 150 kB/s, and returns its address and the bytes that it has forwarded.
+/// Forwards connections to `target` at about 1.5 MB/s, and returns its address and the bytes that it has forwarded.
 fn start_slow_proxy(target: &str) -> (String, Arc<AtomicUsize>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, byte_count) = (
@@ -25,7 +25,7 @@ fn start_slow_proxy(target: &str) -> (String, Arc<AtomicUsize>) {
             for (mut source, mut sink) in [(client, server), reverse] {
                 let total = total.clone();
                 thread::spawn(move || {
-                    let mut buffer = [0; 1500];
+                    let mut buffer = [0; 15_000];
                     while let Ok(length @ 1..) = source.read(&mut buffer)
                         && sink.write_all(&buffer[..length]).is_ok()
                     {
@@ -50,9 +50,15 @@ fn a_download_gives_no_vote() {
     start_hubs(&mut hubs);
     let [founder, mut second, mut third] = hubs;
     founder.wait_until_ready();
-    for _ in 0..2 {
-        founder.write_until_snapshot();
+    // The snapshot replaces 24 MB of compressed history.
+    let mut hashes =
+        (0_u32..).map(|index| kumo_log::Hash::compute("test", &[&index.to_le_bytes()]).to_string());
+    for _ in 0..20 {
+        founder.write_confirmed(&[(); 50].map(|()| {
+            json!({"type": "kv.put", "key": "k", "value": String::from_iter(hashes.by_ref().take(750))})
+        }));
     }
+    founder.write_until_snapshot();
     third.wait_for_same_view(&founder);
     third.kill();
     let (address, byte_count) = start_slow_proxy(&founder.listen_address);
@@ -60,7 +66,7 @@ fn a_download_gives_no_vote() {
         scope.spawn(|| run_recovery(&third, &["follow", "--peer", &address]));
         // A hub would have recovered by then, and would still be fetching the old history.
         wait_until("the download is half done", || {
-            byte_count.load(Ordering::Relaxed) > 1_200_000
+            byte_count.load(Ordering::Relaxed) > 10_000_000
         });
         second.kill();
         let path = "/v1/operations?wait=confirmed&timeout_ms=8000";
@@ -122,7 +128,7 @@ fn a_write_that_follows_damaged_checkpoints_is_counted_and_merged() {
     let mut tablet = hub.start_member("tablet", &["writer"]);
     back_up_hub(&mut hub);
     for _ in 0..30 {
-        confirm_write(&hub, build_receive("north", "rice", 1));
+        confirm_write(&tablet, build_receive("north", "rice", 1));
     }
     tablet.wait_for_same_view(&hub);
     tablet.disconnect();

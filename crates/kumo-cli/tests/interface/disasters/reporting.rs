@@ -128,3 +128,14 @@ fn a_node_without_checkpoints_reports_an_unaccepted_takeover() {
     start_node(&mut node, "new", &[&survivor.listen_address]);
     wait_for_problem(&node, "has not accepted the takeover");
 }
+
+#[test]
+fn a_stored_snapshot_of_another_chain_is_ignored() {
+    let [mut hub, _, pruned] = create_pruned_second_chain();
+    assert!(hub.terminate());
+    let [source, target] = [&pruned, &hub].map(|node| node.data_directory().join("data/snapshot"));
+    crate::support::copy_directory(&source.join("."), &target);
+    start_node(&mut hub, "hub", &[]);
+    hub.wait_until_ready();
+    assert_eq!(get_status(&hub)["snapshot_length"], 0);
+}
