@@ -86,15 +86,14 @@ pub(crate) fn check_export(
     if !readiness.has_view() || (is_backup && is_behind) {
         return Err(RequestError::CatchingUp);
     }
-    match storage
-        .history()
-        .find_missing_range(first_checkpoint.unwrap_or(0))
-    {
-        Some(indexes) if is_backup || first_checkpoint.is_some() => {
-            Err(RequestError::HistoryMissing(indexes))
-        }
-        _ => Ok(()),
-    }
+    let history = storage.history();
+    let default_index = if is_backup {
+        0
+    } else {
+        history.get_first_index()
+    };
+    let missing = history.find_missing_range(first_checkpoint.unwrap_or(default_index));
+    missing.map_or(Ok(()), |indexes| Err(RequestError::HistoryMissing(indexes)))
 }
 
 pub(crate) fn export_records(
@@ -108,10 +107,12 @@ pub(crate) fn export_records(
     let mut cursor = cursor.unwrap_or_else(|| {
         records.push(Message::Genesis(chain.genesis().clone()).encode());
         let first_stored = storage.history().get_first_index();
+        // The receiver compares the chains by the last checkpoint, even if it needs none.
+        let count = chain.checkpoint_count();
+        let last_index =
+            (count.checked_sub(1)).filter(|index| storage.history().read_record(*index).is_ok());
         ExportCursor {
-            // The receiver compares the chains by the last checkpoint, even if it needs none.
-            next_index: (first_checkpoint.unwrap_or(first_stored))
-                .min(chain.checkpoint_count().saturating_sub(1).max(first_stored)),
+            next_index: (first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count)),
             pending: None,
             withheld: None,
         }

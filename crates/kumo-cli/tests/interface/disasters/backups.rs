@@ -122,3 +122,31 @@ fn a_pruned_device_takes_over_and_regains_the_history_from_a_backup() {
     survivor.run_json(&["bundle", "import", &path]);
     assert_eq!(survivor.get("/v1/bundle?from_checkpoint=0").status, 200);
 }
+
+#[test]
+fn a_device_whose_last_checkpoint_is_damaged_exports_its_writes_without_it() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    let count = get_status(&tablet)["checkpoint_count"].to_string();
+    tablet.write(build_receive("north", "rice", 1));
+    assert!(tablet.terminate());
+    let history_path = find_largest_file(&tablet, "history");
+    let mut bytes = fs::read(&history_path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(history_path, bytes).unwrap();
+    tablet.start(&[]);
+    let path = tablet.get_path("site.kumo");
+    let path = path.to_str().unwrap();
+    tablet.assert_command_fails(
+        &["bundle", "export", path],
+        b"",
+        &format!("--from-checkpoint {count}"),
+    );
+    tablet.run_json(&["bundle", "export", path, "--from-checkpoint", &count]);
+    hub.run_json(&["bundle", "import", path]);
+    wait_until("the write is applied", || {
+        hub.get_quantities("")["north/rice/"] == 2
+    });
+}

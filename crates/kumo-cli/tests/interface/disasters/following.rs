@@ -127,17 +127,14 @@ fn a_write_that_follows_damaged_checkpoints_is_counted_and_merged() {
     let mut hub = TestNode::start_founder();
     let mut tablet = hub.start_member("tablet", &["writer"]);
     back_up_hub(&mut hub);
-    for _ in 0..30 {
-        confirm_write(&tablet, build_receive("north", "rice", 1));
-    }
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    back_up(&tablet, "node/data/history");
+    confirm_write(&tablet, build_receive("north", "rice", 1));
     tablet.wait_for_same_view(&hub);
     tablet.disconnect();
     let receipt = tablet.write(build_receive("north", "soap", 1));
     assert!(tablet.terminate());
-    let history_path = find_largest_file(&tablet, "history");
-    let bytes = fs::read(&history_path).unwrap();
-    let length = bytes.iter().rposition(|byte| *byte != 0).unwrap();
-    fs::write(history_path, &bytes[..length * 3 / 4]).unwrap();
+    restore_backup(&tablet, "node/data/history");
     start_second_chain(&mut hub);
     restart_node(&mut tablet, "tablet", &[]);
     assert!(tablet.terminate());
