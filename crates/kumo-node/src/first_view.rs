@@ -9,6 +9,9 @@ use crate::{DataDirectory, InvitationError, Node, NodeError, NodeOptions, Settin
 
 /// How long the download may be without any link.
 const NO_LINK_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long the download waits for the hubs' addresses, besides a few round trips. A hub may not have announced one.
+const ADDRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const ADDRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the node in `directory` until its view includes its own membership, and stops it. Call it after
@@ -29,6 +32,9 @@ pub async fn download_first_view(
     let application_name = application.name();
     let node = Node::start(directory, application, options)?;
     let result = wait_for_membership(&node, application_name).await;
+    if result.is_ok() {
+        save_hub_addresses(&node).await;
+    }
     node.shutdown().await?;
     result
 }
@@ -56,4 +62,17 @@ async fn wait_for_membership(
         }
     }
     Err(InvitationError::NoView)
+}
+
+async fn save_hub_addresses(node: &Node) {
+    let transport = node.transport();
+    let round_trip = transport
+        .list_links()
+        .iter()
+        .map(|link| link.round_trip)
+        .max();
+    let deadline = Instant::now() + ADDRESS_TIMEOUT + 4 * round_trip.unwrap_or_default();
+    while !transport.save_addresses().await && Instant::now() < deadline {
+        tokio::time::sleep(ADDRESS_CHECK_INTERVAL).await;
+    }
 }

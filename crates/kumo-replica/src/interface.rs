@@ -86,6 +86,11 @@ pub enum Input {
         /// The encoded message.
         bytes: Bytes,
     },
+    /// A further part of a bulk message that takes long has arrived.
+    BulkProgress {
+        /// The link.
+        link: LinkId,
+    },
     /// Bulk messages left a link's queue.
     BulkDrained {
         /// The link.
@@ -130,6 +135,13 @@ pub enum Output {
         lane: Lane,
         /// The encoded message.
         bytes: Bytes,
+    },
+    /// See [`Topology::set_link_stalled`](kumo_sync::topology::Topology::set_link_stalled).
+    LinkStallChanged {
+        /// The upstream link.
+        link: LinkId,
+        /// Whether this node makes no progress through it.
+        is_stalled: bool,
     },
     /// Closes a link.
     Close {

@@ -31,6 +31,7 @@ mod maintenance;
 mod marker;
 mod member_updates;
 mod membership;
+mod membership_proofs;
 mod missing_logs;
 mod own_changes;
 mod own_ends;
@@ -42,6 +43,7 @@ mod removed_upload;
 mod replica;
 mod replication;
 mod snapshots;
+mod stall_report;
 mod startup;
 mod status;
 mod step;
@@ -50,6 +52,7 @@ mod storage;
 mod test_support;
 #[cfg(test)]
 mod tests;
+mod upstream_watchdog;
 
 pub use change_guards::ChangeOptions;
 pub use confirmation::operator_requests::{OperatorRequest, record_chain_choice};

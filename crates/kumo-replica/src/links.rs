@@ -17,6 +17,7 @@ use crate::{
     records::RecordKind,
     snapshots::pruning::{get_durable_epoch, is_history_replicated},
     storage::{ChainStorage, ReplicaStorage},
+    upstream_watchdog::UpstreamWatchdog,
 };
 
 /// How long a peer that is not known as a member may stay without supplying a checkpoint.
@@ -27,6 +28,7 @@ const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
 #[derive(Default)]
 pub(crate) struct LinkMonitor {
     observed_keys: ObservedKeys,
+    watchdog: UpstreamWatchdog,
     /// When the time of the current contact with a hub was last stored.
     hub_contact_recorded_at: Option<Duration>,
 }
@@ -72,7 +74,22 @@ impl LinkMonitor {
         env.wake_at(deadline);
         peers.supply_genesis(storage.chain().genesis());
         self.record_hub_contact(storage, peers, env);
+        self.watchdog.check_upstream(storage, peers, readiness, env);
         close_idle_unknown_links(storage, peers, subscriptions, env);
+    }
+
+    /// Whether this node has a route to a confirmer.
+    pub fn is_in_hub_contact(&self, storage: &ChainStorage, peers: &Peers) -> bool {
+        peers.local_status().quorum_distance.is_some()
+            || has_confirmer_link(storage, peers)
+            || self.observed_keys.has_hub_route
+    }
+
+    pub fn describe_listener_problem(&self) -> Option<String> {
+        let address = self.observed_keys.unassigned_listen_address?;
+        Some(format!(
+            "no network interface has the IP of the listen address {address}, so peers cannot dial this node; connect that interface, or change `--listen`"
+        ))
     }
 
     /// The problems that name the members whose key two processes use.
@@ -85,7 +102,7 @@ impl LinkMonitor {
 
     /// Stores the time when contact begins and ends, and now and then while it lasts.
     fn record_hub_contact(&mut self, storage: &mut ChainStorage, peers: &Peers, env: &Environment) {
-        let (now, is_in_contact) = (env.now(), is_in_hub_contact(storage, peers));
+        let (now, is_in_contact) = (env.now(), self.is_in_hub_contact(storage, peers));
         let is_due = match self.hub_contact_recorded_at {
             Some(recorded_at) => !is_in_contact || now >= recorded_at + CONTACT_RECORD_INTERVAL,
             None => is_in_contact,
@@ -111,11 +128,6 @@ impl LinkMonitor {
     }
 }
 
-/// Whether this node has a route to a confirmer.
-pub(crate) fn is_in_hub_contact(storage: &ChainStorage, peers: &Peers) -> bool {
-    peers.local_status().quorum_distance.is_some() || has_confirmer_link(storage, peers)
-}
-
 pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool {
     peers
         .iter()
@@ -135,13 +147,13 @@ fn close_idle_unknown_links(
     let unknown = peers
         .iter()
         .filter(|(_, peer)| peer.access == Access::Unknown);
-    for (link, opened_at) in unknown
-        .map(|(link, peer)| (link, peer.opened_at))
+    for (link, idle_since) in unknown
+        .map(|(link, peer)| (link, peer.opened_at.max(peer.bulk_progress_at)))
         .collect::<Vec<_>>()
     {
         let is_supplying = subscriptions.is_source(link);
         let timeout = UNKNOWN_PEER_TIMEOUT * if is_supplying { 30 } else { 1 };
-        if env.is_due(opened_at + timeout) {
+        if env.is_due(idle_since + timeout) {
             env.close_link(link, &"the peer is not a member");
         }
     }

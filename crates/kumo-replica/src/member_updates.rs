@@ -25,7 +25,8 @@ use kumo_sync::{
 
 use crate::{
     Output, divergence::refuse_epoch_proofs, environment::Environment, event::Event,
-    readiness::Readiness, snapshots::SnapshotManager, storage::ChainStorage,
+    membership_proofs::MembershipProofs, readiness::Readiness, snapshots::SnapshotManager,
+    storage::ChainStorage,
 };
 
 /// After an update, the devices of a site have this long to choose their relay before any downloads a
@@ -64,6 +65,7 @@ impl MembershipVersion {
 
 #[derive(Default)]
 pub(crate) struct MemberUpdates {
+    pub proofs: MembershipProofs,
     /// The sum of the updates and the confirmers that they prove, until the chain has caught up with them.
     received: Option<(MemberUpdate, ConfirmerSet)>,
     /// For each link that has had a status, unless it needs no further update.
@@ -80,6 +82,7 @@ impl MemberUpdates {
     pub fn remove_link(&mut self, link: LinkId) {
         self.recipients.remove(&link);
         self.sent_counts.remove(&link);
+        self.proofs.remove_link(link);
         self.receipt_times.remove(&link);
     }
 
@@ -112,7 +115,10 @@ impl MemberUpdates {
         match &self.received {
             Some((update, _)) if update.removed.contains(key) => Access::Removed,
             Some((update, _)) if update.added.contains(key) => Access::Member,
-            _ => Access::of(chain.map(ChainState::membership), key),
+            _ => match Access::of(chain.map(ChainState::membership), key) {
+                Access::Unknown if self.proofs.get_proven_keys().contains(key) => Access::Member,
+                access => access,
+            },
         }
     }
 
@@ -136,6 +142,9 @@ impl MemberUpdates {
                 || confirmers.epoch < chain.confirmers().epoch
         });
         let mut set = collect_members(chain);
+        let proven_keys = self.proofs.get_proven_keys().iter();
+        set.members
+            .extend(proven_keys.filter(|key| self.get_access(Some(chain), key) == Access::Member));
         if let Some((update, confirmers)) = &self.received {
             set.is_bootstrapping = !set.members.contains(&env.key());
             set.members.extend(&update.added);
@@ -157,6 +166,7 @@ impl MemberUpdates {
         snapshots: &SnapshotManager,
         env: &mut Environment,
     ) {
+        self.proofs.request_proofs(storage, peers);
         if !storage.is_confirmer(&env.key()) {
             return;
         }

@@ -2,6 +2,7 @@
 //!
 //! The entry exchange relays no such entry, since a lost checkpoint may have removed the receiver, and a
 //! removed node cannot fetch checkpoints again. So each own append also stores who may receive it.
+//! If that record is lost too, the node sends only its own entries, and only to confirmers.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -65,10 +66,15 @@ impl RemovedUpload {
         env: &mut Environment,
     ) {
         let written = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
-        let written = written.filter(|chain| chain.checkpoint_count > storage.checkpoint_count());
-        let Some(written) = written else { return };
-        let (now, schedules) = (env.now(), std::mem::take(&mut self.schedules));
         let reports_removal = |peer: &Peer| peer.status.is_some_and(|s| s.is_receiver_removed);
+        let is_required = peers.iter().any(|(_, peer)| reports_removal(peer))
+            && (written.is_some_and(|chain| chain.checkpoint_count > storage.checkpoint_count())
+                || storage.get_detached_entry_count() > 0
+                || writer.own_ends().has_staged_writes(storage));
+        if !is_required {
+            return self.schedules.clear();
+        }
+        let (now, schedules) = (env.now(), std::mem::take(&mut self.schedules));
         let links = peers.iter().filter(|(_, peer)| reports_removal(peer));
         for link in links.map(|(link, _)| link).collect::<Vec<_>>() {
             let (mut upload_at, mut upload_count) = *schedules.get(&link).unwrap_or(&(now, 0));
@@ -120,29 +126,43 @@ pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange
 }
 
 /// Sends the durable runs that follow at most the checkpoints of `written`, if the peer was a member then.
+/// A confirmer gets this node's own runs also if no record covers them.
 fn upload_stored_runs(
     storage: &ChainStorage,
     peers: &mut Peers,
     writer: &LocalWriter,
     env: &Environment,
     link: LinkId,
-    written: WrittenChain,
+    written: Option<WrittenChain>,
 ) -> Result<(), StoreError> {
     let receivers = RecordKind::Receivers.read::<Receivers>(storage, &[]);
-    let is_permitted = (receivers.zip(peers.get(link))).is_some_and(|(receivers, peer)| {
-        receivers.last_effect_count == written.last_effect_count
-            && receivers.has_peer(peer)
-            && peer.has_bulk_capacity()
+    let Some(peer) = peers.get(link).filter(|peer| peer.has_bulk_capacity()) else {
+        return Ok(());
+    };
+    if receivers
+        .as_ref()
+        .is_some_and(|receivers| !receivers.has_peer(peer))
+    {
+        return Ok(());
+    }
+    let written = written.filter(|written| {
+        receivers.is_some_and(|receivers| receivers.last_effect_count == written.last_effect_count)
     });
-    if !is_permitted {
+    // A member that the chain lacks has proved its membership, and may have replaced the confirmers.
+    let is_confirmer = peer.access == Access::Member
+        && (storage.is_confirmer(&peer.key) || storage.get_roles(&peer.key).is_empty());
+    if written.is_none() && !is_confirmer {
         return Ok(());
     }
     let mut runs = storage.load_unconfirmed_runs(env.key(), MAX_BATCH_BYTES)?;
-    runs.retain(|Run { slice, .. }| {
+    runs.retain(|Run { header, slice, .. }| {
+        let is_covered = written.is_some_and(|written| {
+            (slice.entries.iter()).all(|e| e.checkpoint_count <= written.checkpoint_count)
+        });
         writer.is_durable(Head {
             log: slice.log,
             length: slice.end(),
-        }) && (slice.entries.iter()).all(|e| e.checkpoint_count <= written.checkpoint_count)
+        }) && (is_covered || (is_confirmer && header.writer == env.key()))
     });
     for runs in batch::split_runs(&runs) {
         let (bytes, _) = Batch::encode(runs).into_parts();

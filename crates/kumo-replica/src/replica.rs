@@ -47,6 +47,7 @@ use crate::{
         bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
     snapshots::SnapshotManager,
+    stall_report::StallMonitor,
     startup::{advance_readiness, check_database, inspect_disk},
     status::StatusSources,
     step::{STEP_ORDER, Step},
@@ -81,6 +82,7 @@ pub struct Replica {
     removed_upload: RemovedUpload,
     replicator: Replicator,
     snapshots: SnapshotManager,
+    stalls: StallMonitor,
     writer: LocalWriter,
 }
 
@@ -120,6 +122,7 @@ impl Replica {
             recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
+            stalls: StallMonitor::default(),
             snapshots: SnapshotManager::open(&storage, &view),
             writer: LocalWriter::new(view.clone(), &mut env),
             fleet: FleetMonitor::open(&storage, &mut env),
@@ -208,6 +211,7 @@ impl Replica {
                 is_first,
             } => (self.replicator).record_queued(time.monotonic, link, byte_count, is_first),
             Input::BulkDrained { link, byte_count } => self.peers.handle_drained(link, byte_count),
+            Input::BulkProgress { link } => self.peers.record_bulk_progress(time.monotonic, link),
             Input::KeysObserved(keys) => self.links.set_observed_keys(keys),
             Input::Synced(result) => self.finish_sync(result),
             Input::ViewPublished => {}
@@ -295,6 +299,7 @@ impl Replica {
             recovery: &self.recovery,
             replicator: &self.replicator,
             snapshots: &self.snapshots,
+            stalls: &self.stalls,
             writer: &self.writer,
         };
         sources.build_status()
@@ -495,6 +500,9 @@ impl Replica {
                 env,
             ),
             (Step::ReportLag, Running(storage)) => self.lag.advance(storage, peers, env),
+            (Step::SampleProgress, Running(storage)) => {
+                self.stalls.sample_progress(storage, &self.view, env)
+            }
             (Step::ReportFleet, Running(storage)) => self.fleet.advance(
                 storage,
                 peers,
@@ -750,6 +758,14 @@ impl Replica {
             (Message::ProbeReply(reply), Running(storage)) if is_member => self
                 .membership
                 .handle_probe_reply(storage, peers, env, reply),
+            (Message::Probe(probe), Running(storage)) => self
+                .member_updates
+                .proofs
+                .handle_request(storage, peers, env, link, probe),
+            (Message::ProbeReply(reply), _) => self
+                .member_updates
+                .proofs
+                .handle_proof(peers, env, link, reply),
             (message, Running(storage)) => self.replicator.handle_message(
                 self.confirmation.get_role(env),
                 storage,

@@ -17,7 +17,7 @@ use crate::{
     forks::Forks,
     history_repair::HistoryRepair,
     lag::{CheckpointLag, get_known_checkpoint_count},
-    links::{LinkMonitor, has_confirmer_link, is_in_hub_contact},
+    links::{LinkMonitor, has_confirmer_link},
     local_writer::LocalWriter,
     missing_logs::{EntrySources, MissingLogs, explain_blocked_entries},
     quorum_report::CONFLICT_PROBLEM,
@@ -26,6 +26,7 @@ use crate::{
     recovery::RecoveryRelay,
     replication::Replicator,
     snapshots::SnapshotManager,
+    stall_report::StallMonitor,
     storage::{ChainStorage, Phase, ReplicaStorage},
 };
 
@@ -131,6 +132,7 @@ pub(crate) struct StatusSources<'a> {
     pub recovery: &'a RecoveryRelay,
     pub replicator: &'a Replicator,
     pub snapshots: &'a SnapshotManager,
+    pub stalls: &'a StallMonitor,
     pub writer: &'a LocalWriter,
 }
 
@@ -185,7 +187,8 @@ impl StatusSources<'_> {
         status.confirmation_wait = (!status.has_quorum)
             .then(|| self.explain_wait(storage))
             .or_else(|| explain_blocked_entries(&status.blocked_writers))
-            .or_else(|| self.lag.describe_wait(self.env.now(), missing_count));
+            .or_else(|| self.lag.describe_wait(self.env.now(), missing_count))
+            .or_else(|| self.stalls.describe_write_stall(storage, self.env.now()));
         let (chain_fault, problem) = self.divergence.describe_fault(storage).unzip();
         status.chain_fault = chain_fault;
         status.problems.extend(problem);
@@ -196,11 +199,20 @@ impl StatusSources<'_> {
                 .iter()
                 .map(BlockedWriter::describe_problem),
         );
+        // The problems so far may name the cause, and a snapshot download reports its own progress.
+        if self.snapshots.describe_problems().next().is_none()
+            && self.view.get_status().unsupported_rules_version.is_none()
+            && status.snapshot_download.is_none()
+        {
+            status
+                .problems
+                .extend(self.stalls.describe_view_stall(self.view, self.env.now()));
+        }
         status.unconfirmed_entry_count = counts.held;
         status.own_unconfirmed_count = self.count_own_unconfirmed(storage);
         status.staged_entry_count = counts.staged;
         status.merges = self.fleet.list_merges(storage, self.env);
-        if is_in_hub_contact(storage, self.peers) {
+        if self.links.is_in_hub_contact(storage, self.peers) {
             status.last_hub_contact_ms = Some(self.env.time().wall_clock_ms);
         }
         for peer in &mut status.peers {
@@ -254,7 +266,9 @@ impl StatusSources<'_> {
             peer.access == Access::Member
                 && peer.status.is_some_and(|status| status.is_receiver_removed)
         })?;
-        let name = storage.find_name(&peer.key)?;
+        let name = storage
+            .find_name(&peer.key)
+            .unwrap_or_else(|| peer.key.to_string());
         Some(format!(
             "member {name:?} reports that this node was removed; it receives no entries, and its \
              writes are rejected as `writer_revoked`"
@@ -353,6 +367,7 @@ impl StatusSources<'_> {
         problems.extend(self.writer.own_ends().describe_staged_writes(storage));
         problems.extend(self.describe_removal(storage));
         problems.extend(self.links.describe_clones(storage));
+        problems.extend(self.links.describe_listener_problem());
         problems.extend(self.snapshots.describe_problems());
         problems.extend(self.divergence.views.describe_problem(storage));
         problems.extend(self.replicator.describe_problems(storage.graph()));

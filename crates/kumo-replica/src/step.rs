@@ -33,6 +33,7 @@ pub(crate) enum Step {
     SupplyCheckpoints,
     RepairHistory,
     ReportLag,
+    SampleProgress,
     ReportFleet,
     ExpireIdempotencyRecords,
     ReleaseWaiters,
@@ -80,6 +81,7 @@ pub(crate) const STEP_ORDER: &[Step] = &[
     Step::SupplyCheckpoints,
     Step::RepairHistory,
     Step::ReportLag,
+    Step::SampleProgress,
     Step::ReportFleet,
     // 6. Start one sync for the changes of all earlier steps.
     Step::ExpireIdempotencyRecords,

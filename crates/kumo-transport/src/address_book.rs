@@ -81,6 +81,10 @@ impl AddressBook {
         }
     }
 
+    pub fn get_own_key(&self) -> PublicKey {
+        self.keypair.public_key()
+    }
+
     pub fn sequence(&self) -> u64 {
         self.sequence
     }

@@ -7,7 +7,7 @@ use std::{net::SocketAddr, time::Duration};
 use kumo_log::Hash;
 use kumo_sync::topology::{Address, SiteId};
 use mdns_sd::{IfKind, ResolvedService, ServiceDaemon, ServiceEvent, ServiceInfo};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     TransportConfig, socket::is_remotely_usable, task::Reporter, tls::compute_database_tag,
@@ -21,6 +21,8 @@ const MAX_ADDRESSES_PER_NODE: usize = 4;
 /// The library doubles the time between queries up to an hour, and cannot see an outage of a switch or
 /// access point. With this restart, queries are at most 8 s apart. Nodes that are known do not answer them.
 const BROWSE_RESTART_INTERVAL: Duration = Duration::from_secs(15);
+/// A peer that missed the announcement of a new address keeps the old one for two minutes, and does not query it.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(8);
 
 /// A running responder and querier. Dropping it stops them.
 pub(crate) struct Discovery(ServiceDaemon);
@@ -63,13 +65,22 @@ fn start_daemon(
     let tag = compute_database_tag(&config.database);
     let service = describe_service(config, &tag)?;
     let own_name = service.get_fullname().to_owned();
-    daemon.register(service)?;
+    daemon.register(service.clone())?;
+    tokio::spawn(repeat_announcements(daemon.clone(), service));
     let daemon = daemon.clone();
     tokio::spawn(async move {
         let browse = || report_services(&daemon, &own_name, &tag, &report);
         while timeout(BROWSE_RESTART_INTERVAL, browse()).await.is_err() {}
     });
     Ok(discovery)
+}
+
+/// Returns once the daemon has stopped.
+async fn repeat_announcements(daemon: ServiceDaemon, service: ServiceInfo) {
+    sleep(ANNOUNCEMENT_INTERVAL).await;
+    while let Ok(()) | Err(mdns_sd::Error::Again) = daemon.register(service.clone()) {
+        sleep(ANNOUNCEMENT_INTERVAL).await;
+    }
 }
 
 /// Replaces the daemon's search, and reports its results. Returns only if the daemon has stopped.

@@ -60,6 +60,12 @@ pub enum Event {
     },
     /// The observed keys have changed.
     KeysObserved(ObservedKeys),
+    /// A further part of a bulk message has arrived. It is reported at most once per second, and only for a
+    /// message that takes longer than that.
+    BulkProgress {
+        /// The link.
+        link: LinkId,
+    },
     /// One bulk message has left the link's send queue.
     BulkDrained {
         /// The link.

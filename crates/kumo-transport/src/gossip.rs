@@ -1,13 +1,15 @@
 //! Spreads address records over links between members, and remembers them on disk.
 //!
-//! A link carries only the records in its scope: the confirmers, the sites of its two ends and a
+//! A link first carries the records in its scope: the confirmers, the sites of its two ends and a
 //! fixed sample of members. Both ends compute the same scope, so equal digests end the exchange.
+//! The other records follow at a low rate, unless a second digest shows that the peer has them.
 
-use std::{collections::BTreeMap, fs, io, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kumo_log::{DecodeError, PublicKey, codec};
 use kumo_sync::topology::{Address, AddressSource, LinkId, MemberSet, SiteId, Topology};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,18 +18,19 @@ use crate::{
     address_book::{self, AddressBook, Record, StoredRecord},
 };
 
-/// The number of members, by ascending key, whose records every node gets. Sites with no hub find
-/// each other through them.
+/// The number of members, by ascending key, whose records every node gets at once.
 const SAMPLE_SIZE: usize = 48;
 const MAX_RECORDS_PER_MESSAGE: usize = 32;
 /// How long changes are collected before they are sent, once there are more records than the sample.
 const SEND_DELAY: Duration = Duration::from_millis(250);
 /// How long changes are collected before the file is written.
 const SAVE_DELAY: Duration = Duration::from_millis(250);
+/// The delay of the first message with records outside a link's scope, and the time between later ones.
+const BACKGROUND_DELAYS: (Duration, Duration) = (Duration::from_secs(2), Duration::from_secs(10));
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Message {
-    /// The sum of the hashes of the sender's records in the link's scope.
+    /// The sum of the hashes of the sender's records in the link's scope. A second digest covers the others.
     Digest([u8; 8]),
     Records(Vec<Record>),
 }
@@ -41,6 +44,11 @@ struct Peer {
     received_digest: Option<[u8; 8]>,
     /// The peer has every record up to this sequence number. `None` until digests are compared.
     synced_sequence: Option<u64>,
+    /// The same for the records outside the scope.
+    background_sequence: u64,
+    background_digest: Option<[u8; 8]>,
+    /// When the next of those records are sent, if there are any.
+    background_at: Option<Duration>,
 }
 
 /// The gossip state of one node.
@@ -49,11 +57,15 @@ pub(crate) struct Gossip {
     book: AddressBook,
     site: SiteId,
     path: Option<PathBuf>,
+    /// The book's sequence number in the file. The lock orders concurrent writes.
+    saved_sequence: Arc<Mutex<u64>>,
     peers: BTreeMap<LinkId, Peer>,
     /// The topology has every record up to this sequence number.
     applied_sequence: u64,
     send_at: Option<Duration>,
     save_at: Option<Duration>,
+    /// The earliest `background_at` of the peers.
+    background_at: Option<Duration>,
 }
 
 impl Gossip {
@@ -74,10 +86,12 @@ impl Gossip {
             book,
             site: SiteId::from_name(&config.site),
             path: config.address_file.clone(),
+            saved_sequence: Arc::default(),
             peers: BTreeMap::new(),
             applied_sequence: 0,
             send_at: None,
             save_at: None,
+            background_at: None,
         };
         gossip.apply_changes(Duration::ZERO, topology);
         gossip.save_at = None;
@@ -132,7 +146,10 @@ impl Gossip {
         };
         match message {
             Message::Digest(digest) => {
-                peer.received_digest = Some(digest);
+                match peer.received_digest.is_some() || peer.synced_sequence.is_some() {
+                    true => peer.background_digest = Some(digest),
+                    false => peer.received_digest = Some(digest),
+                }
                 self.send_at = Some(now);
             }
             Message::Records(records) => {
@@ -146,36 +163,73 @@ impl Gossip {
     }
 
     pub fn next_deadline(&self) -> Option<Duration> {
-        self.send_at.into_iter().chain(self.save_at).min()
+        self.send_at
+            .into_iter()
+            .chain(self.save_at)
+            .chain(self.background_at)
+            .min()
+    }
+
+    pub fn has_confirmer_records(&self, members: &MemberSet) -> bool {
+        let records = self.book.records();
+        records
+            .filter(|stored| stored.is_member && members.confirmers.contains(&stored.record.key))
+            .count()
+            == members.confirmers.len()
+    }
+
+    /// Writes the file on another thread, and then calls `on_finished`.
+    pub fn save_file(&mut self, on_finished: impl FnOnce() + Send + 'static) {
+        self.save_at = None;
+        let Some(path) = self.path.clone() else {
+            return on_finished();
+        };
+        let (bytes, sequence) = (self.book.encode_file(), self.book.sequence());
+        let saved_sequence = self.saved_sequence.clone();
+        tokio::task::spawn_blocking(move || {
+            let mut saved_sequence = saved_sequence.lock();
+            if *saved_sequence < sequence {
+                match address_book::write_file(&path, &bytes) {
+                    Ok(()) => *saved_sequence = sequence,
+                    Err(error) => {
+                        tracing::warn!(%error, path = %path.display(), "cannot save the address file")
+                    }
+                }
+            }
+            on_finished();
+        });
     }
 
     /// Writes the file if that is due, and returns the messages that are due.
     pub fn handle_timeout(&mut self, now: Duration, members: &MemberSet) -> Vec<(LinkId, Bytes)> {
-        if self.save_at.take_if(|time| *time <= now).is_some()
-            && let Some(path) = self.path.clone()
-        {
-            let bytes = self.book.encode_file();
-            tokio::task::spawn_blocking(move || {
-                if let Err(error) = address_book::write_file(&path, &bytes) {
-                    tracing::warn!(%error, path = %path.display(), "cannot save the address file");
-                }
-            });
+        if self.save_at.is_some_and(|time| time <= now) {
+            self.save_file(|| {});
         }
         let mut output = Vec::new();
-        if self.send_at.take_if(|time| *time <= now).is_some() {
+        if self.send_at.take_if(|time| *time <= now).is_some()
+            || self.background_at.is_some_and(|time| time <= now)
+        {
             let scope = Scope {
                 members,
                 own_site: self.site,
                 sample_end: members.members.iter().nth(SAMPLE_SIZE),
             };
             for (&link, peer) in &mut self.peers {
-                let messages = peer.build_messages(link, &self.book, &scope);
+                let is_first = peer.sent_digest.is_none();
+                let mut messages = peer.build_messages(link, &self.book, &scope);
+                messages
+                    .extend(peer.build_background_message(now, link, &self.book, &scope, is_first));
                 output.extend(
                     messages
                         .iter()
                         .map(|message| (link, codec::encode(message).into())),
                 );
             }
+            self.background_at = self
+                .peers
+                .values()
+                .filter_map(|peer| peer.background_at)
+                .min();
         }
         output
     }
@@ -184,8 +238,13 @@ impl Gossip {
         if self.applied_sequence == self.book.sequence() {
             return;
         }
+        // This node's stored record may have an address that is now another node's.
+        let own_key = self.book.get_own_key();
         for stored in self.book.records() {
-            if stored.is_member && stored.sequence > self.applied_sequence {
+            if stored.is_member
+                && stored.record.key != own_key
+                && stored.sequence > self.applied_sequence
+            {
                 let Record { key, site, .. } = stored.record;
                 topology.add_address(&stored.record.address, AddressSource::Member { key, site });
             }
@@ -223,7 +282,52 @@ impl Peer {
             sent_digest: None,
             received_digest: None,
             synced_sequence: None,
+            background_sequence: 0,
+            background_digest: None,
+            background_at: None,
         }
+    }
+
+    /// The digest of the records outside the scope if `is_first` is set, and later those that are due.
+    fn build_background_message(
+        &mut self,
+        now: Duration,
+        link: LinkId,
+        book: &AddressBook,
+        scope: &Scope<'_>,
+        is_first: bool,
+    ) -> Option<Message> {
+        let records = book
+            .records()
+            .filter(|stored| stored.is_member && !scope.includes(stored, self.site));
+        let mut records = Vec::from_iter(records);
+        if is_first {
+            return (!records.is_empty()).then(|| Message::Digest(compute_digest(records)));
+        }
+        if self
+            .background_digest
+            .take()
+            .is_some_and(|digest| digest == compute_digest(records.iter().copied()))
+        {
+            self.background_sequence = book.sequence();
+        }
+        records.retain(|stored| {
+            stored.sequence > self.background_sequence && stored.source != Some(link)
+        });
+        if records.is_empty() || self.synced_sequence.is_none() {
+            self.background_at = None;
+            return None;
+        }
+        if now < *self.background_at.get_or_insert(now + BACKGROUND_DELAYS.0) {
+            return None;
+        }
+        records.sort_unstable_by_key(|stored| stored.sequence);
+        records.truncate(MAX_RECORDS_PER_MESSAGE);
+        self.background_sequence = records.last()?.sequence;
+        self.background_at = Some(now + BACKGROUND_DELAYS.1);
+        Some(Message::Records(
+            records.iter().map(|stored| stored.record.clone()).collect(),
+        ))
     }
 
     fn build_messages(
@@ -239,8 +343,7 @@ impl Peer {
         };
         let mut messages = Vec::new();
         let (digest, digest_sequence) = *self.sent_digest.get_or_insert_with(|| {
-            let hashes = list_records(0).map(|stored| xxh3_64(&stored.record.encode_content()));
-            let digest = hashes.fold(0, u64::wrapping_add).to_le_bytes();
+            let digest = compute_digest(list_records(0));
             messages.push(Message::Digest(digest));
             (digest, book.sequence())
         });
@@ -263,4 +366,11 @@ impl Peer {
         }
         messages
     }
+}
+
+fn compute_digest<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> [u8; 8] {
+    let hashes = records
+        .into_iter()
+        .map(|stored| xxh3_64(&stored.record.encode_content()));
+    hashes.fold(0, u64::wrapping_add).to_le_bytes()
 }

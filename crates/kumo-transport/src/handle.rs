@@ -13,7 +13,10 @@ use std::{
 use bytes::Bytes;
 use kumo_sync::topology::{Address, Lane, LinkId, MemberSet};
 use parking_lot::Mutex;
-use tokio::{net::TcpListener, sync::mpsc};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
 
 use crate::{
     Event, TransportConfig,
@@ -87,9 +90,17 @@ impl Transport {
             return Err(StartError::Site(config.site));
         }
         let address = config.listen;
-        let (local_address, listener) = listen_with_free_udp_port(address)
-            .and_then(|listener| Ok((listener.local_addr()?, listener)))
-            .map_err(|source| StartError::Listen { address, source })?;
+        let result = listen_with_free_udp_port(address)
+            .and_then(|listener| Ok((listener.local_addr()?, listener)));
+        let (local_address, listener) = match result {
+            Ok((local_address, listener)) => (local_address, Some(listener)),
+            // A device must work offline, also while its interface is down or has another IP.
+            Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {
+                tracing::warn!(%address, "no interface has the listen IP; this node only dials until one does");
+                (address, None)
+            }
+            Err(source) => return Err(StartError::Listen { address, source }),
+        };
         let config = TransportConfig {
             listen: local_address,
             ..config
@@ -160,6 +171,23 @@ impl Transport {
     /// Replaces the members and confirmers.
     pub fn set_members(&self, members: MemberSet) {
         self.submit(Input::SetMembers(members));
+    }
+
+    /// See [`Topology::set_link_stalled`](kumo_sync::topology::Topology::set_link_stalled).
+    pub fn set_link_stalled(&self, link: LinkId, is_stalled: bool) {
+        self.submit(Input::SetLinkStalled(link, is_stalled));
+    }
+
+    /// While `is_suspended` is set, the transport has no links, so that peers use other nodes.
+    pub fn set_suspended(&self, is_suspended: bool) {
+        self.submit(Input::SetSuspended(is_suspended));
+    }
+
+    /// Writes the address file now. Returns whether the address of every confirmer is known.
+    pub async fn save_addresses(&self) -> bool {
+        let (sender, receiver) = oneshot::channel();
+        self.submit(Input::SaveAddresses(sender));
+        receiver.await.unwrap_or(false)
     }
 
     /// Closes the listener and every link.

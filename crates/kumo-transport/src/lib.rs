@@ -18,6 +18,7 @@ mod gossip;
 mod handle;
 mod listener;
 mod quic;
+mod resolver;
 mod resume;
 mod socket;
 mod statistics;

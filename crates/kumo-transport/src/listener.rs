@@ -14,15 +14,36 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
+pub(crate) enum InterfaceChange {
+    /// A new listener replaces the previous one, if there was any.
+    Moved(TcpListener, SocketAddr),
+    /// The listener's interface has gained a carrier, or was removed and added again.
+    Reconnected,
+}
+
 /// Reports a new listener whenever the interface of `configured` has another IP in its place, or has it again.
+/// Unless `is_listening` is set, it first waits for an interface to get that IP.
 ///
 /// The interface's other IPs at the start are never used, since the operator did not select them.
 pub(crate) async fn follow_interface(
-    configured: SocketAddr,
-    report: Reporter<(TcpListener, SocketAddr)>,
+    mut configured: SocketAddr,
+    is_listening: bool,
+    report: Reporter<InterfaceChange>,
 ) {
-    let Some(interface) = find_interface(configured.ip()) else {
+    if !is_listening {
+        let listener;
+        (configured, listener) = wait_for_listener(configured).await;
+        report(InterfaceChange::Moved(listener, configured));
+    }
+    if !is_remotely_usable(configured.ip()) {
         return;
+    }
+    let mut connected_index = find_connected_index(configured.ip());
+    let interface = loop {
+        match find_interface(configured.ip()) {
+            Some(interface) => break interface.name,
+            None => sleep(CHECK_INTERVAL).await,
+        }
     };
     let (initial_ips, mut current) = (list_ips(&interface), configured);
     let is_replacement = |ip: &IpAddr| {
@@ -34,6 +55,10 @@ pub(crate) async fn follow_interface(
             .find(|ip| is_assigned(*ip))
             .or_else(|| list_ips(&interface).into_iter().find(is_replacement));
         let Some(ip) = ip.filter(|ip| *ip != current.ip()) else {
+            let index = find_connected_index(current.ip());
+            if std::mem::replace(&mut connected_index, index) != index && index.is_some() {
+                report(InterfaceChange::Reconnected);
+            }
             continue;
         };
         let address = SocketAddr::new(ip, configured.port());
@@ -41,7 +66,8 @@ pub(crate) async fn follow_interface(
             Ok(listener) => {
                 tracing::warn!(%configured, %address, interface, "listening on the interface's new IP");
                 current = address;
-                report((listener, address));
+                connected_index = find_connected_index(ip);
+                report(InterfaceChange::Moved(listener, address));
             }
             Err(error) => {
                 tracing::warn!(%address, %error, "cannot listen on the interface's new IP")
@@ -50,12 +76,26 @@ pub(crate) async fn follow_interface(
     }
 }
 
-fn find_interface(ip: IpAddr) -> Option<String> {
-    let interfaces = is_remotely_usable(ip).then(if_addrs::get_if_addrs)?.ok()?;
-    let interface = interfaces
-        .into_iter()
-        .find(|interface| interface.ip() == ip)?;
-    Some(interface.name)
+async fn wait_for_listener(address: SocketAddr) -> (SocketAddr, TcpListener) {
+    loop {
+        sleep(CHECK_INTERVAL).await;
+        match listen(address).and_then(|listener| Ok((listener.local_addr()?, listener))) {
+            Ok(result) => return result,
+            Err(error) => tracing::debug!(%address, %error, "cannot listen yet"),
+        }
+    }
+}
+
+fn find_interface(ip: IpAddr) -> Option<if_addrs::Interface> {
+    let mut interfaces = if_addrs::get_if_addrs().ok()?.into_iter();
+    interfaces.find(|interface| interface.ip() == ip)
+}
+
+/// The index of the interface with `ip`, if it has a carrier.
+fn find_connected_index(ip: IpAddr) -> Option<u32> {
+    find_interface(ip)
+        .filter(if_addrs::Interface::is_oper_up)?
+        .index
 }
 
 fn list_ips(name: &str) -> Vec<IpAddr> {

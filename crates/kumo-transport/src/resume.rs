@@ -3,6 +3,8 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use kumo_log::PublicKey;
+use kumo_sync::topology::MAX_UNKNOWN_INBOUND_LINKS;
 use parking_lot::Mutex;
 
 use crate::MAX_MESSAGE_BYTES;
@@ -52,5 +54,34 @@ impl PartialMessages {
     pub fn list_messages(&mut self, now: Duration) -> Vec<PartialMessage> {
         self.0.retain(|(_, expires_at)| *expires_at > now);
         self.0.iter().map(|(message, _)| message.clone()).collect()
+    }
+}
+
+/// The last partial message of each key that is not a known member, newest first. Each is offered only to its
+/// sender, which therefore cannot corrupt or displace the transfer of a member.
+#[derive(Debug, Default)]
+pub(crate) struct NonMemberMessages(VecDeque<(PublicKey, PartialMessage)>);
+
+impl NonMemberMessages {
+    pub fn insert_message(&mut self, sender: PublicKey, message: PartialMessage) {
+        self.0.retain(|(key, _)| *key != sender);
+        self.0.push_front((sender, message));
+        self.0.truncate(MAX_UNKNOWN_INBOUND_LINKS);
+        let mut byte_count = 0;
+        self.0.retain(|(_, message)| {
+            byte_count += message.bytes.len();
+            byte_count <= MAX_MESSAGE_BYTES
+        });
+    }
+
+    pub fn find_message(&self, sender: PublicKey) -> Option<PartialMessage> {
+        let (_, message) = self.0.iter().find(|(key, _)| *key == sender)?;
+        Some(message.clone())
+    }
+
+    /// Drops the partial message of `sender` if `bytes` completes it.
+    pub fn remove_completed(&mut self, sender: PublicKey, bytes: &[u8]) {
+        self.0
+            .retain(|(key, message)| *key != sender || !bytes.starts_with(&message.bytes));
     }
 }

@@ -18,10 +18,12 @@ pub(crate) use kumo_platform::tcp::bind_listener as listen;
 use kumo_sync::topology::Address;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
-    net::{TcpStream, lookup_host},
+    net::TcpStream,
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
+
+use crate::resolver::resolve_address;
 
 /// How often an urgent dial sends its SYN from a new socket, since the kernel's retries back off.
 const SYN_RESTART_INTERVAL: Duration = Duration::from_secs(4);
@@ -140,8 +142,9 @@ pub(crate) async fn connect(
     is_urgent: bool,
 ) -> io::Result<TcpStream> {
     let mut attempts = JoinSet::new();
-    for remote in lookup_host(address.as_str())
+    for remote in resolve_address(address)
         .await?
+        .into_iter()
         .take(MAX_RESOLVED_ADDRESSES)
     {
         attempts.spawn(async move {

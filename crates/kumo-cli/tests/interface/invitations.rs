@@ -132,3 +132,15 @@ fn invalid_terms_and_tokens_are_named() {
     let other = TestNode::initialize(&["--name", "other"]);
     other.assert_command_fails(&["join", &token], b"", "belongs to database");
 }
+
+#[test]
+fn joined_device_reaches_another_hub_if_the_inviter_has_stopped() {
+    let mut hub = TestNode::start_founder();
+    let _other_hubs = crate::lost_disks::add_two_hubs(&hub);
+    let mut device = TestNode::create();
+    device.set_up(&["join", &invite(&hub, &["--name", "tablet"])]);
+    hub.kill();
+    device.start(&[]);
+    device.wait_until_ready();
+    device.write_confirmed(&[build_receive("camp", "water", 5)]);
+}

@@ -33,6 +33,8 @@ impl MockPeer {
             Event::Message { bytes, .. } => drop(message_sender.send(bytes)),
             Event::LinkKindChanged { .. }
             | Event::LinkMeasured { .. }
+            | Event::KeysObserved(_)
+            | Event::BulkProgress { .. }
             | Event::LinkSilenceChanged { .. } => {}
             event => drop(sender.send(event)),
         };

@@ -203,6 +203,7 @@ impl Core {
             Event::LinkSilenceChanged { link, is_silent } => {
                 self.handle_input(Input::LinkSilenceChanged { link, is_silent })
             }
+            Event::BulkProgress { link } => self.handle_input(Input::BulkProgress { link }),
             Event::KeysObserved(keys) => self.handle_input(Input::KeysObserved(keys)),
             Event::BulkDrained { link, byte_count } => {
                 self.handle_input(Input::BulkDrained { link, byte_count })
@@ -211,12 +212,16 @@ impl Core {
     }
 
     fn handle_input(&mut self, input: Input) {
-        self.replica.handle(self.shared.clock.read_time(), input);
+        self.shared
+            .core_calls
+            .track_call(|| self.replica.handle(self.shared.clock.read_time(), input));
         self.dispatch_outputs();
     }
 
     fn advance_replica(&mut self) {
-        self.replica.advance(self.shared.clock.read_time());
+        self.shared
+            .core_calls
+            .track_call(|| self.replica.advance(self.shared.clock.read_time()));
         self.dispatch_outputs();
         if self.replica.storage().is_stopped_by_damage() {
             self.shared.needs_restart.send_replace(true);
@@ -229,6 +234,9 @@ impl Core {
             match output {
                 Output::Send { link, lane, bytes } => self.transport.send(link, lane, bytes),
                 Output::Close { link } => self.transport.close_link(link),
+                Output::LinkStallChanged { link, is_stalled } => {
+                    self.transport.set_link_stalled(link, is_stalled)
+                }
                 Output::Sync(job) => drop(self.sync_sender.send(job)),
                 Output::Job(job) => drop(self.job_sender.send(job)),
                 Output::Compute(job) => self

@@ -13,6 +13,7 @@ pub(crate) mod allocator;
 mod clock;
 mod compute_pool;
 mod core_thread;
+mod disk_watchdog;
 mod inbox;
 mod priority;
 mod startup;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::clock::Clock;
+use self::disk_watchdog::CallCounter;
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;
 use self::priority::Priority;
@@ -47,6 +49,8 @@ pub(crate) enum RunState {
 pub(crate) struct Shared {
     pub inbox: Inbox,
     pub clock: Clock,
+    pub core_calls: CallCounter,
+    pub sync_calls: CallCounter,
     pub view: ViewHandle,
     pub history: HistoryReader,
     /// Whether the replica allows reads of the published view.

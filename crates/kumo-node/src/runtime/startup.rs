@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use super::allocator::{TrimSchedule, collect_pages, iter_jobs};
 use super::compute_pool::ComputePools;
 use super::core_thread::Core;
+use super::disk_watchdog::watch_disk;
 use super::{
     Clock, Inbox, LocalWork, Priority, Resources, RunState, Runtime, Shared, spawn_thread,
 };
@@ -167,6 +168,8 @@ fn open_shared_state(
     );
     let shared = Arc::new(Shared {
         inbox: Inbox::default(),
+        core_calls: Default::default(),
+        sync_calls: Default::default(),
         clock: Clock::new(clock_offset_ms),
         view,
         history: storage.history().clone(),
@@ -194,13 +197,19 @@ fn start_threads(
 ) -> Result<(), SetupError> {
     let threads = &mut runtime.resources.lock().threads;
     let shared = &runtime.shared;
+    tokio::spawn(watch_disk(
+        Arc::downgrade(shared),
+        runtime.transport.clone(),
+    ));
 
     let (sync_sender, sync_jobs) = crossbeam_channel::unbounded::<SyncJob>();
-    let run_syncs = serve_jobs(shared, sync_jobs, |job| Input::Synced(job.run()));
+    let run_syncs = serve_jobs(shared, sync_jobs, |shared, job| {
+        Input::Synced(shared.sync_calls.track_call(|| job.run()))
+    });
     let sync_thread = spawn_thread(shared, "kumo-sync", Priority::Normal, run_syncs)?;
 
     let (job_sender, jobs) = crossbeam_channel::unbounded::<Job>();
-    let run_jobs = serve_jobs(shared, jobs, |job| Input::JobFinished(job.run()));
+    let run_jobs = serve_jobs(shared, jobs, |_, job| Input::JobFinished(job.run()));
     threads.push(spawn_thread(
         shared,
         "kumo-job",
@@ -272,12 +281,14 @@ fn start_threads(
 fn serve_jobs<J: Send>(
     shared: &Arc<Shared>,
     jobs: crossbeam_channel::Receiver<J>,
-    run_job: fn(J) -> Input,
+    run_job: fn(&Shared, J) -> Input,
 ) -> impl FnOnce() + Send + use<J> {
     let shared = Arc::clone(shared);
     move || {
         for job in iter_jobs(jobs).take_while(|_| !shared.is_stopped()) {
-            shared.inbox.push_local(LocalWork::Input(run_job(job)));
+            shared
+                .inbox
+                .push_local(LocalWork::Input(run_job(&shared, job)));
         }
     }
 }

@@ -7,6 +7,7 @@ mod local_writer;
 mod membership;
 mod replication;
 mod snapshots;
+mod stalls;
 
 use std::{sync::Arc, time::Duration};
 

@@ -55,6 +55,18 @@ impl Cluster {
         }
     }
 
+    /// Kills the process of `node`, and deletes its stored record with `key`.
+    pub fn delete_record(&mut self, node: NodeId, key: &[u8]) {
+        self.stop_node(node, false);
+        let disk = std::sync::Arc::new(self.nodes[node].disk.clone());
+        let mut storage =
+            kumo_store::Storage::open(disk, self.config.storage).expect("the disk is intact");
+        storage
+            .delete_record(key)
+            .and_then(|()| storage.sync_now())
+            .expect("the disk is writable");
+    }
+
     /// Kills the process of `node`, draws a kind of file, and deletes the newest one or damages its end.
     pub(crate) fn damage_newest_file(&mut self, node: NodeId) {
         self.stop_node(node, false);

@@ -48,6 +48,8 @@ impl Router {
             non_members: self.topology.non_members().clone(),
             cloned: self.clones.poll_cloned_keys(now).copied().collect(),
             minority_confirmer: self.topology.find_minority_confirmer(),
+            has_hub_route: self.topology.has_hub_route(),
+            unassigned_listen_address: None,
         };
         self.topology.set_cloned(keys.cloned.contains(&own_key));
         (std::mem::replace(&mut self.reported_keys, keys.clone()) != keys).then_some(keys)
@@ -62,6 +64,7 @@ pub(crate) enum RouterEvent {
     Status(LinkId, Status),
     Message(LinkId, Lane, Bytes),
     Responsiveness(LinkId, Responsiveness),
+    Stalled(LinkId, bool),
     Closed(LinkId),
 }
 
@@ -253,6 +256,9 @@ impl Cluster {
         let router = self.get_router(node).expect("the cluster has camps");
         match event {
             RouterEvent::Poll => drop(router.poll_at.take_if(|time| *time <= now)),
+            RouterEvent::Stalled(link, is_stalled) => {
+                router.topology.set_link_stalled(link, is_stalled)
+            }
             RouterEvent::Members(members) => router.topology.set_members(members),
             RouterEvent::Status(link, status) => router.topology.handle_status(now, link, status),
             RouterEvent::Message(link, ..) if !router.peers.contains_key(&link) => {

@@ -289,6 +289,12 @@ impl Cluster {
                 self.statistics.count_event("link closed by a replica");
                 self.close_link(link);
             }
+            Output::LinkStallChanged { link, is_stalled } => {
+                if self.config.camp_count.is_some() {
+                    let event = RouterEvent::Stalled(link, is_stalled);
+                    self.schedule_for(node, Duration::ZERO, ProcessEvent::Router(event));
+                }
+            }
             Output::Sync(job) => {
                 let delay = self.draw_delay(self.config.max_sync_delay);
                 let extra = self.sync_delay.filter(|(slow_node, _)| *slow_node == node);

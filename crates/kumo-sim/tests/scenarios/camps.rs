@@ -165,3 +165,41 @@ fn copies_that_dial_at_the_same_time_each_get_the_uplink() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn a_device_behind_a_relay_is_in_contact_with_a_hub_that_has_no_quorum() -> TestResult {
+    let mut cluster = start_camp(0)?;
+    (1..HUB_COUNT).for_each(|hub| cluster.stop_node(hub, false));
+    run_seconds(&mut cluster, 30)?;
+    let list_contact_times = |cluster: &Cluster| {
+        DEVICES.map(|device| get_status(cluster, device).last_hub_contact_ms.unwrap())
+    };
+    let expected = list_contact_times(&cluster).map(|time_ms| time_ms + 10_000);
+    run_seconds(&mut cluster, 10)?;
+    assert_eq!(list_contact_times(&cluster), expected);
+    Ok(())
+}
+
+#[test]
+fn each_of_six_copies_of_a_device_keeps_the_uplink_for_several_seconds() -> TestResult {
+    let mut config = ClusterConfig::new(1, 1);
+    config.camp_count = NonZeroUsize::new(1);
+    let mut cluster = start_cluster_with(config)?;
+    let clones = [(); 5].map(|()| cluster.clone_node(1));
+    clones
+        .iter()
+        .try_for_each(|clone| cluster.start_node(*clone))?;
+    for node in clones {
+        let (mut linked_seconds, deadline) = (0, cluster.now() + Duration::from_secs(300));
+        while linked_seconds < 5 {
+            assert!(
+                cluster.now() < deadline,
+                "node {node} never keeps the uplink"
+            );
+            run_seconds(&mut cluster, 1)?;
+            let is_linked = !get_status(&cluster, node).peers.is_empty();
+            linked_seconds = if is_linked { linked_seconds + 1 } else { 0 };
+        }
+    }
+    Ok(())
+}

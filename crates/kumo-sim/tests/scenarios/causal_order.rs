@@ -219,3 +219,22 @@ fn a_removed_device_uploads_writes_that_follow_its_lost_checkpoints() -> TestRes
     }
     Ok(())
 }
+
+#[test]
+fn a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_records() -> TestResult {
+    let device = 1;
+    for record_keys in [&b"e"[..], b"k", b"ek"] {
+        let mut cluster = start_cluster_with(create_config(1, 1))?;
+        confirm_writes(&mut cluster, 5)?;
+        cluster.isolate_nodes(&[device]);
+        let write = save_operations(&mut cluster, device, &[PUT])?;
+        confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+        for key in record_keys {
+            cluster.delete_record(device, &[*key]);
+        }
+        restart_without_history(&mut cluster, device)?;
+        cluster.heal_network();
+        wait_until_confirmed(&mut cluster, write)?;
+    }
+    Ok(())
+}

@@ -1,5 +1,6 @@
 //! The status names each loss, and the cause of each stall.
 
+use kumo_replica::Request;
 use kumo_sim::{ClusterConfig, NodeId};
 
 use crate::support::*;
@@ -113,6 +114,24 @@ fn a_node_that_stays_behind_a_working_majority_says_so() -> TestResult {
             .is_some_and(|cause| cause.contains("this node lacks")),
         "{status:?}"
     );
+    cluster.reset_links(DEVICE);
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_status(&cluster, DEVICE).confirmation_wait, None);
+    Ok(())
+}
+
+#[test]
+fn a_write_that_stalls_behind_a_working_majority_is_reported_after_20_seconds() -> TestResult {
+    let mut cluster = start_cluster(1, 1)?;
+    cluster.stall_bulk_lane(DEVICE);
+    save_operations(&mut cluster, DEVICE, &[PUT])?;
+    run_seconds(&mut cluster, 15)?;
+    assert_eq!(get_status(&cluster, DEVICE).confirmation_wait, None);
+    run_seconds(&mut cluster, 5)?;
+    // A request updates the idle replica's clock.
+    cluster.run_command(DEVICE, Request::GetStatus)?.unwrap();
+    let cause = get_status(&cluster, DEVICE).confirmation_wait;
+    assert!(cause.is_some_and(|cause| cause.contains("unconfirmed for 20 s")));
     cluster.reset_links(DEVICE);
     finish_scenario(&mut cluster)?;
     assert_eq!(get_status(&cluster, DEVICE).confirmation_wait, None);

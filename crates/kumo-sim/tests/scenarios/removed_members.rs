@@ -1,7 +1,7 @@
 //! A node that has not learned of a removal passes nothing newer on to the removed member.
 
 use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
-use kumo_sim::{Cluster, NodeId, Violation};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
 
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
@@ -88,4 +88,35 @@ fn a_relay_forwards_a_snapshot_to_a_member_before_it_has_all_of_it() -> TestResu
     })?;
     assert_eq!(count_fast_forwards(&cluster, 3), 0);
     finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_removed_device_uploads_to_a_hub_that_was_added_while_it_was_offline() -> TestResult {
+    let (device, new_hub) = (1, 2);
+    for is_removed_first in [false, true] {
+        let mut cluster = start_cluster_with(ClusterConfig {
+            spare_count: 1,
+            ..ClusterConfig::new(1, 1)
+        })?;
+        write_history(&mut cluster, 1)?;
+        cluster.isolate_nodes(&[device]);
+        let write = save_operations(&mut cluster, device, &[PUT])?;
+        let checkpoint_count = get_status(&cluster, device).checkpoint_count;
+        if is_removed_first {
+            confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+        }
+        confirm_roles(&mut cluster, 0, &[(new_hub, ADMIN_ROLES)])?;
+        confirm_roles(&mut cluster, 0, &[(new_hub, CONFIRMER_ROLES)])?;
+        confirm_roles(&mut cluster, new_hub, &[(0, &[])])?;
+        cluster.stop_node(0, false);
+        if !is_removed_first {
+            confirm_roles(&mut cluster, new_hub, &[(device, &[])])?;
+        }
+        cluster.heal_network();
+        wait_until_confirmed(&mut cluster, write)?;
+        let status = get_status(&cluster, device);
+        assert!(status.problems.concat().contains("this node was removed"));
+        assert_eq!(status.checkpoint_count, checkpoint_count);
+    }
+    Ok(())
 }

@@ -5,6 +5,10 @@ use std::time::Duration;
 use super::Backoff;
 use crate::{replication::Peers, topology::LinkId};
 
+/// How long other messages on a slow link can postpone the timeout of a request that the peer has dropped.
+const MAX_TRANSFER_DURATION: Backoff =
+    Backoff::new(Duration::from_secs(600), Duration::from_secs(24 * 3600));
+
 /// The newest request for one kind of data.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestTracker {
@@ -35,9 +39,23 @@ impl RequestTracker {
         self.failure_count
     }
 
+    /// Like [`Self::get_failover_deadline`], but the bytes of an incomplete bulk message count as progress.
+    pub fn get_deadline(&self, peers: &Peers, timeout: Backoff) -> Option<Duration> {
+        let limit = self.progress_at + MAX_TRANSFER_DURATION.compute_delay(self.failure_count);
+        let received_at = peers
+            .get(self.source()?)
+            .map_or(Duration::ZERO, |peer| peer.bulk_progress_at);
+        let progress_at = received_at.clamp(self.progress_at, limit);
+        Self {
+            progress_at,
+            ..*self
+        }
+        .get_failover_deadline(peers, timeout)
+    }
+
     /// When the outstanding request counts as failed: at once if its link has closed, and otherwise after a
     /// timeout without progress, which grows with each failure.
-    pub fn get_deadline(&self, peers: &Peers, timeout: Backoff) -> Option<Duration> {
+    pub fn get_failover_deadline(&self, peers: &Peers, timeout: Backoff) -> Option<Duration> {
         Some(match peers.get(self.source()?) {
             Some(_) => self.progress_at + timeout.compute_delay(self.failure_count),
             None => Duration::ZERO,

@@ -83,3 +83,18 @@ fn silence_outranks_the_priority_which_outranks_the_round_trip() {
     assert_eq!(select_best([0, 1, 1]), Some(LOCAL));
     assert_eq!(select_best([0, 1, 2]), Some(REMOTE));
 }
+
+#[test]
+fn bytes_of_an_incomplete_message_postpone_the_deadline_within_a_limit() {
+    let (mut peers, mut tracker) = (create_peers(), RequestTracker::default());
+    tracker.start_request(Duration::ZERO, REMOTE);
+    for (link, seconds, expected_seconds) in
+        [(LOCAL, 50, 1), (REMOTE, 100, 101), (REMOTE, 9000, 601)]
+    {
+        peers.record_bulk_progress(seconds * SECOND, link);
+        assert_eq!(
+            tracker.get_deadline(&peers, TIMEOUT),
+            Some(expected_seconds * SECOND)
+        );
+    }
+}

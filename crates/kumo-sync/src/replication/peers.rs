@@ -16,6 +16,9 @@ use crate::topology::{Lane, LinkId, LinkKind};
 const MAX_QUEUED_REPLY_BYTES: usize = 8 << 20;
 /// A longer route counts as none, which ends a routing loop.
 const MAX_QUORUM_DISTANCE: u8 = 12;
+/// How long a confirmer without a majority must report one distance before another confirmer routes through it.
+/// After a majority is lost, delayed reports would otherwise circulate in the mesh up to the greatest distance.
+const INDIRECT_MESH_ROUTE_DELAY: Duration = Duration::from_secs(15);
 /// The shortest time between two reports of a changed checkpoint count.
 const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 /// The most routes that are announced on one link per [`STATUS_INTERVAL`]. When a majority is lost, nodes on a
@@ -63,6 +66,10 @@ pub struct Peer {
     pub status: Option<Status>,
     /// When the link opened.
     pub opened_at: Duration,
+    /// When a part of an incomplete bulk message last arrived.
+    pub bulk_progress_at: Duration,
+    /// Its reported distance to a majority, and since when that is unchanged.
+    stable_distance: (Option<u8>, Duration),
     /// The checkpoint count that the peer believes this node to have reached.
     pub(super) reported_count: u64,
     /// Whether the peer learns of new checkpoints by receiving them.
@@ -159,6 +166,14 @@ impl Peer {
         (*count > MAX_ROUTE_ANNOUNCEMENTS).then_some(*end)
     }
 
+    /// From when the reported route may be used.
+    fn get_route_time(&self) -> Duration {
+        match (self.kind, self.stable_distance) {
+            (LinkKind::Mesh, (Some(1..), since)) => since + INDIRECT_MESH_ROUTE_DELAY,
+            _ => Duration::ZERO,
+        }
+    }
+
     fn quorum_distance(&self) -> Option<u8> {
         self.status?
             .quorum_distance
@@ -219,6 +234,8 @@ impl Peers {
             is_silent: false,
             status: None,
             opened_at: now,
+            bulk_progress_at: Duration::ZERO,
+            stable_distance: (None, now),
             reported_count: 0,
             is_subscribed: false,
             upstream_count: 0,
@@ -377,6 +394,13 @@ impl Peers {
         }
     }
 
+    /// Records that a further part of a bulk message has arrived on `link`.
+    pub fn record_bulk_progress(&mut self, now: Duration, link: LinkId) {
+        if let Some(peer) = self.peers.get_mut(&link) {
+            peer.bulk_progress_at = now;
+        }
+    }
+
     /// Records the transport's measurement of `link`.
     pub fn handle_round_trip(&mut self, link: LinkId, round_trip: Duration) {
         if let Some(peer) = self.peers.get_mut(&link) {
@@ -422,8 +446,16 @@ impl Peers {
     /// node is a confirmer with a majority. Returns when to call again.
     pub fn advance(&mut self, now: Duration, local: Status) -> Duration {
         self.advanced_at = now;
-        self.select_route(local);
         let mut deadline = Duration::MAX;
+        for peer in self.peers.values_mut() {
+            if peer.stable_distance.0 != peer.quorum_distance() {
+                peer.stable_distance = (peer.quorum_distance(), now);
+            }
+            if now < peer.get_route_time() {
+                deadline = deadline.min(peer.get_route_time());
+            }
+        }
+        self.select_route(local);
         let mut reports = Vec::new();
         for (&link, peer) in &mut self.peers {
             peer.bulk_queue.update_estimate(now, &mut peer.estimate);
@@ -496,9 +528,9 @@ impl Peers {
 
     fn select_route(&mut self, local: Status) {
         let candidates = self.iter().filter_map(|(link, peer)| {
-            let distance = peer
-                .quorum_distance()
-                .filter(|d| *d < MAX_QUORUM_DISTANCE)?;
+            let distance = peer.quorum_distance().filter(|d| {
+                *d < MAX_QUORUM_DISTANCE && self.advanced_at >= peer.get_route_time()
+            })?;
             let rank = (
                 peer.kind != LinkKind::Upstream,
                 distance,

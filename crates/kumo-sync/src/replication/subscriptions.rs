@@ -72,6 +72,10 @@ impl Subscriptions {
             return;
         };
         peer.is_subscribed = true;
+        // A higher count was inferred from a message of another process with the peer's key.
+        if let Some(status) = &mut peer.status {
+            status.checkpoint_count = status.checkpoint_count.min(first_index);
+        }
         let subscriber = Subscriber {
             next_index: first_index,
             allows_partial_packs,
@@ -240,7 +244,7 @@ impl Subscriptions {
         ahead: &SourceSelector,
     ) -> Duration {
         let mut source = self.auxiliary.source();
-        let deadline = match self.auxiliary.get_deadline(peers, STALL_TIMEOUT) {
+        let deadline = match self.auxiliary.get_failover_deadline(peers, STALL_TIMEOUT) {
             None if ahead.is_empty() => return Duration::MAX,
             None => self.auxiliary.progress_at() + LAG_TIMEOUT,
             Some(deadline) => deadline,
@@ -257,7 +261,7 @@ impl Subscriptions {
             self.auxiliary.start_request(now, link);
         }
         self.auxiliary
-            .get_deadline(peers, STALL_TIMEOUT)
+            .get_failover_deadline(peers, STALL_TIMEOUT)
             .unwrap_or(Duration::MAX)
     }
 }

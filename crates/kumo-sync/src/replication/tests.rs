@@ -433,3 +433,63 @@ fn a_message_of_an_unknown_version_is_refused() {
         "{result:?}"
     );
 }
+
+#[test]
+fn an_offer_that_overtakes_the_end_of_an_abandoned_transfer_is_requested() {
+    let mut network = Network::new(2, &[(1, 0)]);
+    network.run_until_idle();
+    network.nodes[0].logs.0.insert(LOG, 400);
+    let (receiver, now, link) = (&mut network.nodes[1], network.now, LinkId(0));
+    let offer = Message::Have(vec![LogRange {
+        log: LOG,
+        indexes: 0..400,
+    }]);
+    receiver.handle_message(now, link, offer.clone());
+    receiver
+        .exchange
+        .advance(now, &mut receiver.peers, &mut receiver.logs);
+    let request = Message::decode(&receiver.peers.poll_transmit().unwrap().bytes);
+    let Ok(Message::Want { sequence, .. }) = request else {
+        panic!("expected a Want, got {request:?}")
+    };
+    receiver.handle_message(now, link, offer);
+    receiver.handle_message(
+        now,
+        link,
+        Message::WantCompleted {
+            sequence,
+            ranges: Vec::new(),
+        },
+    );
+    network.run_until_idle();
+    assert_eq!(network.get_lengths(), [400; 2]);
+}
+
+#[test]
+fn a_confirmer_takes_no_quorum_from_reports_that_circulate_in_the_mesh() {
+    let (mut peers, link) = (Peers::default(), LinkId(0));
+    peers.insert(
+        Duration::ZERO,
+        link,
+        PublicKey([0; 32]),
+        LinkKind::Mesh,
+        Access::Member,
+        LINK_PROTOCOL_VERSION,
+    );
+    let mut report_distance = |seconds, distance| {
+        peers.handle_status(
+            link,
+            Status {
+                quorum_distance: Some(distance),
+                ..Status::default()
+            },
+        );
+        peers.advance(Duration::from_secs(seconds), Status::default());
+        peers.local_status().quorum_distance
+    };
+    assert_eq!(report_distance(0, 0), Some(1));
+    for distance in 1..10 {
+        assert_eq!(report_distance(8 * u64::from(distance), distance), None);
+    }
+    assert_eq!(report_distance(100, 9), Some(10));
+}

@@ -14,21 +14,32 @@ use kumo_log::PublicKey;
 use super::LinkId;
 
 /// The nonces that are remembered per key.
-const MAX_NONCE_COUNT: usize = 4;
+const MAX_NONCE_COUNT: usize = 64;
 /// A delayed connection of a process that has ended causes two returns: its own, and its successor's.
 const MIN_RETURN_COUNT: u8 = 3;
 /// How long a key is reported after the last evidence.
 const REPORT_DURATION: Duration = Duration::from_secs(30);
 /// Processes with one key displace each other's uplink. This delay gives each several round trips.
 const MIN_REDIAL_DELAY_MS: u64 = 3000;
+/// An uplink that is displaced sooner suggests more than two copies, since each waits for the delay above.
+pub(super) const MIN_UPLINK_LIFETIME: Duration = Duration::from_millis(MIN_REDIAL_DELAY_MS);
+/// Keeps the longest delay below [`REPORT_DURATION`].
+const MAX_JITTER_DOUBLINGS: u32 = 3;
 
 /// The delay after a clone's uplink `link` has closed. Without jitter, copies that once dial at the same time would
-/// always do so, and the same one would be displaced at once.
-pub(super) fn compute_redial_delay(process_nonce: [u8; 8], link: LinkId) -> Duration {
+/// always do so, and the same one would be displaced at once. The jitter doubles with `displaced_count`, which
+/// leaves time for more copies.
+pub(super) fn compute_redial_delay(
+    process_nonce: [u8; 8],
+    link: LinkId,
+    displaced_count: u32,
+) -> Duration {
     let mut hasher = DefaultHasher::new();
     hasher.write(&process_nonce);
     hasher.write(&link.0.to_le_bytes());
-    Duration::from_millis(MIN_REDIAL_DELAY_MS + hasher.finish() % MIN_REDIAL_DELAY_MS)
+    let jitter_ms =
+        MIN_REDIAL_DELAY_MS << displaced_count.saturating_sub(1).min(MAX_JITTER_DOUBLINGS);
+    Duration::from_millis(MIN_REDIAL_DELAY_MS + hasher.finish() % jitter_ms)
 }
 
 /// The keys that two processes use at once.

@@ -18,6 +18,8 @@ use super::{
 const DIAL_TIME_SLICE: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(40));
 /// The number of hubs whose dials are urgent.
 const URGENT_HUB_COUNT: usize = 3;
+/// Addresses with at least this many attempts take turns, however long each has failed.
+const MAX_RANKED_ATTEMPTS: u32 = 3;
 
 /// Why an address is dialed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +135,9 @@ impl DialPlan<'_> {
             (purpose == Purpose::Probe || !self.is_enrolled).then_some(target.shuffle_key);
         let hub_index = self.find_hub_index(address, target);
         let key = (target.key.is_none(), target.key);
-        (target.attempt_count, hub_index, shuffle_key, key)
+        let attempt_count = target.attempt_count.min(MAX_RANKED_ATTEMPTS);
+        let attempted_at = (attempt_count == MAX_RANKED_ATTEMPTS).then_some(target.last_result_at);
+        (attempt_count, attempted_at, hub_index, shuffle_key, key)
     }
 }
 

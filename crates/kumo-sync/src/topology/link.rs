@@ -68,6 +68,10 @@ pub struct ObservedKeys {
     pub cloned: BTreeSet<PublicKey>,
     /// One of the confirmers that this node's route reaches, if they are no majority.
     pub minority_confirmer: Option<PublicKey>,
+    /// Whether this node's upstream link leads to a confirmer that answers.
+    pub has_hub_route: bool,
+    /// The configured listen address, while no network interface has its IP.
+    pub unassigned_listen_address: Option<std::net::SocketAddr>,
 }
 
 /// Where a node accepts connections, as `HOST:PORT`.

@@ -13,7 +13,7 @@ use super::{
 
 /// The most inbound connections from keys that are not known members.
 pub const MAX_UNKNOWN_INBOUND_LINKS: usize = 24;
-/// How long a connection to or from a key that is not a known member may last.
+/// How long a connection to or from a key that is not a known member may last without progress of a bulk message.
 pub const UNKNOWN_LINK_LIFETIME: Duration = Duration::from_secs(60);
 /// The most connections that a node keeps to unknown keys that it dialed.
 const MAX_UNKNOWN_OUTBOUND_LINKS: usize = 2;
@@ -184,7 +184,7 @@ impl LinkTable {
             let links = self.by_id.iter().filter(move |(_, link)| {
                 link.dialed.is_some() == is_outbound && !members.members.contains(&link.peer)
             });
-            links.map(|(link, state)| (*link, state.connected_at))
+            links.map(|(link, state)| (*link, state.unknown_since.unwrap_or(state.connected_at)))
         };
         if let Some((link, _)) = list_unknown(true).nth(MAX_UNKNOWN_OUTBOUND_LINKS) {
             // A link to an empty peer only lingers, and the newest may lead to a member.
@@ -196,8 +196,8 @@ impl LinkTable {
             return Some(links.find(is_empty).unwrap_or(link));
         }
         let (newest, _) = list_unknown(false).nth(MAX_UNKNOWN_INBOUND_LINKS)?;
-        let (oldest, connected_at) = list_unknown(false).next()?;
-        match now >= connected_at + UNKNOWN_LINK_MIN_LIFETIME {
+        let (oldest, idle_since) = list_unknown(false).min_by_key(|(_, time)| *time)?;
+        match now >= idle_since + UNKNOWN_LINK_MIN_LIFETIME {
             true => Some(oldest),
             false => Some(newest),
         }
@@ -205,6 +205,18 @@ impl LinkTable {
 }
 
 impl Topology {
+    /// Reports that a further part of a bulk message has arrived on `link`, which renews the lifetime of an
+    /// unknown key's link.
+    pub fn record_bulk_progress(&mut self, now: Duration, link: LinkId) {
+        if let Some(time) = self
+            .links
+            .get_mut(link)
+            .and_then(|state| state.unknown_since.as_mut())
+        {
+            *time = now;
+        }
+    }
+
     /// Sends changed statuses, reports changed kinds, and closes the links that are not needed.
     pub(super) fn update_links(&mut self, now: Duration) {
         while let Some(link) = self.links.find_excess_unknown(now, &self.members) {
@@ -247,6 +259,15 @@ impl Topology {
             Some(_) if is_mesh => Need::Other,
             // A peer that knows this node as a member may have the checkpoints that enrol itself.
             Some(status) if !is_member && status.route.is_some() => Need::Other,
+            // A removed device may know none of the current confirmers, which then prove their role to it.
+            Some(status)
+                if !is_member
+                    && is_enrolled
+                    && status.is_enrolled
+                    && (self.is_confirmer() || status.need == Need::Other) =>
+            {
+                Need::Other
+            }
             Some(_) if is_bridge => Need::Other,
             // The peer's next status reports this node's enrolment, sooner than another dial would.
             Some(status) if !is_enrolled && status.is_enrolled && status.route.is_none() => {

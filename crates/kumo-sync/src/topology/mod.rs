@@ -16,6 +16,7 @@ mod neighbors;
 mod probe_budget;
 mod route;
 mod search;
+mod stalled_peers;
 mod targets;
 
 use std::{
@@ -38,6 +39,7 @@ use link_table::LinkTable;
 use probe_budget::ProbeBudget;
 use route::{Hop, Route, abbreviate_key};
 use search::Search;
+use stalled_peers::StalledPeers;
 use targets::{DialResult, Targets};
 
 /// What the driver of a [`Topology`] must do, in order.
@@ -78,6 +80,8 @@ pub struct Topology {
     node: Hop,
     configured_site: SiteId,
     is_cloned: bool,
+    /// The uplinks that another process with this key has displaced before they were of use.
+    displaced_uplink_count: u32,
     process_nonce: [u8; 8],
     members: MemberSet,
     route: Route,
@@ -92,6 +96,7 @@ pub struct Topology {
     dialer: Dialer,
     probe_budget: ProbeBudget,
     search: Search,
+    stalled_peers: StalledPeers,
     actions: VecDeque<Action>,
     deadline: Option<Duration>,
 }
@@ -110,6 +115,7 @@ impl Topology {
             node,
             configured_site: site,
             is_cloned: false,
+            displaced_uplink_count: 0,
             process_nonce: [0; 8],
             members,
             upstream: None,
@@ -121,6 +127,7 @@ impl Topology {
             dialer: Dialer::default(),
             probe_budget: ProbeBudget::default(),
             search: Search::default(),
+            stalled_peers: StalledPeers::default(),
             actions: VecDeque::new(),
             deadline: Some(Duration::ZERO),
         }
@@ -175,6 +182,7 @@ impl Topology {
     /// relays for nobody.
     pub fn set_cloned(&mut self, is_cloned: bool) {
         if std::mem::replace(&mut self.is_cloned, is_cloned) != is_cloned {
+            self.displaced_uplink_count = 0;
             self.update_site();
             self.schedule_update();
         }
@@ -197,9 +205,16 @@ impl Topology {
     /// One of the confirmers that the route reaches, if they are no majority.
     pub fn find_minority_confirmer(&self) -> Option<PublicKey> {
         match self.route.group {
-            Group::Minority(key) if self.route.group != Group::UNCONFIRMED => Some(key),
+            Group::Minority(_) if self.route.group != Group::UNCONFIRMED => {
+                Some(self.route.path[0].key)
+            }
             _ => None,
         }
+    }
+
+    /// Whether the upstream link leads to a confirmer that answers, with or without a majority.
+    pub fn has_hub_route(&self) -> bool {
+        self.upstream.is_some() && self.route.group < Group::UNCONFIRMED
     }
 
     /// On a member, the connected keys that are not known as members.
@@ -307,7 +322,10 @@ impl Topology {
             self.actions.push_back(Action::LinkDown(link));
         }
         if self.is_cloned && state.kind == Some(LinkKind::Upstream) {
-            let delay = clones::compute_redial_delay(self.process_nonce, link);
+            self.displaced_uplink_count +=
+                u32::from(now < state.connected_at + clones::MIN_UPLINK_LIFETIME);
+            let delay =
+                clones::compute_redial_delay(self.process_nonce, link, self.displaced_uplink_count);
             self.dialer.pause_until(now + delay);
         }
         if self.is_confirmer() && state.kind == Some(LinkKind::Lateral) && is_mutual {
@@ -334,7 +352,14 @@ impl Topology {
     pub fn poll_action(&mut self, now: Duration) -> Option<Action> {
         while self.deadline.is_some_and(|deadline| deadline <= now) {
             self.deadline = None;
+            self.stalled_peers.remove_expired(now);
             self.select_route(now);
+            let upstream_peer = self
+                .upstream
+                .and_then(|link| Some(self.links.get(link)?.peer));
+            if let Some(time) = self.stalled_peers.schedule_expiry(now, upstream_peer) {
+                self.schedule_update_at(time);
+            }
             self.delegate_search(now);
             self.update_links(now);
             let (keys, members) = (self.links.by_peer.keys().copied(), &self.members.members);
@@ -437,7 +462,9 @@ impl Topology {
                 .by_peer
                 .get(key)
                 .and_then(|link| self.links.get(*link));
-            **key == self.node.key || link.is_some_and(|link| link.received.is_some())
+            // A confirmer that does not know this node as a member may have removed it.
+            **key == self.node.key
+                || link.is_some_and(|link| link.get_route(&self.members).is_some())
         });
         let group = match mesh.clone().next() {
             _ if self.members.is_disk_full => Group::Minority(self.node.key),
@@ -469,6 +496,9 @@ impl Topology {
                 Some(route) => Cow::Borrowed(route),
                 None => Cow::Owned(self.assume_hub_route(link)?),
             };
+            if route.group == Group::Majority && self.stalled_peers.is_on_route(&route) {
+                route.to_mut().group = Group::STALLED;
+            }
             if state.responsiveness == Responsiveness::Silent && route.group < Group::UNCONFIRMED {
                 let route = route.to_mut();
                 (route.group, route.mesh) = (Group::UNCONFIRMED, Vec::new());

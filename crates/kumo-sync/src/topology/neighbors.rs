@@ -54,6 +54,7 @@ impl Topology {
         let site = route.path.last()?.site;
         let is_usable = target.is_neighbor(self.node.site)
             && !link.has_looped
+            && !self.stalled_peers.is_on_route(route)
             && route.group == Group::Majority
             && !route.contains(&self.node.key)
             && route.find_relay(site).is_some_and(|index| index <= 1)
@@ -91,6 +92,7 @@ impl Topology {
             && route.is_some_and(|route| {
                 route.group == Group::Majority
                     && route.find_relay(self.node.site).is_some()
+                    && !self.stalled_peers.is_on_route(route)
                     && route.rank_for(&self.node, false).is_some()
             })
     }

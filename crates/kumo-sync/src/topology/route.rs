@@ -51,6 +51,8 @@ pub enum Group {
 impl Group {
     /// The group of a route whose hub has not reported yet, or has become silent. Any hub that answers is better.
     pub(super) const UNCONFIRMED: Self = Self::Minority(PublicKey([u8::MAX; 32]));
+    /// The group of a route to a majority that has made no progress. Only another majority route is better.
+    pub(super) const STALLED: Self = Self::Minority(PublicKey([0; 32]));
 }
 
 /// A node's way to the root of its group.
@@ -96,8 +98,27 @@ impl Route {
     /// The route of `node` if it chooses the last node of this route as its upstream peer.
     pub fn extend(&self, node: Hop) -> Self {
         let mut route = self.clone();
+        route.group = self.compute_group_for(&node);
         route.path.push(node);
         route
+    }
+
+    /// The group of `node` if it extends this route. A last hop that cannot relay does not connect its
+    /// downstream peers, so each starts a group of its own, which is worse than that of any working hub.
+    fn compute_group_for(&self, node: &Hop) -> Group {
+        if self
+            .path
+            .last()
+            .is_none_or(|hop| hop.site == node.site || hop.site != SiteId::from_key(&hop.key))
+        {
+            return self.group;
+        }
+        let mut key = PublicKey([u8::MAX; 32]);
+        key.0[8..].copy_from_slice(&node.key.0[..24]);
+        match self.group {
+            Group::Hubless(_) => Group::Hubless(node.key),
+            group => group.max(Group::Minority(key)),
+        }
     }
 
     /// Whether the path includes `key`.
@@ -137,7 +158,7 @@ impl Route {
         }
         let relay = self.find_relay(node.site);
         Some(Rank {
-            group: self.group,
+            group: self.compute_group_for(node),
             relay_index: relay.unwrap_or(self.path.len()),
             is_new_relay: relay.is_none() && !is_relay,
             relay_order: match relay {

@@ -63,8 +63,11 @@ impl Topology {
     fn is_searching(&self) -> bool {
         let upstream = self.upstream.and_then(|link| self.links.get(link));
         let status = upstream.and_then(|link| link.received.as_ref());
+        let route = status.and_then(|status| status.route.as_ref());
         self.route.group != Group::Majority
-            && (self.is_relay() || status.is_some_and(|status| status.delegates_search))
+            && (self.is_relay()
+                || route.is_some_and(|route| self.stalled_peers.is_on_route(route))
+                || status.is_some_and(|status| status.delegates_search))
     }
 
     /// Until when `link` is not used as a route. When a partition heals, the dials of every group
@@ -92,7 +95,8 @@ impl Topology {
 
     /// Lets one device of the site at a time search too, in case only this node's uplink is down.
     pub(super) fn delegate_search(&mut self, now: Duration) {
-        if !self.is_searching() {
+        // A stalled route has a working uplink, and another device would reach the same hubs.
+        if !self.is_searching() || self.route.group == Group::STALLED {
             (self.search.started_at, self.search.delegate) = (None, None);
             self.search.has_met_empty_peer = false;
             return;
@@ -187,7 +191,7 @@ impl Topology {
     fn list_purposes(&self) -> BTreeMap<Purpose, Duration> {
         let mut purposes = BTreeMap::new();
         let is_searching = self.is_searching();
-        if is_searching {
+        if is_searching && self.route.group != Group::STALLED {
             let address_count = self.targets.by_address.len() as u32;
             purposes.insert(
                 Purpose::Probe,

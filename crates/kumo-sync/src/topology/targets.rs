@@ -155,13 +155,15 @@ impl Targets {
         if matches!(source, AddressSource::Discovered { .. }) {
             // A node that announces itself on the LAN is probed before any that may be anywhere.
             target.shuffle_key = 0;
+            // The announcement is of another node, which may have this node's previous address.
+            target.key.take_if(|key| *key == self.own_key);
             target.is_unmeasured |= target.proximity != Proximity::Announced;
             (target.proximity, target.remote_until) = (Proximity::Announced, None);
             if target.last_result == Some(DialResult::Failed) {
                 target.attempt_count = 0;
             }
         }
-        let mut replaced = None;
+        let (mut replaced, mut moved_key) = (None, None);
         match source {
             AddressSource::Configured { site, is_hub } => {
                 target.is_configured = true;
@@ -172,13 +174,17 @@ impl Targets {
                     target.proximity = target.proximity.max(Proximity::Possible);
                 }
             }
-            // A member cannot hide a hub by claiming its address.
+            // Another device cannot hide a hub by claiming its address.
             AddressSource::Member { key, .. }
-                if target.is_hub && target.key.is_some_and(|hub| hub != key) => {}
+                if target.is_hub
+                    && target.key.is_some_and(|hub| hub != key)
+                    && key != self.own_key
+                    && !members.confirmers.contains(&key) => {}
             AddressSource::Member { key, site } => {
                 target.key = Some(key);
                 target.site = Some(site);
                 replaced = self.learned.insert(key, address.clone());
+                moved_key = Some(key);
             }
             AddressSource::Discovered { site } if is_new => {
                 target.site = Some(site);
@@ -192,6 +198,12 @@ impl Targets {
         target.classify(members);
         if let Some(replaced) = replaced.filter(|replaced| replaced != address) {
             self.remove_if_unreferenced(&replaced);
+            // Another node may have the previous address now.
+            if let Some(target) = self.by_address.get_mut(&replaced)
+                && target.key.take_if(|key| Some(*key) == moved_key).is_some()
+            {
+                target.classify(members);
+            }
         }
     }
 

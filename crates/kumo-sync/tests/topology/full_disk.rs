@@ -42,3 +42,18 @@ fn a_camp_leaves_a_relay_or_a_hub_whose_disk_is_full() {
         }
     }
 }
+
+#[test]
+fn healthy_sites_link_to_each_other_if_the_root_has_a_full_disk() {
+    for (seed, hub_count) in list_seeds(16).zip([0, 1].into_iter().cycle()) {
+        let mut network = Network::start(seed, hub_count, 3 - hub_count, 3 - hub_count);
+        let root = (0..3)
+            .min_by_key(|index| (*index >= hub_count, network.nodes[*index].key))
+            .unwrap();
+        set_disk_full(&mut network, root, true);
+        network.run_for(2 * MINUTE);
+        let mut links = network.nodes[(root + 1) % 3].links.values();
+        assert!(links.any(|(peer, _)| *peer == (root + 2) % 3));
+        assert!(network.is_connected());
+    }
+}

@@ -115,6 +115,16 @@ impl Inbox {
         })
     }
 
+    /// The received length of the incomplete bulk message.
+    pub fn get_partial_length(&self) -> Option<usize> {
+        Some(
+            self.assemblies[Channel::Bulk as usize]
+                .as_ref()?
+                .bytes
+                .len(),
+        )
+    }
+
     /// Removes the incomplete bulk message, if it is resumable.
     pub fn take_partial_message(&mut self) -> Option<PartialMessage> {
         let assembly = self.assemblies[Channel::Bulk as usize].take()?;

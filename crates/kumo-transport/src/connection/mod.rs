@@ -89,6 +89,8 @@ pub(crate) enum Report {
     },
     /// The round trip has changed.
     Measured,
+    /// See [`Event::BulkProgress`](crate::Event::BulkProgress).
+    BulkProgress,
     BulkDrained {
         byte_count: usize,
     },

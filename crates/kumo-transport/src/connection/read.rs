@@ -4,6 +4,7 @@ use std::{
     io,
     sync::Arc,
     task::{Context, Poll, ready},
+    time::Duration,
 };
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -25,6 +26,8 @@ const RECEIVE_BUDGET_BYTES: usize = 4 << 20;
 const UNKNOWN_KEY_RECEIVE_BUDGET_BYTES: usize = 512 << 10;
 /// The share of that budget that a message takes besides its bytes.
 const MESSAGE_OVERHEAD_BYTES: usize = 512;
+/// The least time and the fewest bytes between two reports of a bulk message's progress.
+const PROGRESS_STEP: (Duration, usize) = (Duration::from_secs(1), 1 << 10);
 
 /// The receiving state of one stream.
 pub(super) struct Reader {
@@ -35,6 +38,8 @@ pub(super) struct Reader {
     consumed_count: u64,
     /// Nothing is read until this many bytes of the control stream are consumed.
     barrier: u64,
+    /// The time and the length of the incomplete bulk message at its start or last report.
+    bulk_progress: Option<(Duration, usize)>,
 }
 
 impl Reader {
@@ -45,7 +50,21 @@ impl Reader {
             blocked_message: None,
             consumed_count: 0,
             barrier: 0,
+            bulk_progress: None,
         }
+    }
+
+    /// Returns whether a report of the incomplete bulk message's progress is due.
+    fn poll_bulk_progress(&mut self, now: Duration) -> bool {
+        let Some(length) = self.inbox.get_partial_length() else {
+            return false;
+        };
+        let previous = self.bulk_progress.get_or_insert((now, length));
+        let is_due = now >= previous.0 + PROGRESS_STEP.0 && length >= previous.1 + PROGRESS_STEP.1;
+        if is_due {
+            *previous = (now, length);
+        }
+        is_due
     }
 
     pub fn is_blocked(&self) -> bool {
@@ -98,6 +117,9 @@ impl Connection {
             None => {}
         }
         let now = self.started_at.elapsed();
+        if self.readers[stream_index].poll_bulk_progress(now) {
+            self.report(Report::BulkProgress);
+        }
         if let (Some(meter), Some(round_trip)) =
             (&mut self.path_meter, self.window.base_round_trip())
         {
@@ -122,6 +144,9 @@ impl Connection {
         }
         let stream_count = self.carrier.get_bulk_index() + 1;
         let reader = &mut self.readers[stream_index];
+        reader
+            .bulk_progress
+            .take_if(|_| message.channel == Channel::Bulk);
         let weight = match reader.inbox.unknown_key_budget {
             Some(_) => stream_count * RECEIVE_BUDGET_BYTES / UNKNOWN_KEY_RECEIVE_BUDGET_BYTES,
             None => 1,

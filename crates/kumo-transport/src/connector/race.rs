@@ -11,7 +11,6 @@ use std::{future::pending, io, net::SocketAddr, pin::pin, time::Duration};
 use kumo_sync::topology::Address;
 use parking_lot::Mutex;
 use tokio::{
-    net::lookup_host,
     sync::{Semaphore, oneshot},
     task::JoinSet,
     time::{Instant, MissedTickBehavior, interval, sleep, timeout},
@@ -21,6 +20,7 @@ use super::Connector;
 use crate::{
     carrier::{Established, MIN_LONG_ROUND_TRIP},
     quic::probe_hub,
+    resolver::resolve_address,
     tls::HANDSHAKE_TIMEOUT,
 };
 
@@ -124,7 +124,7 @@ impl Connector {
     /// Leaves one handshake for a hub that has answered.
     async fn try_quic_early(&self, address: &Address) -> Option<Established> {
         sleep(QUIC_DELAY).await;
-        let remote = lookup_host(address.as_str()).await.ok()?.next();
+        let remote = resolve_address(address).await.ok()?.first().copied();
         let remote = remote.filter(|_| self.race.handshakes.available_permits() > 1)?;
         (timeout(EARLY_TIMEOUT, self.try_quic(remote)).await).ok()?
     }

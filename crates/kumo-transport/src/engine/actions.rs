@@ -27,6 +27,9 @@ impl Engine {
 
     fn perform_action(&mut self, action: Action) {
         match action {
+            Action::Dial { address, .. } if self.is_suspended => {
+                self.topology.handle_dial_failed(self.get_time(), &address)
+            }
             Action::Dial { address, is_urgent } => {
                 let tries_quic = self.may_use_quic(&address);
                 let options = DialOptions {
@@ -45,7 +48,7 @@ impl Engine {
                 );
                 self.send_command(link, Command::Send(Channel::Status, message.into()));
             }
-            Action::Close(link) => drop(self.links.remove(&link)),
+            Action::Close(link) => self.drop_connection(link),
             Action::LinkUp { link, peer, kind } => self.report_link_up(link, peer, kind),
             Action::LinkKindChanged(link, kind) => {
                 tracing::debug!(link = link.0, ?kind, "link kind changed");
@@ -119,7 +122,10 @@ impl Engine {
     }
 
     fn may_use_quic(&self, address: &Address) -> bool {
-        self.config.quic && !self.is_confirmer() && self.topology.is_remote_hub(address)
+        self.config.quic
+            && !self.is_confirmer()
+            && !self.quic_backoff.is_paused(self.get_time())
+            && self.topology.is_remote_hub(address)
     }
 
     pub(super) fn start_upgrade(&self, link: LinkId) {
@@ -140,6 +146,9 @@ impl Engine {
             Ok(session) => self.add_link(session, Some(address)),
             Err(error) => {
                 tracing::debug!(%address, %error, "dial failed");
+                if error.kind() == io::ErrorKind::TimedOut {
+                    self.quic_backoff.record_dial_timeout();
+                }
                 self.topology.handle_dial_failed(self.get_time(), &address);
             }
         }

@@ -45,11 +45,16 @@ impl Engine {
 
     pub(super) fn report_observed_keys(&mut self, now: Duration) {
         let cloned_keys = self.clones.poll_cloned_keys(now);
-        if *self.topology.non_members() != self.reported_keys.non_members
+        let unassigned_address = (!self.is_listening).then_some(self.config.listen);
+        if self.topology.has_hub_route() != self.reported_keys.has_hub_route
+            || unassigned_address != self.reported_keys.unassigned_listen_address
+            || *self.topology.non_members() != self.reported_keys.non_members
             || cloned_keys.clone().ne(&self.reported_keys.cloned)
             || self.topology.find_minority_confirmer() != self.reported_keys.minority_confirmer
         {
             self.reported_keys.minority_confirmer = self.topology.find_minority_confirmer();
+            self.reported_keys.has_hub_route = self.topology.has_hub_route();
+            self.reported_keys.unassigned_listen_address = unassigned_address;
             self.reported_keys.cloned = cloned_keys.clone().copied().collect();
             self.reported_keys.non_members = self.topology.non_members().clone();
             self.topology.set_cloned(

@@ -24,6 +24,12 @@ const ACCEPTOR_HEARTBEAT_DELAY: Duration = Duration::from_millis(500);
 
 impl Engine {
     pub(super) fn add_link(&mut self, session: Established, dialed: Option<Address>) {
+        if self.is_suspended {
+            if let Some(address) = dialed {
+                self.topology.handle_dial_failed(self.get_time(), &address);
+            }
+            return;
+        }
         let (link, peer, is_outbound) = (self.next_link, session.peer, dialed.is_some());
         self.next_link.0 += 1;
         self.statistics
@@ -44,6 +50,9 @@ impl Engine {
             dialed,
             has_sent_status: false,
             is_silent: false,
+            is_overdue: false,
+            opened_at: self.get_time(),
+            local_ip: session.local_ip,
             remote_address: session.remote_address,
             round_trip_micros: Arc::default(),
             settings: self.compute_settings(link, peer, is_outbound),
@@ -57,8 +66,25 @@ impl Engine {
     }
 
     pub(super) fn remove_link(&mut self, link: LinkId) {
-        self.links.remove(&link);
+        self.drop_connection(link);
         self.topology.handle_closed(self.get_time(), link);
+    }
+
+    pub(super) fn remove_links(&mut self, is_selected: impl Fn(&Link) -> bool) {
+        let selected = self.links.iter().filter(|(_, state)| is_selected(state));
+        for link in Vec::from_iter(selected.map(|(link, _)| *link)) {
+            self.remove_link(link);
+        }
+    }
+
+    pub(super) fn drop_connection(&mut self, link: LinkId) {
+        if let Some(state) = self.links.remove(&link)
+            && state.is_quic
+            && state.is_outbound
+        {
+            self.quic_backoff
+                .record_link_end(self.get_time(), state.opened_at, state.is_overdue);
+        }
     }
 
     pub(super) fn send_command(&self, link: LinkId, command: Command) {

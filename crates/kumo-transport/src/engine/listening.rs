@@ -17,7 +17,7 @@ use crate::{
 pub(super) struct ListenerTasks {
     _tcp_acceptor: TaskGuard,
     quic_acceptor: Option<TaskGuard>,
-    _discovery: Option<Discovery>,
+    discovery: Option<Discovery>,
 }
 
 impl Engine {
@@ -30,16 +30,25 @@ impl Engine {
         }
     }
 
-    pub(super) fn start_listener_tasks(&self, listener: TcpListener) -> ListenerTasks {
+    pub(super) fn start_listener_tasks(&mut self, listener: TcpListener) -> ListenerTasks {
         let acceptor = tokio::spawn(self.connector.clone().accept_connections(listener));
+        self.is_listening = true;
+        let mut tasks = ListenerTasks {
+            _tcp_acceptor: TaskGuard(acceptor.abort_handle()),
+            quic_acceptor: None,
+            discovery: None,
+        };
+        self.restart_discovery(&mut tasks);
+        tasks
+    }
+
+    /// The mDNS daemon resolves a specific IP to an interface index only at its start.
+    pub(super) fn restart_discovery(&self, tasks: &mut ListenerTasks) {
+        tasks.discovery = None;
         let report = create_reporter(&self.inputs, |(address, site)| {
             Input::Discovered(address, site)
         });
-        ListenerTasks {
-            _tcp_acceptor: TaskGuard(acceptor.abort_handle()),
-            quic_acceptor: None,
-            _discovery: start_discovery(&self.config, report),
-        }
+        tasks.discovery = start_discovery(&self.config, report);
     }
 
     /// Opens the UDP port once this node is a confirmer.
@@ -51,10 +60,15 @@ impl Engine {
     }
 
     pub(super) fn start_interface_follower(&self) -> TaskGuard {
-        let report = create_reporter(&self.inputs, |(listener, address)| {
-            Input::ListenerMoved(listener, address)
-        });
-        TaskGuard(tokio::spawn(follow_interface(self.config.listen, report)).abort_handle())
+        let report = create_reporter(&self.inputs, Input::InterfaceChanged);
+        TaskGuard(
+            tokio::spawn(follow_interface(
+                self.config.listen,
+                self.is_listening,
+                report,
+            ))
+            .abort_handle(),
+        )
     }
 
     fn set_own_address(&mut self, address: Address) {

@@ -4,6 +4,7 @@ mod actions;
 mod keys;
 mod links;
 mod listening;
+mod quic_backoff;
 mod reports;
 
 use std::{
@@ -22,7 +23,7 @@ use kumo_sync::topology::{
 };
 use tokio::{
     net::TcpListener,
-    sync::{Semaphore, mpsc},
+    sync::{Semaphore, mpsc, oneshot},
     time::{Instant, sleep_until},
 };
 
@@ -33,9 +34,13 @@ use crate::{
     connector::{Connector, Dials},
     gossip::Gossip,
     is_hub_site,
+    listener::InterfaceChange,
+    resume::NonMemberMessages,
+    socket::is_assigned,
     statistics::Statistics,
     task::Reporter,
 };
+use quic_backoff::QuicBackoff;
 
 /// The bytes of large messages from all inbound unknown keys that are in memory at once.
 const UNKNOWN_KEY_BUDGET_BYTES: usize = MAX_MESSAGE_BYTES + (4 << 20);
@@ -49,11 +54,14 @@ pub(crate) enum Input {
     },
     CloseLink(LinkId),
     SetMembers(MemberSet),
+    SetLinkStalled(LinkId, bool),
+    SetSuspended(bool),
+    SaveAddresses(oneshot::Sender<bool>),
     Shutdown,
     /// A connection that is not the result of a dial, with its address if it is outbound.
     Connected(Established, Option<Address>),
     Discovered(Address, SiteId),
-    ListenerMoved(TcpListener, SocketAddr),
+    InterfaceChanged(InterfaceChange),
     Report(LinkId, Report),
 }
 
@@ -77,6 +85,9 @@ struct Link {
     is_outbound: bool,
     has_sent_status: bool,
     is_silent: bool,
+    is_overdue: bool,
+    opened_at: Duration,
+    local_ip: Option<IpAddr>,
     remote_address: SocketAddr,
     round_trip_micros: Arc<AtomicU64>,
     settings: Settings,
@@ -96,6 +107,10 @@ pub(crate) struct Engine {
     connector: Connector,
     inputs: mpsc::UnboundedSender<Input>,
     dials: Dials,
+    quic_backoff: QuicBackoff,
+    non_member_messages: NonMemberMessages,
+    is_suspended: bool,
+    is_listening: bool,
     resources: Resources,
     links: BTreeMap<LinkId, Link>,
     next_link: LinkId,
@@ -134,6 +149,10 @@ impl Engine {
             gossip: Gossip::open(&config, &mut topology),
             topology,
             dials: Dials::default(),
+            quic_backoff: QuicBackoff::default(),
+            non_member_messages: NonMemberMessages::default(),
+            is_suspended: false,
+            is_listening: false,
             process_nonce,
             clones: CloneDetector::default(),
             reported_keys: ObservedKeys::default(),
@@ -156,12 +175,18 @@ impl Engine {
         engine
     }
 
-    pub async fn run(mut self, listener: TcpListener, mut inputs: mpsc::UnboundedReceiver<Input>) {
-        let mut tasks = self.start_listener_tasks(listener);
+    pub async fn run(
+        mut self,
+        listener: Option<TcpListener>,
+        mut inputs: mpsc::UnboundedReceiver<Input>,
+    ) {
+        let mut tasks = listener.map(|listener| self.start_listener_tasks(listener));
         let _follower = self.start_interface_follower();
         let mut timer = pin!(sleep_until(self.started_at));
         loop {
-            self.update_quic_acceptor(&mut tasks);
+            if let Some(tasks) = &mut tasks {
+                self.update_quic_acceptor(tasks);
+            }
             self.perform_due_actions();
             let deadlines = [
                 self.topology.next_deadline(),
@@ -174,21 +199,25 @@ impl Engine {
                 timer.as_mut().reset(deadline);
             }
             tokio::select! {
-                biased;
-                Some((address, result)) = self.dials.wait_for_result() => {
-                    self.handle_dial_result(address, result);
-                }
-                input = inputs.recv() => match input {
-                    None | Some(Input::Shutdown) => break,
-                    Some(Input::ListenerMoved(listener, address)) => {
-                        drop(tasks);
-                        self.set_listen_address(address);
-                        tasks = self.start_listener_tasks(listener);
-                    }
-                    Some(input) => self.handle_input(input),
-                },
-                () = &mut timer, if deadline.is_some() => {}
+                            biased;
+                            Some((address, result)) = self.dials.wait_for_result() => {
+                                self.handle_dial_result(address, result);
+                            }
+                            input = inputs.recv() => match input {
+                                None | Some(Input::Shutdown) => break,
+                                Some(Input::InterfaceChanged(InterfaceChange::Moved(listener, address))) => {
+                                    drop(tasks);
+                                    self.set_listen_address(address);
+            tasks = Some(self.start_listener_tasks(listener));
+            self.remove_links(|link| link.local_ip.is_some_and(|ip| !is_assigned(ip)));
             }
+            Some(Input::InterfaceChanged(InterfaceChange::Reconnected)) => {
+            if let Some(tasks) = &mut tasks { self.restart_discovery(tasks); }
+            }
+                                Some(input) => self.handle_input(input),
+                            },
+                            () = &mut timer, if deadline.is_some() => {}
+                        }
         }
         self.statistics.links.lock().clear();
     }
@@ -227,13 +256,26 @@ impl Engine {
                     self.refresh_link(link);
                 }
             }
+            Input::SetLinkStalled(link, is_stalled) => {
+                self.topology.set_link_stalled(link, is_stalled)
+            }
+            Input::SetSuspended(is_suspended) => {
+                self.is_suspended = is_suspended;
+                self.remove_links(|_| is_suspended);
+            }
+            Input::SaveAddresses(reply) => {
+                let has_confirmers = self.gossip.has_confirmer_records(self.topology.members());
+                self.gossip.save_file(move || {
+                    reply.send(has_confirmers).ok();
+                });
+            }
             Input::Discovered(address, site) => {
                 self.topology
                     .add_address(&address, AddressSource::Discovered { site });
             }
             Input::Connected(session, dialed) => self.add_link(session, dialed),
             Input::Report(link, report) => self.handle_report(link, report),
-            Input::SetMembers(_) | Input::ListenerMoved(..) | Input::Shutdown => {}
+            Input::SetMembers(_) | Input::InterfaceChanged(_) | Input::Shutdown => {}
         }
     }
 }

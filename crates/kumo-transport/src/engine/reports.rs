@@ -32,6 +32,12 @@ impl Engine {
                     (self.on_event)(Event::BulkDrained { link, byte_count });
                 }
             }
+            Report::BulkProgress => {
+                self.topology.record_bulk_progress(self.get_time(), link);
+                if self.is_up(link) {
+                    (self.on_event)(Event::BulkProgress { link });
+                }
+            }
             Report::PathLengthened => self.start_upgrade(link),
             Report::Responsiveness(value) => self.handle_responsiveness(link, value),
             Report::Closed {
@@ -41,6 +47,9 @@ impl Engine {
             } => {
                 if let Some(error) = error {
                     self.log_link_error(link, peer, &error);
+                    if let Some(state) = self.links.get_mut(&link) {
+                        state.is_overdue |= matches!(error, LinkError::Timeout);
+                    }
                 }
                 self.remove_link(link);
                 if let Some(message) = partial_message {
@@ -77,6 +86,10 @@ impl Engine {
             Channel::Control => Lane::Control,
             Channel::Bulk => Lane::Bulk,
         };
+        if let (Lane::Bulk, Some(state)) = (lane, self.links.get(&link)) {
+            self.non_member_messages
+                .remove_completed(state.peer, &bytes);
+        }
         (self.on_event)(Event::Message {
             link,
             lane,
@@ -101,6 +114,9 @@ impl Engine {
     fn handle_responsiveness(&mut self, link: LinkId, responsiveness: Responsiveness) {
         tracing::debug!(link = link.0, ?responsiveness, "responsiveness changed");
         self.topology.set_responsiveness(link, responsiveness);
+        if let Some(state) = self.links.get_mut(&link) {
+            state.is_overdue = responsiveness != Responsiveness::Responsive;
+        }
         let is_silent = responsiveness == Responsiveness::Silent;
         if let Some(state) = self.links.get_mut(&link)
             && state.kind.is_some()
@@ -125,13 +141,14 @@ impl Engine {
     }
 
     fn keep_partial_message(&mut self, peer: PublicKey, message: PartialMessage) {
-        if !self.topology.members().members.contains(&peer) {
-            return;
+        if self.topology.members().members.contains(&peer) {
+            self.resources
+                .partial_messages
+                .lock()
+                .insert(self.get_time(), message);
+        } else {
+            self.non_member_messages.insert_message(peer, message);
         }
-        self.resources
-            .partial_messages
-            .lock()
-            .insert(self.get_time(), message);
         // The link that replaces the ended one may be up already.
         for (link, state) in &self.links {
             if state
@@ -144,6 +161,11 @@ impl Engine {
     }
 
     pub(super) fn offer_partial_messages(&self, link: LinkId) {
+        if let Some(state) = self.links.get(&link)
+            && let Some(message) = self.non_member_messages.find_message(state.peer)
+        {
+            self.send_command(link, Command::Offer(message));
+        }
         let is_member = |link: &Link| self.topology.members().members.contains(&link.peer);
         if self.links.get(&link).is_some_and(is_member) {
             let messages = self

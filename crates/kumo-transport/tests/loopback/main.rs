@@ -5,4 +5,5 @@ mod links;
 mod measurements;
 mod quic;
 mod routes;
+mod stalls;
 mod support;

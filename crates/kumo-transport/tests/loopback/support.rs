@@ -159,13 +159,7 @@ impl Pair {
     }
 
     async fn start_with(shape: Shape, forwards_udp: bool) -> Self {
-        let (listener, socket) = loop {
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            // The UDP port with the number of a free TCP port may be in use.
-            if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
-                break (listener, socket);
-            }
-        };
+        let (listener, socket) = bind_both_ports().await;
         let address = listener.local_addr().unwrap();
         let mut config = create_config(0, "hub", &[]);
         config.advertise = Some(address.into());
@@ -229,7 +223,7 @@ pub struct Proxy {
 }
 
 impl Proxy {
-    fn start(listener: TcpListener, target: SocketAddr, shape: Shape) -> Self {
+    pub fn start(listener: TcpListener, target: SocketAddr, shape: Shape) -> Self {
         let proxy = Self {
             is_stalled: watch::Sender::new(false),
             connection_count: Arc::default(),
@@ -277,6 +271,16 @@ impl Proxy {
             if output.write_all(&bytes).await.is_err() {
                 return;
             }
+        }
+    }
+}
+
+pub async fn bind_both_ports() -> (TcpListener, UdpSocket) {
+    loop {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // The UDP port with the number of a free TCP port may be in use.
+        if let Ok(socket) = UdpSocket::bind(listener.local_addr().unwrap()).await {
+            break (listener, socket);
         }
     }
 }

@@ -80,7 +80,13 @@ impl RowReceiver {
             self.stream = None;
             return SnapshotMessage::ChunkRequest(hashes);
         }
-        self.last_stream_id = self.last_stream_id.wrapping_add(1);
+        // With the same id, the first piece has the same bytes, so the transport resumes it. A newer link has
+        // no pieces of that id in flight.
+        let is_repeated = self
+            .stream
+            .as_ref()
+            .is_some_and(|stream| stream.received_bytes == 0 && stream.link < link);
+        self.last_stream_id = self.last_stream_id.wrapping_add(u32::from(!is_repeated));
         self.stream = Some(Stream {
             link,
             received_bytes: 0,

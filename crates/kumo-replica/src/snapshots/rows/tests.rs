@@ -174,3 +174,17 @@ fn only_a_slow_decoder_asks_for_plain_chunks_after_the_last_piece() {
         transfer.assert_complete();
     }
 }
+
+#[test]
+fn an_interrupted_first_piece_has_the_same_bytes_on_the_next_link() {
+    let mut transfer = Transfer::new(&generate_rows(1, 10, 200), &generate_rows(2, 1_000, 200));
+    let pieces = [1, 2, 2].map(|link| {
+        assert!(transfer.send_request(LinkId(link)));
+        let piece = transfer.encode_piece().unwrap();
+        transfer.sender.stop_stream(LinkId(link));
+        piece
+    });
+    assert!(pieces[0] == pieces[1]);
+    // The piece of the previous request may still arrive on the same link.
+    assert_ne!(pieces[1].stream_id, pieces[2].stream_id);
+}

@@ -25,6 +25,8 @@ pub(super) struct Request {
     pub link: LinkId,
     sequence: u64,
     end: u64,
+    /// Whether the peer has offered the log since. That `Have` may be newer than the `WantCompleted`.
+    is_offered_again: bool,
 }
 
 impl EntryExchange {
@@ -44,6 +46,9 @@ impl EntryExchange {
         };
         let session = self.sessions.entry(link).or_default();
         for mut range in ranges {
+            if let Some(request) = self.requests.get_mut(&range.log) {
+                request.is_offered_again |= request.link == link;
+            }
             // A later batch on the bulk lane can overtake this message.
             let offered_end = session
                 .logs
@@ -117,8 +122,13 @@ impl EntryExchange {
             return;
         }
         session.wants.record_failure();
-        for (log, _) in unmet {
-            let mut indexes = ranges.remove(&log).unwrap_or_default();
+        for (log, request) in unmet {
+            let offer = session
+                .logs
+                .get(&log)
+                .filter(|_| request.is_offered_again)
+                .map(|state| state.offer.clone());
+            let mut indexes = ranges.remove(&log).or(offer).unwrap_or_default();
             if let Some(state) = session.logs.get(&log).filter(|_| !indexes.is_empty()) {
                 // A `Have` on the control lane can overtake this message.
                 indexes.end = indexes.end.max(state.offer.end);
@@ -233,8 +243,8 @@ impl EntryExchange {
                 Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
                     let other = self.sessions.get(&request.link);
-                    let deadline =
-                        other.and_then(|other| other.wants.get_deadline(peers, STALL_TIMEOUT));
+                    let deadline = other
+                        .and_then(|other| other.wants.get_failover_deadline(peers, STALL_TIMEOUT));
                     ready_at = ready_at.max(deadline.unwrap_or(now));
                 }
                 None => {}
@@ -252,6 +262,7 @@ impl EntryExchange {
                         link,
                         sequence,
                         end: offer.end,
+                        is_offered_again: false,
                     },
                 );
             }

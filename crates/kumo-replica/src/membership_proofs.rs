@@ -1,0 +1,103 @@
+//! Lets a removed node recognise a member that was added after its last checkpoint, so that it can upload there.
+//!
+//! The removed node may not receive the checkpoints that enrol that member. Instead, the member signs the hash of
+//! the removed node's last checkpoint. The hash is not sent, and only members since that checkpoint know it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kumo_log::{Hash, PublicKey};
+use kumo_sync::{
+    replication::{Access, Message, Peers, Probe, ProbeReply},
+    topology::LinkId,
+};
+
+use crate::{environment::Environment, event::Event, storage::ChainStorage};
+
+#[derive(Default)]
+pub(crate) struct MembershipProofs {
+    /// The tag that the answer on each link must have.
+    expected_tags: BTreeMap<LinkId, Vec<u8>>,
+    answered_links: BTreeSet<LinkId>,
+    proven_keys: BTreeSet<PublicKey>,
+}
+
+impl MembershipProofs {
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.expected_tags.remove(&link);
+        self.answered_links.remove(&link);
+    }
+
+    /// The keys that count as members until the chain or a member update has them.
+    pub fn get_proven_keys(&self) -> &BTreeSet<PublicKey> {
+        &self.proven_keys
+    }
+
+    /// Requests a proof from each unknown key that reports this node's removal.
+    pub fn request_proofs(&mut self, storage: &ChainStorage, peers: &mut Peers) {
+        let checkpoint_count = storage.checkpoint_count();
+        let unproven = peers.iter().filter(|(link, peer)| {
+            // Before the first checkpoint, the chain's hash is no secret.
+            checkpoint_count > 0
+                && peer.access == Access::Unknown
+                && peer.status.is_some_and(|status| status.is_receiver_removed)
+                && !self.expected_tags.contains_key(link)
+        });
+        for (link, key) in Vec::from_iter(unproven.map(|(link, peer)| (link, peer.key))) {
+            self.expected_tags
+                .insert(link, build_tag(storage.chain().last_hash()));
+            let nonce = u128::from(checkpoint_count - 1).to_le_bytes();
+            peers.send(
+                link,
+                &Message::Probe(Probe {
+                    nonce,
+                    candidate: Some(key),
+                }),
+            );
+        }
+    }
+
+    /// Answers the first request of a removed member on `link`.
+    pub fn handle_request(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+        link: LinkId,
+        probe: Probe,
+    ) {
+        if peers
+            .get(link)
+            .is_some_and(|peer| peer.access == Access::Removed)
+            && let Ok(index) = u64::try_from(u128::from_le_bytes(probe.nonce))
+            && index < storage.checkpoint_count()
+            && self.answered_links.insert(link)
+            && let Ok((checkpoint, _)) = storage.history().read_header(index)
+        {
+            let tag = build_tag(checkpoint.compute_hash());
+            let reply = ProbeReply::sign(env.keypair(), &env.database(), probe, &tag);
+            peers.send(link, &Message::ProbeReply(reply));
+        }
+    }
+
+    pub fn handle_proof(
+        &mut self,
+        peers: &Peers,
+        env: &mut Environment,
+        link: LinkId,
+        reply: ProbeReply,
+    ) {
+        if peers.get(link).is_some_and(|peer| peer.key == reply.signer)
+            && self
+                .expected_tags
+                .get(&link)
+                .is_some_and(|tag| reply.verify(&env.database(), tag))
+            && self.proven_keys.insert(reply.signer)
+        {
+            env.emit_event(Event::MembersChanged);
+        }
+    }
+}
+
+fn build_tag(checkpoint_hash: Hash) -> Vec<u8> {
+    [&b"member"[..], &checkpoint_hash.0].concat()
+}

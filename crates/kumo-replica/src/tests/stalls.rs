@@ -1,0 +1,82 @@
+use kumo_sync::replication::{ChainRelation, Status};
+
+use super::*;
+use crate::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog};
+
+const RELAY: u8 = 3;
+
+#[test]
+fn only_an_unusable_upstream_peer_is_reported_as_stalled() {
+    use ChainRelation::{Compatible, Diverged};
+    for (seed, quorum_distance, is_catching_up, relation, expected) in [
+        (HUB, Some(0), false, Compatible, false),
+        (HUB, None, false, Compatible, true),
+        (RELAY, None, false, Compatible, false),
+        (RELAY, Some(1), true, Compatible, true),
+        (RELAY, Some(1), false, Diverged, true),
+    ] {
+        let (mut node, mut watchdog) = (Fixture::new(DEVICE), UpstreamWatchdog::default());
+        let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
+        let (link, key) = (LinkId(0), get_keypair(seed).public_key());
+        node.peers.insert(
+            Duration::ZERO,
+            link,
+            key,
+            LinkKind::Upstream,
+            Access::Member,
+            1,
+        );
+        node.peers.handle_status(
+            link,
+            Status {
+                quorum_distance,
+                is_catching_up,
+                ..Status::default()
+            },
+        );
+        node.peers.set_chain_relation(link, relation);
+        node.peers.advance(Duration::ZERO, Status::default());
+        let reports = [0, 20, 10].map(|seconds| {
+            node.advance_clock(Duration::from_secs(seconds));
+            watchdog.check_upstream(
+                get_running(&mut node.storage),
+                &node.peers,
+                &readiness,
+                &mut node.env,
+            );
+            matches!(
+                node.take_outputs()[..],
+                [Output::LinkStallChanged {
+                    is_stalled: true,
+                    ..
+                }]
+            )
+        });
+        assert_eq!(
+            reports,
+            [false, false, expected],
+            "peer {seed}, {relation:?}"
+        );
+    }
+}
+
+#[test]
+fn a_view_that_lags_without_an_error_is_reported_after_20_seconds() {
+    let (mut node, mut monitor) = (Fixture::new(DEVICE), StallMonitor::default());
+    for (seconds, checkpoint_count, expected) in [
+        (0, 0, false),
+        (60, 0, false),
+        (0, 1, false),
+        (15, 2, false),
+        (5, 2, true),
+    ] {
+        node.advance_clock(Duration::from_secs(seconds));
+        monitor.sample_view(&node.view, checkpoint_count, &mut node.env);
+        assert_eq!(
+            monitor
+                .describe_view_stall(&node.view, node.env.now())
+                .is_some(),
+            expected
+        );
+    }
+}

@@ -1,0 +1,41 @@
+//! Falls back to TCP on a path that passes QUIC's handshake and then drops its packets.
+
+use std::time::Duration;
+
+use kumo_sync::fetch::Backoff;
+
+/// A QUIC link that lasts this long shows that UDP works.
+const MIN_WORKING_LIFETIME: Duration = Duration::from_secs(120);
+/// One failure is usually an outage of the uplink or of the hub.
+const MIN_FAILURE_COUNT: u32 = 2;
+/// How long dials use only TCP.
+const PAUSE_DURATION: Backoff = Backoff::new(Duration::from_secs(60), Duration::from_secs(3600));
+
+#[derive(Default)]
+pub(super) struct QuicBackoff {
+    failure_count: u32,
+    paused_until: Duration,
+}
+
+impl QuicBackoff {
+    /// Records the end of an outbound QUIC link. `is_overdue` says whether its peer had stopped answering.
+    pub fn record_link_end(&mut self, now: Duration, opened_at: Duration, is_overdue: bool) {
+        if now >= opened_at + MIN_WORKING_LIFETIME {
+            *self = Self::default();
+        } else if is_overdue {
+            self.failure_count += 1;
+            if let Some(count) = self.failure_count.checked_sub(MIN_FAILURE_COUNT) {
+                self.paused_until = now + PAUSE_DURATION.compute_delay(count);
+            }
+        }
+    }
+
+    /// Ends the pause, because TCP does no better.
+    pub fn record_dial_timeout(&mut self) {
+        self.paused_until = Duration::ZERO;
+    }
+
+    pub fn is_paused(&self, now: Duration) -> bool {
+        now < self.paused_until
+    }
+}
