@@ -174,16 +174,25 @@ impl Application for Ledger {
                 prepared.extend_from_slice(&bytes[copied_length..range.end]);
                 copied_length = range.end;
                 let start = prepared.len() - range.len();
-                let instance = observed.get(Fact::UnmatchedInstance).filter(|&instance| {
-                    !observed.has_recorded_field()
-                        && executor.read_instance_checksum(operation) == Some(instance)
-                });
+                let instance = observed
+                    .get(Fact::UnmatchedInstance)
+                    .filter(|_| !observed.has_recorded_field());
+                let is_stale =
+                    instance.is_some() && executor.read_instance_checksum(operation) != instance;
+                // A stale count is saved, and requests a recount.
+                let instance =
+                    instance.filter(|_| !is_stale || matches!(operation, Operation::Count(_)));
                 if let Some(instance) = instance {
                     let field_length = 1 + encode_integer(instance, &mut [0; _]).len();
                     prepared.truncate(prepared.len() - field_length);
                 }
                 if observed.is_empty() || instance.is_some() {
-                    executor.write_observations(operation, has_resolution, &mut prepared)?;
+                    executor.write_observations(
+                        operation,
+                        has_resolution,
+                        is_stale,
+                        &mut prepared,
+                    )?;
                 }
                 let is_in_batch = range.start > 0;
                 if is_in_batch {

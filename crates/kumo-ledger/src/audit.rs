@@ -1,21 +1,26 @@
 //! What the ledger derives from history instead of from rows.
 
+mod competitors;
+
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use kumo_view::{Application, Conflict, Context, KeyList, Reason, Rows, Slot, ViewError};
+use kumo_view::{Application, Conflict, Context, KeyList, Reason, Rows, ViewError};
 use serde::Serialize;
 use utoipa::ToSchema;
 
+pub use self::competitors::CompetitorFilter;
 use crate::Ledger;
 use crate::json::normalize_name;
+use crate::observed::{Fact, Observed};
 use crate::operation::{
-    Count, Malformed, Operation, Transfer, Withdrawal, list_resolved_ids, visit_operations,
+    Count, Malformed, Mutation, Operation, Transfer, Withdrawal, list_resolved_ids,
+    visit_operations,
 };
 use crate::overlay::RowOverlay;
 use crate::rows::{Balance, Handoff, Table, decode_key};
-use crate::rules::{Executor, declare_keys, is_marker_key};
+use crate::rules::{Executor, declare_keys, find_marker, is_marker_key};
 
 /// One change of an item's stock at a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -33,6 +38,9 @@ pub struct Movement {
     pub lot_balance: i64,
     /// The quantity of all lots afterwards.
     pub balance: i64,
+    /// The index of the operation in its batch.
+    #[serde(skip)]
+    pub operation_index: usize,
 }
 
 /// The stock cards that need an entry.
@@ -53,7 +61,11 @@ impl CardScope<'_> {
 /// Returns the stock cards that need the entry with `operation`.
 pub fn get_card_scope(operation: &[u8]) -> CardScope<'_> {
     let (mut items, mut has_shared_name) = (Vec::new(), false);
+    // A marker that is created for the following receipt concerns the cards of that item only.
+    let mut follows_marker = false;
     let result = visit_operations::<false, Malformed>(operation, |operation, _| {
+        has_shared_name |= follows_marker && !matches!(operation, Operation::Receive(..));
+        follows_marker = find_marker(operation).is_some();
         match operation {
             Operation::Receive(stock, _)
             | Operation::Adjust(stock, _)
@@ -64,29 +76,39 @@ pub fn get_card_scope(operation: &[u8]) -> CardScope<'_> {
             })
             | Operation::Count(Count { stock, .. })
             | Operation::Reserve { stock, .. } => items.push(stock.item),
-            Operation::CreateTask { .. }
-            | Operation::ChangeTask(..)
-            | Operation::Mutate(_)
-            | Operation::Transact(..) => {}
+            Operation::CreateTask { .. } | Operation::ChangeTask(..) => {}
+            Operation::Mutate(mutation) => has_shared_name |= is_marker_mutation(mutation),
+            Operation::Transact(_, mutations) => {
+                has_shared_name |= !follows_marker && mutations.iter().any(is_marker_mutation)
+            }
             _ => has_shared_name = true,
         }
         Ok(())
     });
     match result {
         Err(Malformed) => CardScope::Items(Vec::new()),
-        Ok(()) if has_shared_name => CardScope::AllItems,
+        Ok(()) if has_shared_name || follows_marker => CardScope::AllItems,
         Ok(()) => CardScope::Items(items),
     }
+}
+
+fn is_marker_mutation(mutation: &Mutation<'_>) -> bool {
+    mutation
+        .key
+        .starts_with(crate::IMPORT_MARKER_PREFIX.as_bytes())
 }
 
 /// Follows one item at one site through history, with running balances.
 ///
 /// What a count or a correction changes depends on the rows, so the card runs the rules again on the
-/// entries that concern its item, and on all handoffs, whose names the items share.
+/// entries that concern its item, and on all handoffs, whose names the items share. If that
+/// [may not suffice](Self::needs_site_entries), the caller starts again [with more](Self::with_site_entries).
 pub struct StockCard<'a> {
     /// The rows before the first entry. At the beginning of history there are none.
     base: Option<&'a dyn Rows>,
     failure: Option<ViewError>,
+    has_site_entries: bool,
+    depends_on_revision: bool,
     site: String,
     item: String,
     lot_balances: BTreeMap<String, i64>,
@@ -101,6 +123,8 @@ impl<'a> StockCard<'a> {
         Self {
             base: None,
             failure: None,
+            has_site_entries: false,
+            depends_on_revision: false,
             site: normalize_name(site).into_owned(),
             item: normalize_name(item).into_owned(),
             lot_balances: BTreeMap::new(),
@@ -127,6 +151,31 @@ impl<'a> StockCard<'a> {
         Ok(card)
     }
 
+    /// With `true`, the card also takes every entry that names stock at its site, or an import marker.
+    pub fn with_site_entries(self, has_site_entries: bool) -> Self {
+        Self {
+            has_site_entries,
+            ..self
+        }
+    }
+
+    /// Whether the movements are invalid without the site's other entries. Those decide if a row has a
+    /// revision, which an adjustment in a resolving batch compares.
+    pub fn needs_site_entries(&self) -> bool {
+        self.depends_on_revision && !self.has_site_entries
+    }
+
+    /// Whether each lot's balance equals its quantity in `rows`.
+    pub fn matches_rows(&self, rows: &dyn Rows) -> Result<bool, ViewError> {
+        let expected = StockCard::resume(&self.site, &self.item, rows)?.lot_balances;
+        let has_stock = |(_, balance): &(&String, &i64)| **balance != 0;
+        Ok(self
+            .lot_balances
+            .iter()
+            .filter(has_stock)
+            .eq(expected.iter().filter(has_stock)))
+    }
+
     /// Fails if a read of the rows of [`resume`](Self::resume) did, which invalidates the movements.
     pub fn finish(self) -> Result<(), ViewError> {
         self.failure.map_or(Ok(()), Err)
@@ -140,9 +189,22 @@ impl<'a> StockCard<'a> {
     /// Whether the card needs the entry with `operation`.
     pub fn is_relevant(&self, operation: &[u8]) -> bool {
         match get_card_scope(operation) {
-            CardScope::Items(items) => items.contains(&self.item.as_bytes()),
+            CardScope::Items(items) => {
+                items.contains(&self.item.as_bytes())
+                    || (self.has_site_entries && self.names_site_or_marker(operation))
+            }
             CardScope::AllItems => true,
         }
+    }
+
+    fn names_site_or_marker(&self, operation: &[u8]) -> bool {
+        let (mut keys, prefix) = (
+            KeyList::default(),
+            Table::Stock.encode_key(&[self.site.as_bytes(), b""]),
+        );
+        Ledger.declare_keys(operation, &mut keys);
+        keys.iter()
+            .any(|key| key.starts_with(&prefix) || is_marker_key(key))
     }
 
     /// Returns the movements of the next relevant entry of the order, which the view applied.
@@ -163,16 +225,41 @@ impl<'a> StockCard<'a> {
             _ => list_resolved_ids(bytes),
         };
         let (mut movements, mut keys) = (Vec::new(), KeyList::default());
+        let mut operation_index = 0;
         // An applied entry is well formed.
-        let _ = executor.visit_resolution(bytes, &resolved_ids, |executor, operation, _, step| {
-            let other_site = self.find_other_site(executor, operation);
-            // An operation on rows that the card does not keep may fail.
-            let _ = step(executor);
-            declare_keys(operation, &mut keys);
-            executor.next_slot = keys.len();
-            self.push_movements(operation, other_site, writes.take(), &mut movements);
-            Ok(())
-        });
+        let _ = executor.visit_resolution(
+            bytes,
+            &resolved_ids,
+            |executor, operation, observed, step| {
+                let other_site = self.find_other_site(executor, operation, observed);
+                if let Operation::Adjust(stock, _) = operation
+                    && observed.get(Fact::Revision).is_some()
+                {
+                    self.depends_on_revision |=
+                        Table::Stock.encode_key(&stock.names()).starts_with(&prefix);
+                }
+                // An operation on rows that the card does not keep may fail.
+                if let Operation::Transact(conditions, mutations) = operation {
+                    executor.next_slot += conditions.len();
+                    for mutation in mutations {
+                        let _ = executor.mutate_value(mutation);
+                    }
+                } else {
+                    let _ = step(executor);
+                }
+                declare_keys(operation, &mut keys);
+                executor.next_slot = keys.len();
+                self.push_movements(
+                    operation,
+                    operation_index,
+                    other_site,
+                    writes.take(),
+                    &mut movements,
+                );
+                operation_index += 1;
+                Ok(())
+            },
+        );
         self.end_entry(overlay);
         movements
     }
@@ -212,7 +299,9 @@ impl<'a> StockCard<'a> {
         for key in overlay.keys {
             let is_table = |tables: &[Table]| tables.iter().any(|&table| table as u8 == key[0]);
             let is_other_item = is_table(&[Table::Stock, Table::Loss, Table::LastCount])
-                && decode_key(&key).is_ok_and(|[_, item, _]| item != self.item);
+                && decode_key(&key).is_ok_and(|[site, item, _]| {
+                    item != self.item && !(self.has_site_entries && site == self.site)
+                });
             if is_other_item
                 || (is_table(&[Table::Task, Table::Value]) && !is_marker_key(&key))
                 || self.rows.get(&key) == Some(&None)
@@ -226,17 +315,22 @@ impl<'a> StockCard<'a> {
         &self,
         executor: &mut Executor<'_>,
         operation: &Operation<'_>,
+        observed: &Observed<'_>,
     ) -> Option<String> {
+        let row;
         let route = match operation {
             Operation::Move(transfer) | Operation::OfferHandoff(_, transfer) => transfer.route(),
             Operation::AcceptHandoff(_, acceptance) if acceptance.route.is_some() => {
                 acceptance.route?
             }
-            Operation::AcceptHandoff(..) | Operation::CancelHandoff(_) => {
-                let row = executor
-                    .transaction
-                    .get(Slot::declared(executor.next_slot))?;
-                Handoff::decode(row).ok()?.route
+            Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
+                match observed.handoff.and_then(|handoff| handoff.get_route()) {
+                    Some(route) => route,
+                    None => {
+                        row = executor.find_ended_handoff(name, observed)?;
+                        Handoff::decode(&row).ok()?.route
+                    }
+                }
             }
             _ => return None,
         };
@@ -262,7 +356,8 @@ impl<'a> StockCard<'a> {
             let repaid = row
                 .repaid_shortfall
                 .saturating_sub(previous.repaid_shortfall);
-            if added > 0 {
+            // A client's adjustment that covers a shortfall has its own line.
+            if added > 0 && operation_type != "stock.adjust" {
                 steps.push((
                     "stock.adjust",
                     lot.clone(),
@@ -282,6 +377,7 @@ impl<'a> StockCard<'a> {
     fn push_movements(
         &mut self,
         operation: &Operation<'_>,
+        operation_index: usize,
         other_site: Option<String>,
         writes: Vec<(String, Balance)>,
         movements: &mut Vec<Movement>,
@@ -306,6 +402,7 @@ impl<'a> StockCard<'a> {
                     other_site: other_site.clone(),
                     change,
                     lot_balance,
+                    operation_index,
                     balance: (self.lot_balances.values())
                         .fold(0, |sum, balance| balance.saturating_add(sum)),
                 });
@@ -319,31 +416,4 @@ fn decode_lot_row(prefix: &[u8], key: &[u8], value: Option<&[u8]>) -> Option<(St
     let [_, _, lot] = key.starts_with(prefix).then(|| decode_key(key))?.ok()?;
     let balance = value.and_then(|value| Balance::decode(value).ok());
     Some((lot, balance.unwrap_or_default()))
-}
-
-/// Finds the operations that name a row that one given operation names.
-pub struct CompetitorFilter {
-    own_keys: KeyList,
-    other_keys: KeyList,
-}
-
-impl CompetitorFilter {
-    /// Creates the filter for `operation`.
-    pub fn new(operation: &[u8]) -> Self {
-        let mut own_keys = KeyList::default();
-        Ledger.declare_keys(operation, &mut own_keys);
-        Self {
-            own_keys,
-            other_keys: KeyList::default(),
-        }
-    }
-
-    /// Whether `other_operation` names one of the same rows.
-    pub fn is_competitor(&mut self, other_operation: &[u8]) -> bool {
-        self.other_keys.clear();
-        Ledger.declare_keys(other_operation, &mut self.other_keys);
-        self.other_keys
-            .iter()
-            .any(|key| self.own_keys.iter().any(|own_key| own_key == key))
-    }
 }

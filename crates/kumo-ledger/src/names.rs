@@ -3,6 +3,7 @@
 //! It is applied before an operation is signed, and never by the rules: it depends on the Unicode version.
 
 use std::borrow::Cow;
+use std::ops::ControlFlow;
 
 use icu_properties::props::{
     CanonicalCombiningClass, DefaultIgnorableCodePoint, Emoji, Ideographic, IndicSyllabicCategory,
@@ -13,7 +14,7 @@ use kumo_log::field::{Value, read_field, write_bytes, write_integer};
 use kumo_view::{Rows, ViewError};
 
 use crate::json::{find_field_name, normalize_name};
-use crate::rows::Table;
+use crate::rows::{Balance, Handoff, StockKey, Table, decode_key, get_base_name};
 use crate::tag;
 
 const NON_JOINER: char = '\u{200c}';
@@ -149,6 +150,7 @@ struct Scope<'a> {
     type_tag: u8,
     sites: Vec<Cow<'a, str>>,
     item: Cow<'a, str>,
+    handoff: Cow<'a, str>,
 }
 
 impl<'a> Scope<'a> {
@@ -179,6 +181,7 @@ impl<'a> Scope<'a> {
         match field_tag {
             tag::SITE => self.sites.push(resolved.clone()),
             tag::ITEM => self.item = resolved.clone(),
+            tag::HANDOFF => self.handoff = resolved.clone(),
             _ => {}
         }
         Ok(resolved)
@@ -211,13 +214,46 @@ impl<'a> Scope<'a> {
             rows.scan(
                 &key,
                 Some(&[&key[..], &[end_byte]].concat()),
-                &mut |_, _| {
-                    is_found = true;
-                    std::ops::ControlFlow::Break(())
+                &mut |key, value| {
+                    // An emptied stock row may remain for its revision.
+                    is_found |= key[0] != Table::Stock as u8
+                        || Balance::decode(value)
+                            .is_ok_and(|row| row.is_listed() || row.reserved > 0);
+                    break_if(is_found)
                 },
             )?;
         }
+        if !is_found
+            && matches!(field_tag, tag::SITE | tag::ITEM | tag::LOT)
+            && self.type_tag == tag::HANDOFF_ACCEPT
+        {
+            // Goods in transit may have no stock row. The keys of a handoff's aliases start with its base name.
+            let base_name = get_base_name(self.handoff.as_bytes());
+            let start = Table::Handoff.encode_key(&[base_name]);
+            let end = [&start[..], &[0xff]].concat();
+            rows.scan(&start, Some(&end), &mut |key, value| {
+                is_found = decode_key(key)
+                    .is_ok_and(|[handoff]| get_base_name(handoff.as_bytes()) == base_name)
+                    && Handoff::decode(value).is_ok_and(|Handoff { route, .. }| {
+                        let StockKey { site, item, lot } = route.source;
+                        name == match field_tag {
+                            tag::SITE if self.sites.is_empty() => site,
+                            tag::SITE => route.to,
+                            tag::ITEM => item,
+                            _ => lot,
+                        }
+                    });
+                break_if(is_found)
+            })?;
+        }
         Ok(is_found)
+    }
+}
+
+fn break_if(condition: bool) -> ControlFlow<()> {
+    match condition {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
     }
 }
 

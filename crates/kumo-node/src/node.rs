@@ -274,6 +274,8 @@ impl Node {
     }
 
     /// Returns an immutable, consistent view, without waiting for any other thread's work.
+    ///
+    /// A node that is too old for the database's rules has no latest view, which would lack its saved writes.
     pub fn read_view(&self, kind: ViewKind) -> Result<ViewReader, NodeError> {
         let shared = self.shared();
         if shared.is_stopped() {
@@ -285,6 +287,10 @@ impl Node {
             .then(|| shared.view.read(kind));
         reader
             .flatten()
+            .filter(|reader| {
+                kind == ViewKind::Confirmed
+                    || reader.chain().rules_version() <= reader.application().rules_version()
+            })
             .ok_or(NodeError::Request(RequestError::CatchingUp))
     }
 

@@ -123,3 +123,60 @@ async fn a_rules_version_that_the_application_lacks_is_refused() {
         "{error}"
     );
 }
+
+/// Applies every operation, and implements the rules up to this version.
+struct VersionedApplication(u32);
+
+impl Application for VersionedApplication {
+    fn name(&self) -> &'static str {
+        "versioned"
+    }
+
+    fn rules_version(&self) -> u32 {
+        self.0
+    }
+
+    fn reasons(&self) -> &'static [Reason] {
+        &[]
+    }
+
+    fn declare_keys(&self, _: &[u8], _: &mut KeyList) {}
+
+    fn apply(&self, _: &[u8], _: &Context<'_>, _: &mut dyn Transaction) -> Outcome {
+        Outcome::Applied
+    }
+}
+
+#[tokio::test]
+async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
+    let (root, timeout) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
+    let [hub_directory, directory] = ["hub", "device"].map(|name| create_directory(&root, name));
+    let identity = Identity::generate_founder("hub", &VersionedApplication(1)).unwrap();
+    hub_directory
+        .initialize(&identity, &create_settings())
+        .unwrap();
+    let hub = Node::start(&hub_directory, VersionedApplication(2), Default::default()).unwrap();
+    hub.wait_for_view(ViewKind::Latest, timeout, |_| true)
+        .await
+        .unwrap();
+    let invitation = hub
+        .create_invitation("device", [Role::Writer].into(), 10 * timeout)
+        .unwrap();
+    invitation
+        .join_database(&directory, create_settings())
+        .await
+        .unwrap();
+    download_first_view(&directory, VersionedApplication(1))
+        .await
+        .unwrap();
+    hub.change_membership(vec![Change::SetRulesVersion(2)])
+        .await
+        .unwrap();
+
+    let device = Node::start(&directory, VersionedApplication(1), Default::default()).unwrap();
+    let reader = device.wait_for_view(ViewKind::Confirmed, timeout, |reader| {
+        reader.chain().rules_version() == 2
+    });
+    assert_eq!(reader.await.unwrap().chain().rules_version(), 2);
+    assert!(device.read_view(ViewKind::Latest).is_err());
+}

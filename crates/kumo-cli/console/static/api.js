@@ -3,7 +3,7 @@
 /**
  * @typedef {{type: string, [field: string]: any}} Operation
  * @typedef {{id: string, status: string, outcome: string, reason: string | null, guaranteed: boolean}} Receipt
- * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number, needs_recount?: boolean}} Stock
+ * @typedef {{site: string, item: string, lot: string, quantity: number, reserved: number, needs_recount?: boolean, instance?: number}} Stock
  * @typedef {{task: string, site: string, title: string, owner: string | null, instance: number}} Task
  * @typedef {{handoff: string, from: string, to: string, item: string, lot: string, quantity: number, instance?: number}} Handoff
  * @typedef {{reservation: string, holder: string, site: string, item: string, lot: string, quantity: number, shortfall?: number, instance: number}} Reservation
@@ -23,7 +23,8 @@
  * @property {number} shortfall
  * @property {number} reservation_shortfall
  * @property {boolean} needs_recount
- * @typedef {{id: string, cause: Conflict, conflict_count: number, conflicts: Conflict[], changes: StockChange[]}} ConflictGroup
+ * @typedef {{kind: "handoff" | "loss" | "reservation", name: string | null, site: string, to: string | null, item: string, lot: string, quantity_before: number, quantity_after: number}} OtherChange
+ * @typedef {{id: string, instance: number, cause: Conflict, conflict_count: number, conflicts: Conflict[], changes: StockChange[], other_changes?: OtherChange[]}} ConflictGroup
  * @typedef {object} HistoryItem
  * @property {number} position
  * @property {string} id
@@ -64,17 +65,18 @@
  */
 
 const TOKEN_KEY = "kumo.token";
-const MAX_PAGE_LIMIT = 10_000;
+export const MAX_PAGE_LIMIT = 10_000;
 const READ_TIMEOUT_MS = 30_000;
 const WRITE_TIMEOUT_MS = 10_000;
 
 /** An error response of the API. */
 export class ApiError extends Error {
-  /** @param {number} status @param {{code: string, message: string}} detail */
+  /** @param {number} status @param {{code: string, message: string, possibly_saved?: boolean}} detail */
   constructor(status, detail) {
     super(detail.message);
     this.status = status;
     this.code = detail.code;
+    this.isPossiblySaved = detail.possibly_saved === true;
   }
 }
 

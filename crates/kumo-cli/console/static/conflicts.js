@@ -1,18 +1,23 @@
 // The page that shows groups of conflicts. The node computes each group's correction.
 
-/** @import {Conflict, ConflictGroup, HistoryItem, Operation, Receipt, StockChange} from "./api.js" */
+/** @import {Conflict, ConflictGroup, HistoryItem, Operation, OtherChange, StockChange} from "./api.js" */
 /** @import {PageRenderer} from "./pages.js" */
 /** @import {JoinedRow} from "./views.js" */
-import { ApiError, getJson, postJson } from "./api.js";
-import { addDetail, createActions, createBadge, createElement, createTable, setKey } from "./dom.js";
-import { createHistoryRow, HISTORY_HEADINGS } from "./history.js";
-import { recordWrite } from "./receipts.js";
+import { getJson } from "./api.js";
+import { addDetail, createActions, createBadge, createButton, createElement, createTable, setKey } from "./dom.js";
+import { createHistoryRow, describeReadFailure, HISTORY_HEADINGS, openListDialog } from "./history.js";
 import { describeItem, describeNotes, describeOperation, describeReason, isolateName } from "./text.js";
 import { readBothViews } from "./views.js";
 import { createWriteButton } from "./writes.js";
 
 /** Each group needs a further request, so its page is this many times shorter than the others. */
 const LIMIT_DIVISOR = 5;
+const INLINE_COMPETITOR_COUNT = 5;
+const MOVEMENT_TYPE_PATTERN = /^(stock\.(receive|issue|move|adjust)$|handoff\.)/;
+
+/** @typedef {{items: HistoryItem[], next: string | null, confirmed_length: number}} CompetitorPage */
+/** The first page of competitors of each confirmed conflict, which is final. @type {Map<string, CompetitorPage>} */
+const competitorCache = new Map();
 
 /** @param {Conflict} conflict @param {Operation} operation */
 function findTaskTitle(conflict, operation) {
@@ -31,20 +36,42 @@ function describeConflict(conflict, operation = conflict.operation, unusedGoods 
   return describeOperation({ ...goods, site: goods?.from, title, ...operation });
 }
 
+/** @param {Conflict} conflict @param {CompetitorPage} page */
+function createCompetitorTable(conflict, page) {
+  const rows = page.items.map((entry) => {
+    const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
+    return createHistoryRow({ ...entry, operation }, page.confirmed_length);
+  });
+  return createTable(HISTORY_HEADINGS, rows, "There is no competing entry.");
+}
+
 /** @param {Conflict} conflict */
-async function renderCompetitors(conflict) {
+function openCompetitors(conflict) {
+  const title = `Ordered before: ${describeConflict(conflict)}`;
+  return openListDialog(title, "Older entries are not available", async (container, signal) => {
+    const items = [];
+    for (let after = ""; after !== null;) {
+      const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { after }, signal);
+      items.push(...page.items);
+      container.replaceChildren(createCompetitorTable(conflict, { ...page, items }));
+      after = page.next;
+    }
+  });
+}
+
+/** @param {Conflict} conflict @param {boolean} isConfirmed */
+async function renderCompetitors(conflict, isConfirmed) {
   try {
-    /** @type {{items: HistoryItem[], confirmed_length: number}} */
-    const page = await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: 3 });
-    const rows = page.items.map((entry) => {
-      const operation = { title: findTaskTitle(conflict, entry.operation), ...entry.operation };
-      return createHistoryRow({ ...entry, operation }, page.confirmed_length);
-    });
-    return createTable(HISTORY_HEADINGS, rows, "This device's recent history has no competing entry.");
+    /** @type {CompetitorPage} */
+    const page =
+      competitorCache.get(conflict.id) ??
+      (await getJson(`/v1/conflicts/${conflict.id}/competitors`, { limit: INLINE_COMPETITOR_COUNT }));
+    if (isConfirmed) competitorCache.set(conflict.id, page);
+    const moreButton = createButton("Search older entries", () => openCompetitors(conflict));
+    return createElement("div", {}, createCompetitorTable(conflict, page), page.next === null ? "" : moreButton);
   } catch (error) {
     // A device that started from a snapshot lacks that history, and can still correct the group.
-    if (!(error instanceof ApiError)) throw error;
-    return createElement("p", {}, `The competing entries are not available: ${error.message}`);
+    return createElement("p", {}, `The competing entries are not available: ${describeReadFailure(error)}`);
   }
 }
 
@@ -76,42 +103,57 @@ function createChangeRow(change) {
   };
 }
 
+/** @param {OtherChange} change @param {number} index */
+function createOtherChangeRow(change, index) {
+  const [name, to] = [change.name, change.to].map((text) => isolateName(text ?? ""));
+  const details = { handoff: `In transit to ${to}, waybill ${name}`, loss: "Lost in transit", reservation: "Reserved" };
+  const item = addDetail(describeItem(change), details[change.kind]);
+  return {
+    key: index,
+    cells: [change.site, item, change.quantity_before.toLocaleString(), change.quantity_after.toLocaleString()],
+  };
+}
+
 /** @param {string} label @param {ConflictGroup} group @param {"correct" | "resolve"} action */
 function createGroupButton(label, group, action) {
   const title = `${label}: ${describeConflict(group.cause)}`;
-  /** @type {import("./writes.js").Write["save"]} */
-  const save = async (values, idempotencyKey) => {
-    /** @type {{items: Receipt[]}} */
-    const { items } = await postJson(`/v1/conflict-groups/${group.id}/${action}`, values, idempotencyKey);
-    const receipt = items.find(({ reason }) => reason) ?? items.at(-1);
-    if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
-    recordWrite(title, receipt);
-  };
-  return createWriteButton(label, { title, fields: [], save }, action === "correct" ? "primary" : "");
+  const buildRequest = () => ({
+    path: `/v1/conflict-groups/${group.id}/${action}`,
+    body: { instance: group.instance },
+    description: title,
+  });
+  return createWriteButton(label, { title, fields: [], buildRequest }, action === "correct" ? "primary" : "");
 }
 
 /** @param {JoinedRow<ConflictGroup>} row */
 async function renderGroup({ value: group, latest, confirmed }) {
-  const { cause, changes } = group;
+  const { cause } = group;
+  const changes = [...group.changes.map(createChangeRow), ...(group.other_changes ?? []).map(createOtherChangeRow)];
+  // A correction that changes no figure still decides how later entries of its shipment are matched.
+  const hasMovement = group.conflicts.some(({ goods }) => goods.some(({ type }) => MOVEMENT_TYPE_PATTERN.test(type)));
+  const isCorrectable = hasMovement || changes.length > 0;
   if (!latest)
     return createElement("p", {}, `Closed or regrouped: ${describeConflict(cause)} `, createBadge("tentative"));
   const badge = createBadge(latest.conflict_count === confirmed?.conflict_count ? "confirmed" : "tentative");
   const preview = [
     createElement("h3", {}, "If the goods did move, recording that gives"),
-    createTable(["Site", "Item", "Now", "Afterwards"], changes.map(createChangeRow), ""),
+    createTable(["Site", "Item", "Now", "Afterwards"], changes, "No figure changes."),
   ];
   return createElement(
     "article",
     {},
     createElement("h2", {}, `${isolateName(cause.writer)}: ${describeConflict(cause)} `, badge),
-    addDetail(`The ledger rejected this because ${describeReason(cause.reason)}.`, describeNotes(cause.operation)),
+    addDetail(
+      `The ledger rejected this because ${describeReason(cause.reason, cause.operation)}.`,
+      describeNotes(cause.operation),
+    ),
     createElement("h3", {}, "Ordered before it"),
-    await renderCompetitors(cause),
+    await renderCompetitors(cause, confirmed !== undefined),
     ...renderRelatedConflicts(group),
-    ...(changes.length > 0 ? preview : []),
+    ...(isCorrectable ? preview : []),
     setKey(
       createActions(
-        changes.length > 0 ? createGroupButton("Record the movement", group, "correct") : "",
+        isCorrectable ? createGroupButton("Record the movement", group, "correct") : "",
         createGroupButton("Close without a change", group, "resolve"),
       ),
       "actions",
@@ -124,7 +166,7 @@ export async function renderConflicts(query) {
   const getKey = (/** @type {ConflictGroup} */ { id }) => [id.split(":")[0], Number(id.split(":")[1])];
   const { rows, next } = await readBothViews(
     "/v1/conflict-groups",
-    { ...query, limit: query.limit / LIMIT_DIVISOR },
+    { ...query, instances: "true", limit: query.limit / LIMIT_DIVISOR },
     getKey,
   );
   const elements = [];

@@ -68,25 +68,45 @@ function showCardLines(container, lines, lineCount) {
   patchChildren(container, lineCount < lines.length ? [table, moreButton] : [table]);
 }
 
-/** @param {string} site @param {string} item */
-async function openStockCard(site, item) {
+/**
+ * Opens a dialog that `fillContainer` loads. Closing it aborts the requests.
+ *
+ * @param {string} title
+ * @param {string} failureText
+ * @param {(container: HTMLElement, signal: AbortSignal) => Promise<void>} fillContainer
+ */
+export async function openListDialog(title, failureText, fillContainer) {
   const request = new AbortController();
-  const container = createElement("div", {}, "Loading…");
+  const [container, progress] = [createElement("div"), createElement("p", {}, "Loading…")];
   const dialog = createDialog(
-    createElement("h2", {}, `Stock card of ${isolateName(item)} at ${isolateName(site)}`),
+    createElement("h2", {}, title),
     createActions(createButton("Close", () => dialog.close())),
     container,
+    progress,
   );
   dialog.className = "wide";
   dialog.addEventListener("close", () => request.abort());
   openDialog(dialog);
   try {
-    const lines = await getAllItems("/v1/stock-card", { site, item }, request.signal);
-    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT);
+    await fillContainer(container, request.signal);
+    progress.remove();
   } catch (error) {
-    const cause = error instanceof ApiError ? error.message : "the node did not answer";
-    container.replaceChildren(createElement("p", { role: "alert" }, `The stock card is not available: ${cause}`));
+    progress.replaceWith(createElement("p", { role: "alert" }, `${failureText}: ${describeReadFailure(error)}`));
   }
+}
+
+/** @param {unknown} error */
+export function describeReadFailure(error) {
+  return error instanceof ApiError ? error.message : "the node did not answer";
+}
+
+/** @param {string} site @param {string} item */
+function openStockCard(site, item) {
+  const title = `Stock card of ${isolateName(item)} at ${isolateName(site)}`;
+  return openListDialog(title, "The stock card is not available", async (container, signal) => {
+    const lines = await getAllItems("/v1/stock-card", { site, item }, signal);
+    showCardLines(container, lines.reverse(), CARD_PAGE_LINE_COUNT);
+  });
 }
 
 /** @param {string} site @param {string} item */
@@ -104,7 +124,7 @@ export function createHistoryRow(
     writer,
     describeTime(timestampMs),
     createBadge(position < confirmedLength ? "confirmed" : "tentative"),
-    createOutcome(reason),
+    createOutcome(reason, operation),
   ];
   return { key: id, cells };
 }
@@ -118,18 +138,26 @@ export function createHistoryRow(
  */
 async function readHistoryBefore(end, limit) {
   try {
-    return await getJson("/v1/history", { from: end - limit, limit: Math.max(limit, 1) });
+    const items = [];
+    // A page ends early at the API's size limit.
+    for (;;) {
+      /** @type {number} */
+      const remainingCount = limit - items.length;
+      const page = await getJson("/v1/history", { from: end - remainingCount, limit: Math.max(remainingCount, 1) });
+      items.push(...page.items);
+      if (items.length >= limit || page.next === null) return { ...page, items };
+    }
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "pruned")) throw error;
     return limit > 1 ? readHistoryBefore(end, Math.floor(limit / 2)) : null;
   }
 }
 
-/** Lists the operations of the member named `search`, oldest first. @type {PageRenderer} */
+/** Lists the operations of the member named `search`, newest first. @type {PageRenderer} */
 async function renderWriterHistory({ search, after, limit }) {
   try {
     /** @type {{items: HistoryItem[], next: string | null, confirmed_length: number}} */
-    const page = await getJson("/v1/history", { writer: search, after, limit });
+    const page = await getJson("/v1/history", { writer: search, descending: "true", after, limit });
     return { elements: [createHistoryTable(page.items, page.confirmed_length)], next: page.next };
   } catch (error) {
     if (!(error instanceof ApiError && error.code === "not_found")) throw error;

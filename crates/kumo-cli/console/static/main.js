@@ -11,7 +11,7 @@ import { isKnownName, refreshNames, suggestNames, trimName } from "./names.js";
 import { renderHandoffs, renderLosses, renderRecounts, renderReservations, renderStock, renderTasks } from "./pages.js";
 import { renderRecentWrites } from "./receipts.js";
 import { patchChildren, redrawPage, suspendButtons } from "./redraw.js";
-import { setWriteListener } from "./writes.js";
+import { setWriteListener, showAttempts } from "./writes.js";
 
 const POLL_INTERVAL_MS = 1000;
 /** The last status is withdrawn when the next response takes longer than this. */
@@ -36,6 +36,8 @@ let cursors = [];
 let status = null;
 /** Identify what the page shows, so that an unchanged one is not fetched again. */
 let rendered = { selection: "", viewVersion: "", time: 0 };
+/** A retry changes the recent writes without changing the view. */
+let writeCount = 0;
 
 /**
  * Returns a function that runs `task` one call at a time, so that an old response never replaces a
@@ -126,7 +128,13 @@ const refreshPage = serializeCalls(async () => {
   if (status?.state !== "ready") return;
   const { page, query, selection } = getSelection();
   // A reorder can change rows without changing either length.
-  const viewVersion = JSON.stringify([status.length, status.confirmed_length, status.entries_applied, status.roles]);
+  const viewVersion = JSON.stringify([
+    status.length,
+    status.confirmed_length,
+    status.entries_applied,
+    status.roles,
+    writeCount,
+  ]);
   // The fleet changes independently of the view.
   const isCurrent =
     page.name === "fleet"
@@ -205,6 +213,10 @@ window.addEventListener("hashchange", ({ oldURL, newURL }) => {
   cursors = [];
   refreshAll();
 });
-setWriteListener(refreshAll);
+for (const type of ["pageshow", "storage"]) window.addEventListener(type, showAttempts);
+setWriteListener(() => {
+  writeCount++;
+  return refreshAll();
+});
 consumeLinkToken();
 pollStatus();

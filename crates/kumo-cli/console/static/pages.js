@@ -2,7 +2,7 @@
 
 /** @import {Handoff, Reservation, Status, Stock, Task} from "./api.js" */
 /** @import {Field} from "./fields.js" */
-import { getJson } from "./api.js";
+import { MAX_PAGE_LIMIT } from "./api.js";
 import {
   addDetail,
   createActions,
@@ -15,7 +15,8 @@ import {
 import { ITEM_FIELD, LOT_FIELD, NOTE_FIELD, QUANTITY_FIELD, SITE_FIELD } from "./fields.js";
 import { createStockCardButton } from "./history.js";
 import { describeItem, isolateName } from "./text.js";
-import { readBothViews } from "./views.js";
+import { loadMissingViews, readBothViews } from "./views.js";
+import { checkEarlyReceipts, checkOpenHandoffs, isSimilarShipment } from "./waybills.js";
 import { createOperationButton } from "./writes.js";
 
 /**
@@ -23,6 +24,7 @@ import { createOperationButton } from "./writes.js";
  * @typedef {(query: ListQuery, status: Status) => Promise<{elements: Node[], next: string | null}>} PageRenderer
  */
 
+const STOCK_QUERY = { instances: "true", emptied: "true" };
 /** @type {Field[]} */
 const TRANSFER_FIELDS = [QUANTITY_FIELD, { name: "to", label: "To site", nameKind: "site" }];
 
@@ -31,8 +33,9 @@ function getStockKey({ site, item, lot }) {
   return [site, item, lot];
 }
 
-/** @param {Stock} stock @param {number} shownQuantity */
-function createStockActions({ site, item, lot }, shownQuantity) {
+/** @param {Stock} stock @param {Stock | undefined} latest */
+function createStockActions({ site, item, lot }, latest) {
+  const shownQuantity = latest?.quantity ?? 0;
   const subject = `${describeItem({ item, lot })} at ${isolateName(site)}`;
   const withdrawalButtons = [
     createOperationButton(
@@ -66,7 +69,7 @@ function createStockActions({ site, item, lot }, shownQuantity) {
   ];
   const countButton = createOperationButton(
     "Count",
-    { type: "stock.count", site, item, lot, observed_quantity: shownQuantity },
+    { type: "stock.count", site, item, lot, observed_quantity: shownQuantity, instance: latest?.instance },
     {
       title: `Count ${subject}: ${shownQuantity.toLocaleString()} in the ledger`,
       fields: [{ name: "counted", label: "Counted quantity", minimum: 0 }, NOTE_FIELD],
@@ -77,7 +80,9 @@ function createStockActions({ site, item, lot }, shownQuantity) {
 
 /** @type {PageRenderer} */
 export async function renderStock(query) {
-  const { rows, next } = await readBothViews("/v1/stock", query, (/** @type {Stock} */ row) => getStockKey(row));
+  const { rows, next } = await readBothViews("/v1/stock", { ...query, ...STOCK_QUERY }, (/** @type {Stock} */ row) =>
+    getStockKey(row),
+  );
   const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
     key,
     cells: [
@@ -86,11 +91,11 @@ export async function renderStock(query) {
       createElement(
         "div",
         {},
-        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
         latest?.needs_recount ? createWarning("needs a recount") : "",
       ),
       latest?.reserved || confirmed?.reserved ? createFigure(latest?.reserved ?? 0, confirmed?.reserved ?? 0) : "",
-      createStockActions(value, latest?.quantity ?? 0),
+      createStockActions(value, latest),
     ],
   }));
   const receiveButton = createOperationButton(
@@ -108,11 +113,24 @@ export async function renderStock(query) {
 
 /** @type {PageRenderer} */
 export async function renderRecounts(query) {
-  /** @type {{items: Stock[], next: string | null}} */
-  const { items, next } = await getJson("/v1/stock", { ...query, needs_recount: "true" });
-  const tableRows = items.map((row) => ({
-    key: getStockKey(row),
-    cells: [row.site, describeItem(row), row.quantity.toLocaleString(), createStockActions(row, row.quantity)],
+  const getKey = (/** @type {Stock} */ row) => getStockKey(row);
+  const { rows, next } = await readBothViews(
+    "/v1/stock",
+    { ...query, instances: "true", needs_recount: "true" },
+    getKey,
+  );
+  await loadMissingViews("/v1/stock", rows, ({ site, item }) => ({ site, item, ...STOCK_QUERY }), getKey);
+  const tableRows = rows.map(({ key, value, latest, confirmed }) => ({
+    key,
+    cells: [
+      value.site,
+      describeItem(value),
+      addDetail(
+        createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+        latest?.needs_recount ? "" : "Counted; the count is tentative.",
+      ),
+      createStockActions(value, latest),
+    ],
   }));
   const table = createTable(["Site", "Item", "Estimate", ""], tableRows, "No row that needs a recount matches.");
   return { elements: [table], next };
@@ -179,6 +197,7 @@ function createHandoffActions(row) {
       {
         row,
         fields: [{ name: "quantity", label: "Quantity that arrived", value: quantity, minimum: 0 }, NOTE_FIELD],
+        findWarning: () => checkEarlyReceipts(row),
       },
     ),
     createOperationButton(
@@ -189,8 +208,8 @@ function createHandoffActions(row) {
   );
 }
 
-/** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions */
-async function readHandoffRows(path, query, createRowActions) {
+/** @param {string} path @param {import("./api.js").Query} query @param {(row: Handoff) => Node | string} createRowActions @param {Handoff[]} earlyReceipts */
+async function readHandoffRows(path, query, createRowActions, earlyReceipts = []) {
   const getKey = (/** @type {Handoff} */ row) => [row.handoff];
   const { rows, next } = await readBothViews(path, query, getKey, (row) => [
     row.from,
@@ -204,22 +223,30 @@ async function readHandoffRows(path, query, createRowActions) {
     cells: [
       value.from,
       value.to,
-      addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)}`),
+      createElement(
+        "div",
+        {},
+        addDetail(describeItem(value), `Waybill ${isolateName(value.handoff)}`),
+        earlyReceipts.some((receipt) => isSimilarShipment(receipt, value))
+          ? createWarning("may be accepted already")
+          : "",
+      ),
       createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
       latest ? createRowActions(latest) : "",
     ],
   }));
-  return { tableRows, next };
+  return { tableRows, next, latestRows: rows.flatMap(({ latest }) => latest ?? []) };
 }
 
 /** @type {PageRenderer} */
 export async function renderHandoffs(query) {
+  const earlyReceipts = await readHandoffRows("/v1/early-receipts", { limit: MAX_PAGE_LIMIT }, () => "");
   const { tableRows, next } = await readHandoffRows(
     "/v1/handoffs",
     { ...query, instances: "true" },
     createHandoffActions,
+    earlyReceipts.latestRows,
   );
-  const earlyReceipts = await readHandoffRows("/v1/early-receipts", {}, () => "");
   const acceptButton = createOperationButton(
     "Accept an unlisted waybill",
     { type: "handoff.accept" },
@@ -233,6 +260,7 @@ export async function renderHandoffs(query) {
         LOT_FIELD,
         { ...QUANTITY_FIELD, label: "Quantity that arrived" },
       ],
+      findWarning: checkOpenHandoffs,
       className: "primary",
     },
   );
@@ -296,6 +324,15 @@ export async function renderTasks(query, status) {
   const { rows, next } = await readBothViews("/v1/tasks", { ...query, instances: "true" }, getKey, (row) => [
     row.instance,
   ]);
+  if (query.search !== "") {
+    // The search includes the owner. The prefix of the title bounds the length of the URL.
+    const buildQuery = (/** @type {Task} */ { site, title }) => ({
+      site,
+      search: [...title].slice(0, 100).join(""),
+      instances: "true",
+    });
+    await loadMissingViews("/v1/tasks", rows, buildQuery, (row) => [row.task, row.instance]);
+  }
   const tableRows = rows.map((row) => ({
     key: row.key,
     cells: [

@@ -19,8 +19,21 @@ const REASONS = {
   writer_revoked: "the device is no longer a writer",
 };
 
-/** @param {string} reason */
-export function describeReason(reason, fallback = reason) {
+/** @param {string} reason @param {Record<string, any>} operation The rejected operation. @returns {string} */
+export function describeReason(reason, operation = {}, fallback = reason) {
+  const { type } = operation;
+  if (type === "batch") {
+    // The node does not report which operation of a batch it rejected.
+    const texts = operation.operations.map((/** @type {Operation} */ part) => describeReason(reason, part, fallback));
+    return [...new Set(texts)].join(", or ");
+  }
+  if (reason === "insufficient_stock" && type === "stock.count")
+    return "the balance would be below the reserved quantity, or below 0";
+  if (reason === "insufficient_stock" && operation.reservation && type !== "stock.reserve")
+    return "there is not enough left of the reservation";
+  if (reason === "not_found" && type === "handoff.accept" && operation.from) {
+    return `this waybill is already accepted${operation.observed_to ? " or cancelled, or its offer was rejected" : ""}`;
+  }
   return REASONS[reason] ?? fallback;
 }
 

@@ -1,7 +1,7 @@
 // Joins one page of a list in the latest view with the same key range of the confirmed view.
 
 /** @import {Query} from "./api.js" */
-import { getJson } from "./api.js";
+import { getAllItems, getJson } from "./api.js";
 
 /** @typedef {(string | number)[]} Key */
 /**
@@ -52,4 +52,23 @@ export async function readBothViews(path, query, getKey, getContent = () => []) 
     .filter(({ value }) => !boundary || compareKeys(getKey(value), boundary.key) <= 0)
     .sort((first, second) => compareKeys(getKey(first.value), getKey(second.value)));
   return { rows, next: boundary?.next ?? null };
+}
+
+/**
+ * Completes `rows` of a list whose filter is on a mutable field, and so may match a row in only one view.
+ *
+ * @template Row
+ * @param {string} path
+ * @param {JoinedRow<Row>[]} rows
+ * @param {(row: Row) => Query} buildQuery Selects the row by immutable fields.
+ * @param {(row: Row) => Key} getIdentity
+ */
+export async function loadMissingViews(path, rows, buildQuery, getIdentity) {
+  for (const row of rows) {
+    for (const view of /** @type {const} */ (["latest", "confirmed"])) {
+      row[view] ??= (await getAllItems(path, { ...buildQuery(row.value), view })).find(
+        (other) => compareKeys(getIdentity(other), getIdentity(row.value)) === 0,
+      );
+    }
+  }
 }

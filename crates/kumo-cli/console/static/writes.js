@@ -1,20 +1,32 @@
 // The dialog that writes an operation.
 
-/** @import {Operation, Receipt} from "./api.js" */
+/** @import {Operation} from "./api.js" */
+/** @import {Attempt, WriteRequest} from "./attempts.js" */
 /** @import {Field} from "./fields.js" */
-import { ApiError, generateName, postJson } from "./api.js";
+import { ApiError, generateName } from "./api.js";
+import {
+  addResult,
+  clearResults,
+  isFinalRefusal,
+  isRefusal,
+  listAttempts,
+  listResults,
+  SupersededError,
+  selectIdempotencyKey,
+  sendAttempt,
+} from "./attempts.js";
 import { createActions, createButton, createDialog, createElement, getElement } from "./dom.js";
 import { createField, readFields } from "./fields.js";
 import { isNameInUse, refreshNames, suggestNames } from "./names.js";
-import { recordWrite } from "./receipts.js";
-import { isDisplaced, suspendButtons } from "./redraw.js";
+import { isDisplaced, patchChildren, redrawPage, suspendButtons } from "./redraw.js";
 import { describeOperation, describeReason, isolateName } from "./text.js";
 
 /**
  * @typedef {object} Write
  * @property {string} title Names the action and its row.
  * @property {Field[]} fields
- * @property {(values: Record<string, any>, idempotencyKey: string) => Promise<void>} save
+ * @property {(values: Record<string, any>, idempotencyKey: string) => WriteRequest} buildRequest
+ * @property {(values: any) => Promise<string | undefined>} [findWarning] The user must confirm its result.
  */
 
 let refreshPage = async () => {};
@@ -24,12 +36,59 @@ export function setWriteListener(listener) {
   refreshPage = listener;
 }
 
+/** @param {Attempt} attempt */
+async function retryAttempt(attempt) {
+  try {
+    await sendAttempt({ ...attempt, dialogId: "" });
+  } catch (error) {
+    if (error instanceof SupersededError) addResult(`Not saved: ${attempt.description}.`);
+    else if (isRefusal(error) && isFinalRefusal(error)) {
+      addResult(`Not saved: ${attempt.description}: ${describeReason(error.code, attempt.body, error.message)}.`);
+    }
+  }
+  await showAttempts();
+  await refreshPage();
+}
+
+/** Lists the writes whose result is unknown, and the results that no dialog has reported. */
+export function showAttempts() {
+  const container = getElement("attempts");
+  const createLine = (
+    /** @type {string} */ text,
+    /** @type {string} */ label,
+    /** @type {() => Promise<void>} */ action,
+  ) =>
+    createElement(
+      "div",
+      {},
+      text,
+      createButton(label, () => suspendButtons(container, action())),
+    );
+  const dismissResults = () => {
+    clearResults();
+    return showAttempts();
+  };
+  return redrawPage(() => {
+    const lines = listAttempts().map((attempt) =>
+      createLine(`Result unknown: ${attempt.description}. A retry does not save it twice.`, "Retry", () =>
+        retryAttempt(attempt),
+      ),
+    );
+    if (listResults().length > 0) lines.push(createLine(listResults().join(" "), "Dismiss", dismissResults));
+    patchChildren(container, lines);
+  });
+}
+
 class WriteDialog {
-  #idempotencyKey = generateName();
+  #id = generateName();
+  /** The attempts that ended without a definite result. All have one key. @type {Attempt[]} */
+  #attempts = [];
+  /** Whether the user has closed the dialog since the last Save. */
+  #isDismissed = false;
+  /** @type {string | undefined} */
+  #acceptedWarning;
   /** The unknown names that the user has confirmed. @type {Set<string>} */
   #acceptedNames = new Set();
-  /** Whether a request has ended without a definite result. */
-  #isResultUnknown = false;
   #alert = createElement("div", { role: "alert" });
   #saveButton = createElement("button", { className: "primary" }, "Save");
   #cancelButton = createButton("Cancel", () => this.#dialog.close());
@@ -44,8 +103,13 @@ class WriteDialog {
     this.#form.append(createElement("h2", {}, write.title), ...write.fields.map(createField), this.#alert, actions);
     this.#form.oninput = () => {
       this.#dialog.ariaDisabled = null;
-      if (!this.#isResultUnknown) this.#alert.replaceChildren();
+      // A question is about the previous values.
+      if (this.#attempts.length === 0 || this.#alert.querySelector("button")) this.#alert.replaceChildren();
     };
+    this.#dialog.addEventListener("close", () => {
+      this.#isDismissed = true;
+      showAttempts();
+    });
     this.#form.onsubmit = (event) => {
       event.preventDefault();
       this.submitForm();
@@ -66,7 +130,10 @@ class WriteDialog {
     const setBusy = (/** @type {boolean} */ isBusy) => {
       this.#saveButton.disabled = isBusy;
       this.#cancelButton.disabled = isBusy;
+      for (const input of this.#form.querySelectorAll("input")) input.readOnly = isBusy;
     };
+    this.#isDismissed = false;
+    this.#alert.replaceChildren();
     setBusy(true);
     suspendButtons(
       getElement("page"),
@@ -76,14 +143,34 @@ class WriteDialog {
 
   async #saveValues() {
     const values = readFields(this.#form, this.#write.fields);
+    /** @type {Attempt | undefined} */
+    let attempt;
     try {
-      if (!(await this.#checkNames(values))) return;
-      await this.#write.save(values, this.#idempotencyKey);
+      if (!(await this.#checkNames(values)) || !(await this.#checkWarning(values)) || this.#isDismissed) return;
+      const key = this.#attempts[0]?.key ?? selectIdempotencyKey();
+      attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id };
+      await sendAttempt(attempt, this.#attempts);
     } catch (error) {
-      return this.showDialog(this.#describeFailure(error));
+      const message = this.#recordFailure(error, attempt);
+      if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError) this.showDialog(message);
+      return;
+    } finally {
+      showAttempts();
     }
     this.#dialog.remove();
     await refreshPage();
+  }
+
+  /** Asks the user to confirm the write's warning, and returns whether there is no new one. @param {Record<string, any>} values */
+  async #checkWarning(values) {
+    const warning = await this.#write.findWarning?.(values);
+    if (warning === undefined || warning === this.#acceptedWarning) return true;
+    const acceptWarning = () => {
+      this.#acceptedWarning = warning;
+      this.#form.requestSubmit();
+    };
+    this.showDialog(createElement("p", {}, warning), createActions(createButton("Continue anyway", acceptWarning)));
+    return false;
   }
 
   /** Asks about the first unknown site or member, and returns whether there is none. @param {Record<string, any>} values */
@@ -95,7 +182,6 @@ class WriteDialog {
         createButton(label, () => {
           /** @type {HTMLInputElement} */ (this.#form.elements.namedItem(name)).value = choice;
           this.#acceptedNames.add(choice);
-          this.#alert.replaceChildren();
           this.#form.requestSubmit();
         });
       const choices = suggestNames(nameKind, value).map((choice) =>
@@ -110,17 +196,23 @@ class WriteDialog {
     return true;
   }
 
-  /** @param {unknown} error */
-  #describeFailure(error) {
-    if (error instanceof ApiError && error.status < 500) {
-      if (error.code === "idempotency_mismatch") return "The first attempt was saved. Cancel, and check the figures.";
-      // A 409 follows the lookup of the idempotency key, so no earlier attempt was saved either.
-      if (!this.#isResultUnknown || error.status === 409) {
-        return `Not saved: ${describeReason(error.code, error.message)}.`;
+  /** Returns the message for `error`. @param {unknown} error @param {Attempt} [attempt] Absent if no write was sent. */
+  #recordFailure(error, attempt) {
+    if (error instanceof SupersededError) {
+      refreshPage();
+      const saved = error.savedAttempt;
+      if (saved?.dialogId === this.#id) {
+        return `An earlier attempt was saved instead: ${saved.description}. Cancel, and check the figures.`;
       }
+      this.#attempts = [];
+      return `Another write was saved${saved ? `: ${saved.description}` : ""}. This one is not saved. If you need both, press Save again.`;
     }
-    this.#isResultUnknown = true;
+    if (isRefusal(error) && (this.#attempts.length === 0 || (attempt && isFinalRefusal(error)))) {
+      return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;
+    }
+    if (attempt) this.#attempts.push(attempt);
     const cause = error instanceof ApiError ? `The node reports: ${error.message}` : "The node did not answer";
+    if (this.#attempts.length === 0) return `${cause}. The write is not saved.`;
     return `${cause}. The write may or may not be saved. Press Save again; it will not be saved twice.`;
   }
 }
@@ -161,19 +253,22 @@ export function createWriteButton(label, write, className = "") {
  * @param {object} [options.row] The row that the operation acts on, for its description.
  * @param {string} [options.generatedField] A field that gets a random name if it is empty.
  * @param {string} [options.className]
+ * @param {Write["findWarning"]} [options.findWarning]
  */
-export function createOperationButton(label, template, { fields = [], title, row, generatedField, className }) {
-  /** @type {Write["save"]} */
-  const save = async (values, idempotencyKey) => {
+export function createOperationButton(
+  label,
+  template,
+  { fields = [], title, row, generatedField, className, findWarning },
+) {
+  /** @type {Write["buildRequest"]} */
+  const buildRequest = (values, idempotencyKey) => {
     // The key is random and constant across retries, as the name must be.
     const operation = { ...template, ...(generatedField && { [generatedField]: idempotencyKey }), ...values };
-    /** @type {Receipt} */
-    const receipt = await postJson("/v1/operations", operation, idempotencyKey);
-    recordWrite(describeOperation({ ...row, ...operation }), receipt);
+    return { path: "/v1/operations", body: operation, description: describeOperation({ ...row, ...operation }) };
   };
   return createWriteButton(
     label,
-    { title: title ?? describeOperation({ ...row, ...template }), fields, save },
+    { title: title ?? describeOperation({ ...row, ...template }), fields, buildRequest, findWarning },
     className,
   );
 }

@@ -78,9 +78,10 @@ class TestNode {
     await waitUntil(() => this.runCommand(["status"]).state === "ready");
   }
 
-  async stop() {
+  /** @param {NodeJS.Signals} signal */
+  async stop(signal = "SIGTERM") {
     this.child?.kill("SIGCONT");
-    if (this.child?.kill()) await once(this.child, "exit");
+    if (this.child?.kill(signal)) await once(this.child, "exit");
     this.child = undefined;
   }
 }

@@ -89,7 +89,14 @@ pub const CONFLICTS: List = List {
 };
 pub const CONFLICT_GROUPS: List = List {
     path: "/v1/conflict-groups",
-    columns: &["id", "conflict_count", "writers", "changes", "cause"],
+    columns: &[
+        "id",
+        "conflict_count",
+        "writers",
+        "changes",
+        "cause",
+        "other_changes",
+    ],
 };
 pub const KEY_VALUES: List = List {
     path: "/v1/kv",

@@ -2,20 +2,23 @@
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::{HeaderMap, StatusCode};
 use kumo_ledger::query::{self, ConflictGroupItem, GroupAction, GroupError};
-use kumo_log::EntryId;
-use kumo_node::WriteOptions;
-use kumo_view::ViewKind;
+use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
+use kumo_log::{EntryId, Hash, codec};
+use kumo_node::{Idempotency, Node, NodeError, RequestError, WriteOptions};
+use kumo_view::{ViewKind, ViewReader};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
 
 use super::error::{ApiError, ApiResult};
 use super::ledger::respond_with_page;
 use super::lengths::Lengths;
-use super::limits::MAX_JSON_BYTES;
+use super::limits::{DEFAULT_TIMEOUT, MAX_JSON_BYTES};
 use super::names::filter_by_names;
 use super::operations::{
-    Receipts, Wait, adapt_to_view, respond_with_receipts, wait_for_saved_entry,
+    Receipts, Wait, adapt_to_view, hash_idempotency_key, respond_with_receipts,
+    wait_for_saved_entry,
 };
 use super::read::{Cost, List, WithLengths};
 use super::request::{PageQuery, Parameters, PathParameter, ReadQuery, parse_json};
@@ -32,6 +35,9 @@ pub struct GroupFilter {
     site: Option<String>,
     /// Only groups whose writers, sites, goods or tasks contain all these words, in any case.
     search: Option<String>,
+    /// With `true`, each item has its `instance`.
+    #[serde(default)]
+    instances: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -43,12 +49,14 @@ pub struct ActionQuery {
     wait: Option<Wait>,
 }
 
-/// What history records with the action.
-#[derive(Default, Deserialize, ToSchema)]
+/// What history records with the action, and its precondition.
+#[derive(Clone, Default, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct GroupAnnotations {
     note: Option<String>,
     operator: Option<String>,
+    /// The listed `instance`. If the group has other conflicts by now, the action is a 409 `condition_failed`.
+    instance: Option<u64>,
 }
 
 impl Searchable for ConflictGroupItem {
@@ -90,11 +98,15 @@ pub async fn list_conflict_groups(
     parameters: Parameters<GroupFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
-        search_list(filter.search.as_deref(), request, |request| {
+        let mut page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
                 query::list_conflict_groups(rows, rows.rules_version(), writer, site, request)
             })
-        })
+        })?;
+        for group in &mut page.items {
+            group.instance = group.instance.filter(|_| filter.instances);
+        }
+        Ok(page)
     })
     .await
 }
@@ -104,74 +116,140 @@ pub async fn list_conflict_groups(
 /// Groups can be corrected in any order, and on several nodes: the goods count once.
 #[utoipa::path(post, path = "/v1/conflict-groups/{id}/correct",
     params(("id" = String, Path, description = "Any conflict of the group"), ActionQuery,
-        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000.")),
+        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipts and saves nothing.")),
     request_body = Option<GroupAnnotations>,
     responses((status = 200, description = "The receipts; none if the conflict is not open", body = inline(WithLengths<Receipts>))))]
 pub async fn correct_group(
     State(state): State<ApiState>,
     PathParameter(id): PathParameter,
+    headers: HeaderMap,
     parameters: Parameters<ActionQuery>,
     body: Body,
 ) -> ApiResult {
-    close_group(&state, &id, GroupAction::Correct, parameters, body).await
+    close_group(&state, &id, GroupAction::Correct, headers, parameters, body).await
 }
 
 /// Closes the conflicts of a group, and changes no stock.
 #[utoipa::path(post, path = "/v1/conflict-groups/{id}/resolve",
     params(("id" = String, Path, description = "Any conflict of the group"), ActionQuery,
-        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000.")),
+        ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipts and saves nothing.")),
     request_body = Option<GroupAnnotations>,
     responses((status = 200, description = "The receipts; none if the conflict is not open", body = inline(WithLengths<Receipts>))))]
 pub async fn resolve_group(
     State(state): State<ApiState>,
     PathParameter(id): PathParameter,
+    headers: HeaderMap,
     parameters: Parameters<ActionQuery>,
     body: Body,
 ) -> ApiResult {
-    close_group(&state, &id, GroupAction::Resolve, parameters, body).await
+    close_group(&state, &id, GroupAction::Resolve, headers, parameters, body).await
 }
 
 async fn close_group(
     state: &ApiState,
     id: &str,
     action: GroupAction,
+    headers: HeaderMap,
     parameters: Parameters<ActionQuery>,
     body: Body,
 ) -> ApiResult {
-    let GroupAnnotations { note, operator } =
-        match state.bodies.read_body(body, MAX_JSON_BYTES).await? {
-            body if body.is_empty() => GroupAnnotations::default(),
-            body => parse_json::<Option<_>>(&body)?.unwrap_or_default(),
-        };
+    let fields: GroupAnnotations = match state.bodies.read_body(body, MAX_JSON_BYTES).await? {
+        body if body.is_empty() => GroupAnnotations::default(),
+        body => parse_json::<Option<_>>(&body)?.unwrap_or_default(),
+    };
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
-    let (node, reader) = (state.node.clone(), state.node.read_view(ViewKind::Latest)?);
-    if reader.get_log_length(&id.log) <= id.index {
-        return Err(kumo_node::NodeError::UnknownEntry(id).into());
-    }
-    let lengths = Lengths::from(&reader);
-    let build_operations = move || {
-        let mut operations = query::build_group_operations(
-            &reader,
-            id,
-            action,
-            note.as_deref(),
-            operator.as_deref(),
-        )?;
-        for operation in &mut operations {
-            adapt_to_view(&node, operation)?;
+    let request = (
+        id,
+        action == GroupAction::Correct,
+        &fields.note,
+        &fields.operator,
+        fields.instance,
+    );
+    let idempotency = hash_idempotency_key(&headers)?.map(|key| Idempotency {
+        key,
+        body: Hash::compute(
+            "kumo idempotency group action 1",
+            &[&codec::encode(&request)],
+        ),
+    });
+    let saved = loop {
+        let reader = state.node.read_view(ViewKind::Latest)?;
+        if reader.get_log_length(&id.log) <= id.index {
+            return Err(NodeError::UnknownEntry(id).into());
         }
-        Ok(operations)
+        let (lengths, digest) = (Lengths::from(&reader), reader.digest());
+        let (node, fields) = (state.node.clone(), fields.clone());
+        let operations = Cost::Heavy
+            .run(move || build_operations(&node, &reader, id, action, &fields))
+            .await?;
+        let has_changed = operations.is_none();
+        let options = WriteOptions {
+            precheck: true,
+            idempotency,
+        };
+        // A write without operations only looks up the idempotency key.
+        match state
+            .node
+            .write_operations(operations.unwrap_or_default(), options)
+            .await
+        {
+            Err(NodeError::Request(RequestError::ItemCount(0))) if has_changed => {
+                let message = "the group's conflicts have changed since they were listed; check the new preview";
+                return Err(ApiError::new(
+                    StatusCode::CONFLICT,
+                    CONDITION_FAILED.name(),
+                    message,
+                ));
+            }
+            Err(NodeError::Request(RequestError::ItemCount(0))) => {
+                return lengths.respond(Receipts::default());
+            }
+            // A concurrent entry has closed one of the conflicts.
+            Err(NodeError::Request(RequestError::Rejected {
+                reason: NOT_FOUND, ..
+            })) if has_view_changed(&state.node, digest).await? => {}
+            result => break result?,
+        }
     };
-    let operations = Cost::Heavy.run(build_operations).await?;
-    if operations.is_empty() {
-        return lengths.respond(Receipts::default());
-    }
-    let options = WriteOptions {
-        precheck: true,
-        idempotency: None,
-    };
-    let saved = state.node.write_operations(operations, options).await?;
     let timeout = parameters.route.wait.map(|_| parameters.read.timeout());
     let reader = wait_for_saved_entry(&state.node, saved.last(), timeout).await?;
     respond_with_receipts(reader, saved, true).await
+}
+
+/// Waits for a view other than `digest`. A write is checked against entries that become visible only once durable.
+async fn has_view_changed(node: &Node, digest: kumo_view::Digest) -> ApiResult<bool> {
+    let is_changed = |reader: &ViewReader| reader.digest() != digest;
+    Ok(is_changed(
+        &node
+            .wait_for_view(ViewKind::Latest, DEFAULT_TIMEOUT, is_changed)
+            .await?,
+    ))
+}
+
+/// Returns the operations that close the group of `id`, or `None` if it is not the expected instance.
+fn build_operations(
+    node: &Node,
+    reader: &ViewReader,
+    id: EntryId,
+    action: GroupAction,
+    fields: &GroupAnnotations,
+) -> ApiResult<Option<Vec<Vec<u8>>>> {
+    if let Some(expected) = fields.instance
+        && query::compute_group_instance(reader, id)?.is_some_and(|actual| actual != expected)
+    {
+        return Ok(None);
+    }
+    let mut operations = query::build_group_operations(
+        reader,
+        id,
+        action,
+        fields.note.as_deref(),
+        fields.operator.as_deref(),
+    )?;
+    for operation in &mut operations {
+        adapt_to_view(node, operation)?;
+    }
+    Ok(Some(operations))
 }

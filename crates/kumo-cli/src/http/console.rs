@@ -35,6 +35,8 @@ const FILES: &[(&str, &str, &str)] = &[
     embed_file!("names.js", "text/javascript"),
     embed_file!("pages.js", "text/javascript"),
     embed_file!("receipts.js", "text/javascript"),
+    embed_file!("attempts.js", "text/javascript"),
+    embed_file!("waybills.js", "text/javascript"),
     embed_file!("redraw.js", "text/javascript"),
     embed_file!("text.js", "text/javascript"),
     embed_file!("views.js", "text/javascript"),

@@ -2,13 +2,15 @@
 
 use axum::extract::State;
 use kumo_ledger::query::{
-    self, ConflictItem, HandoffItem, LossItem, Page, PageRequest, QueryError, ReservationItem,
-    SiteItem, StockItem, TaskItem, ValueItem,
+    self, ConflictItem, DebitedStock, HandoffItem, LossItem, Page, PageRequest, QueryError,
+    ReservationItem, SiteItem, StockItem, TaskItem, ValueItem,
 };
+use kumo_log::Payload;
 use kumo_view::ViewReader;
 use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
+use super::audit::visit_history;
 use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
 use super::names::filter_by_names;
@@ -30,6 +32,12 @@ pub struct StockRowFilter {
     /// With `true`, only rows that must be counted again.
     #[serde(default)]
     needs_recount: bool,
+    /// With `true`, also the rows that one of the last 100,000 unconfirmed entries has emptied.
+    #[serde(default)]
+    emptied: bool,
+    /// With `true`, each item has its `instance`.
+    #[serde(default)]
+    instances: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -120,18 +128,43 @@ pub async fn list_stock(
     let filter = &parameters.route;
     let is_scan = filter.search.is_some()
         || filter.needs_recount
+        || filter.emptied
         || (filter.site.is_none() && filter.item.is_some());
     respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
-        search_list(filter.search.as_deref(), request, |request| {
+        let debited_stock = match filter.emptied {
+            true => collect_debited_stock(rows)?,
+            false => DebitedStock::default(),
+        };
+        let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 match filter.needs_recount {
                     true => query::list_recounts(rows, site, item, request),
+                    false if filter.emptied => debited_stock.list_stock(rows, site, item, request),
                     false => query::list_stock(rows, site, item, request),
                 }
             })
-        })
+        })?;
+        query::add_instances(rows, page, filter.instances)
     })
     .await
+}
+
+fn collect_debited_stock(reader: &ViewReader) -> Result<DebitedStock, QueryError> {
+    const MAX_SCANNED_ENTRY_COUNT: u64 = 100_000;
+    let start = reader
+        .length()
+        .saturating_sub(MAX_SCANNED_ENTRY_COUNT)
+        .max(reader.confirmed_length());
+    let mut stock = DebitedStock::default();
+    visit_history(reader, start..reader.length(), |item| {
+        if let Payload::Operation { bytes, .. } = item.entry().payload
+            && item.outcome.is_applied()
+        {
+            stock.add_operation(bytes);
+        }
+        Ok(())
+    })?;
+    Ok(stock)
 }
 
 /// Lists the sites that have stock.

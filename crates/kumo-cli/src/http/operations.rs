@@ -240,7 +240,7 @@ fn check_rules_version(node: &Node, operation: &[u8]) -> ApiResult<()> {
     }
 }
 
-fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
+pub fn hash_idempotency_key(headers: &HeaderMap) -> ApiResult<Option<Hash>> {
     let Some(key) = headers.get("idempotency-key") else {
         return Ok(None);
     };

@@ -146,7 +146,7 @@ fn running_balances_follow_the_order_and_not_a_backdated_clock() {
 }
 
 /// Returns the items of every page of `path`, in pages of two.
-fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
+pub fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
     let (mut items, mut cursor) = (Vec::new(), String::new());
     loop {
         let page = node.get(&format!("{path}&limit=2{cursor}")).expect_ok();
@@ -158,7 +158,7 @@ fn read_all_pages(node: &TestNode, path: &str) -> Vec<Value> {
     }
 }
 
-fn list_fields(items: &[Value], field: &str) -> Value {
+pub fn list_fields(items: &[Value], field: &str) -> Value {
     items.iter().map(|item| item[field].clone()).collect()
 }
 
@@ -189,7 +189,7 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
     assert_eq!(stolen_entries.len(), 3);
 
     hub.write_until_snapshot();
-    let segment_path = hub.data_directory().join("data/card-index/00000000.v1");
+    let segment_path = hub.data_directory().join("data/card-index/00000000.v2");
     wait_until("the hub has indexed its history", || segment_path.exists());
     let relay = hub.start_member("relay", &["writer"]);
     let mut tablet = hub.initialize_peer();
@@ -205,6 +205,8 @@ fn a_device_without_history_audits_through_its_relay_and_a_hub() {
         wait_until("the node reaches the hub", || node.get(CARD).status == 200);
         assert_eq!(read_all_pages(node, CARD), scanned_card);
         assert_eq!(read_all_pages(node, STOLEN_HISTORY), stolen_entries);
+        let newest_first = read_all_pages(node, &format!("{STOLEN_HISTORY}&descending=true"));
+        assert!(newest_first.iter().rev().eq(&stolen_entries));
     }
     tablet
         .get("/v1/history?writer=nobody")

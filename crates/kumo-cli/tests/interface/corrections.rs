@@ -15,7 +15,7 @@ pub fn correct_all_groups(node: &TestNode) -> usize {
 }
 
 /// Starts a hub that confirms `setup`, and devices that have seen it and are offline.
-fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N]) {
+pub fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N]) {
     let hub = TestNode::start_founder();
     hub.write_confirmed(setup);
     let devices = std::array::from_fn(|index| {
@@ -26,7 +26,7 @@ fn start_partitioned<const N: usize>(setup: &[Value]) -> (TestNode, [TestNode; N
     (hub, devices)
 }
 
-fn build_count(site: &str, item: &str, counted: u64) -> Value {
+pub fn build_count(site: &str, item: &str, counted: u64) -> Value {
     json!({"type": "stock.count", "site": site, "item": item, "counted": counted})
 }
 
@@ -34,7 +34,7 @@ fn build_move(from: &str, to: &str, quantity: u64) -> Value {
     json!({"type": "stock.move", "from": from, "to": to, "item": "rice", "quantity": quantity})
 }
 
-fn build_offer(from: &str, to: &str, item: &str, quantity: u64) -> Value {
+pub fn build_offer(from: &str, to: &str, item: &str, quantity: u64) -> Value {
     json!({"type": "handoff.offer", "handoff": "WB-2", "from": from, "to": to, "item": item, "quantity": quantity})
 }
 

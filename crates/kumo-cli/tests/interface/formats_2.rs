@@ -56,7 +56,11 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
         [100, 90, 70]
     );
     let index_path = hub.data_directory().join("data/card-index/00000000.v1");
-    assert!(index_path.exists(), "the card index was discarded");
+    crate::support::wait_until("the card index has format 2", || {
+        index_path.with_extension("v2").exists()
+    });
+    assert!(!index_path.exists());
+    assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
 
     let tablet = get_fleet_item(&hub);
     assert_eq!(

@@ -209,7 +209,7 @@ pub(super) const OPERATION_TYPES: &[OperationType] = &[
     define_type!("stock.issue", STOCK_ISSUE: SITE ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
     define_type!("stock.move", STOCK_MOVE: FROM TO ITEM LOT QUANTITY OPTIONAL_RESERVATION INSTANCE),
     define_type!("stock.adjust", STOCK_ADJUST: SITE ITEM LOT DELTA),
-    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID),
+    define_type!("stock.count", STOCK_COUNT: SITE ITEM LOT COUNTED OBSERVED_QUANTITY OBSERVED_COUNT_ID INSTANCE),
     define_type!("stock.reserve", STOCK_RESERVE: RESERVATION SITE ITEM LOT QUANTITY HOLDER),
     define_type!("stock.release", STOCK_RELEASE: RESERVATION INSTANCE),
     define_type!("task.create", TASK_CREATE: TASK SITE TITLE),

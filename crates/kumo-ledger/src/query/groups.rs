@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 
 use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
 use super::grouping::{ConflictRecord, read_groups};
-use super::items::{ConflictGroupItem, StockChangeItem};
+use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
+use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
@@ -67,19 +68,39 @@ pub fn list_conflict_groups(
             }
         }
         let writers: BTreeSet<_> = group.iter().map(|record| &record.writer).collect();
-        let item = ConflictGroupItem {
+        let mut item = ConflictGroupItem {
             id: id.to_string(),
             cause: conflicts[0].clone(),
             conflict_count: group.len() as u64,
             writers: writers.into_iter().cloned().collect(),
             conflicts,
-            changes: preview_correction(rows, rules_version, &sort_for_correction(group))?,
+            changes: Vec::new(),
+            other_changes: Vec::new(),
+            instance: Some(hash_conflict_ids(&group)),
         };
+        (item.changes, item.other_changes) =
+            preview_correction(rows, rules_version, &sort_for_correction(group))?;
         if page.push(item, byte_count, || id.to_string()).is_break() {
             break;
         }
     }
     Ok(page.page)
+}
+
+fn hash_conflict_ids(group: &[ConflictRecord]) -> u64 {
+    let ids: BTreeSet<_> = group.iter().map(|record| record.id).collect();
+    xxhash_rust::xxh3::xxh3_64(&kumo_log::codec::encode(&ids)) & crate::MAX_QUANTITY
+}
+
+fn find_group(rows: &dyn Rows, id: EntryId) -> Result<Option<Vec<ConflictRecord>>, ViewError> {
+    Ok(read_groups(rows)?
+        .into_iter()
+        .find(|group| group.iter().any(|record| record.id == id)))
+}
+
+/// Returns the `instance` of the group of the conflict `id`, if that is unresolved.
+pub fn compute_group_instance(rows: &dyn Rows, id: EntryId) -> Result<Option<u64>, ViewError> {
+    Ok(find_group(rows, id)?.as_deref().map(hash_conflict_ids))
 }
 
 /// Returns the operations, one entry each, that close the group of the conflict `id`. There are none if
@@ -91,8 +112,7 @@ pub fn build_group_operations(
     note: Option<&str>,
     operator: Option<&str>,
 ) -> Result<Vec<Vec<u8>>, GroupError> {
-    let mut groups = read_groups(rows)?.into_iter();
-    let group = groups.find(|group| group.iter().any(|record| record.id == id));
+    let group = find_group(rows, id)?;
     let operation_type = match action {
         GroupAction::Correct => "conflict.correct",
         GroupAction::Resolve => "conflict.resolve",
@@ -150,7 +170,7 @@ fn preview_correction(
     rows: &dyn Rows,
     rules_version: u32,
     group: &[ConflictRecord],
-) -> Result<Vec<StockChangeItem>, ViewError> {
+) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
     let mut overlay = RowOverlay::new(rows);
     for record in group {
         overlay.keys.clear();
@@ -161,9 +181,14 @@ fn preview_correction(
         };
     }
     overlay.failure.map_or(Ok(()), Err)?;
-    let mut changes = Vec::new();
+    let (mut changes, mut other_changes) = (Vec::new(), Vec::new());
     for (key, value) in overlay.rows {
         if key[0] != Table::Stock as u8 {
+            other_changes.extend(list_other_changes(
+                &key,
+                rows.get(&key)?.as_deref(),
+                value.as_deref(),
+            )?);
             continue;
         }
         let decode = |value: Option<Vec<u8>>| {
@@ -187,5 +212,5 @@ fn preview_correction(
             });
         }
     }
-    Ok(changes)
+    Ok((changes, other_changes))
 }

@@ -17,13 +17,16 @@ pub struct StockItem {
     pub item: String,
     /// The lot, which may be empty.
     pub lot: String,
-    /// The quantity on hand, `reserved` included. It is 0 only with `needs_recount`.
+    /// The quantity on hand, `reserved` included. It is 0 only with `needs_recount` or `emptied=true`.
     pub quantity: u64,
     /// The sum of the open reservations, at most `quantity`.
     pub reserved: u64,
     /// Whether `quantity` is in doubt until the lot is counted again. Omitted if false.
     #[serde(default, skip_serializing_if = "is_default")]
     pub needs_recount: bool,
+    /// With `instances=true`, the value by which a count detects movements since this read.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instance: Option<u64>,
 }
 
 /// A site that has stock.
@@ -167,6 +170,33 @@ pub struct ConflictGroupItem {
     pub conflicts: Vec<ConflictItem>,
     /// What correcting the group does to the stock rows.
     pub changes: Vec<StockChangeItem>,
+    /// What it does to handoffs, losses and reservations. Omitted if empty.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub other_changes: Vec<OtherChangeItem>,
+    /// With `instances=true`, the value that restricts an action to exactly these conflicts.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub instance: Option<u64>,
+}
+
+/// What a correction does to one handoff, loss or reservation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct OtherChangeItem {
+    /// `handoff`, `loss` or `reservation`.
+    pub kind: String,
+    /// The name of the handoff or reservation.
+    pub name: Option<String>,
+    /// The site. For a handoff, it is the source.
+    pub site: String,
+    /// The destination of a handoff.
+    pub to: Option<String>,
+    /// The item.
+    pub item: String,
+    /// The lot, which may be empty.
+    pub lot: String,
+    /// The quantity now, or 0 if the correction creates the row.
+    pub quantity_before: u64,
+    /// The quantity after the correction, or 0 if it removes the row.
+    pub quantity_after: u64,
 }
 
 /// What a correction does to one stock row.

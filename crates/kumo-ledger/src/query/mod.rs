@@ -1,10 +1,13 @@
 //! Paginated reads of the ledger's rows. Filters are normalized to NFC, as names are.
 
 mod conflicts;
+mod early_receipts;
+mod emptied;
 mod grouping;
 mod groups;
 mod instances;
 mod items;
+mod other_changes;
 mod page;
 
 use std::borrow::Cow;
@@ -14,21 +17,21 @@ use kumo_log::DecodeError;
 use kumo_view::{Rows, ViewError};
 
 pub use self::conflicts::list_conflicts;
+pub use self::early_receipts::list_early_receipts;
+pub use self::emptied::DebitedStock;
 pub use self::groups::{
     GroupAction, GroupError, MAX_LISTED_CONFLICT_COUNT, build_group_operations,
-    list_conflict_groups,
+    compute_group_instance, list_conflict_groups,
 };
 pub use self::instances::{InstanceItem, add_instances};
 pub use self::items::{
     ConflictGroupItem, ConflictItem, ConflictTaskItem, GoodsItem, HandoffItem, LossItem,
-    ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
+    OtherChangeItem, ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
 };
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
 use crate::json::normalize_name;
-use crate::rows::{
-    Balance, Delivery, Handoff, Reservation, Shipment, ShipmentState, Table, Task, decode_key,
-};
+use crate::rows::{Balance, Handoff, Reservation, Table, Task, decode_key};
 
 /// Lists stock by site, item and lot.
 pub fn list_stock(
@@ -72,6 +75,7 @@ fn build_stock_item([site, item, lot]: [String; 3], balance: Balance) -> StockIt
         quantity: balance.quantity,
         reserved: balance.reserved.min(balance.quantity),
         needs_recount: balance.needs_recount,
+        instance: None,
     }
 }
 
@@ -183,34 +187,6 @@ pub fn filter_handoffs(
             return Ok(None);
         }
         build_handoff_item(key, &row).map(Some)
-    })
-}
-
-/// Lists by name the acceptances by content whose offer is not in the view: the oldest one of each name.
-pub fn list_early_receipts(
-    rows: &dyn Rows,
-    request: PageRequest<'_>,
-) -> Result<Page<HandoffItem>, QueryError> {
-    list_rows(rows, &[Table::Shipments as u8], request, |key, value| {
-        if let Ok([handoff, from, to, item, lot, _number]) = decode_key(key) {
-            let Delivery { quantity, .. } = kumo_log::codec::decode("early receipt", value)?;
-            return Ok(Some(HandoffItem {
-                handoff,
-                from,
-                to,
-                item,
-                lot,
-                quantity,
-                instance: None,
-            }));
-        }
-        let shipments = Shipment::decode_list(value)?;
-        let receipt = shipments
-            .iter()
-            .find(|shipment| shipment.state == ShipmentState::ReceivedEarly);
-        receipt
-            .map(|receipt| build_handoff_item(key, &receipt.decode_handoff()?))
-            .transpose()
     })
 }
 

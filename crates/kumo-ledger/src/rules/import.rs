@@ -19,7 +19,7 @@ pub(super) enum MarkerState {
 }
 
 /// Returns the row key and the value of the import marker that `operation` creates.
-pub(super) fn find_marker<'a>(operation: &Operation<'a>) -> Option<(Vec<u8>, &'a [u8])> {
+pub(crate) fn find_marker<'a>(operation: &Operation<'a>) -> Option<(Vec<u8>, &'a [u8])> {
     if let Operation::Transact(conditions, mutations) = operation
         && let ([condition], [mutation]) = (&conditions[..], &mutations[..])
         && let (None, &ValueChange::Put(value)) = (condition.expected, &mutation.change)

@@ -2,11 +2,11 @@
 //!
 //! An entry id would add about 18 bytes to each row and operation. `journal/ledger-rules-2.md` has the sizes.
 
-use kumo_log::EntryId;
+use kumo_log::{EntryId, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::MAX_QUANTITY;
-use crate::rows::{Reservation, RowBuffer, Table, Task};
+use crate::rows::{Inflows, Reservation, RowBuffer, StockKey, Table, Task};
 
 const STAMP_BITS: u32 = 21;
 const UUID_CHECKSUM_BITS: u32 = 5;
@@ -60,6 +60,25 @@ pub(crate) fn compute_instance_checksum(table: Table, row: &[u8]) -> Option<u64>
         _ => RowBuffer::from_slice(row),
     };
     Some(xxh3_64(&immutable_row) & MAX_QUANTITY)
+}
+
+/// Returns the API's `instance` for the `row` of `stock`, whose site has the row `inflows`. Every movement and
+/// count changes it, even a rejected one or one that a later one reverses.
+pub(crate) fn compute_stock_checksum(
+    stock: &StockKey<'_>,
+    row: Option<&[u8]>,
+    inflows: Option<&[u8]>,
+) -> Option<u64> {
+    let mut tracking_fields = row.unwrap_or_default();
+    let [quantity, _reserved] =
+        [(); 2].map(|()| codec::read_varint(&mut tracking_fields).unwrap_or(0));
+    let inflow_count = match tracking_fields {
+        [] => Inflows::decode(inflows.unwrap_or_default())
+            .ok()?
+            .get_inflow_count(stock),
+        _ => 0,
+    };
+    Some(xxh3_64(&codec::encode(&(quantity, inflow_count, tracking_fields))) & MAX_QUANTITY)
 }
 
 /// Whether `name` has 32 hexadecimal digits with only hyphens between them.

@@ -3,7 +3,9 @@
 use kumo_log::field::write_integer;
 use kumo_view::Slot;
 
-use super::instance::{compute_instance_checksum, compute_task_instance, has_uuid};
+use super::instance::{
+    compute_instance_checksum, compute_stock_checksum, compute_task_instance, has_uuid,
+};
 use super::shipments::Target;
 use super::{Executor, Verdict, decode_row};
 use crate::goods::GoodsMovement;
@@ -14,15 +16,21 @@ use crate::tag;
 
 impl Executor<'_> {
     /// Appends to `output` the fields that the next operation records. It takes no slot.
+    /// `is_stale` says that the row has changed since the client read it for a count.
     pub fn write_observations(
         &mut self,
         operation: &Operation<'_>,
         has_resolution: bool,
+        is_stale: bool,
         output: &mut Vec<u8>,
     ) -> Verdict {
         let mut observed = Observed::default();
         if let Operation::Count(count) = operation {
             self.observe_count(count, &mut observed, output)?;
+            if is_stale {
+                // No row reaches this revision, so the count is concurrent with a movement in every order.
+                observed.set(Fact::Revision, crate::MAX_QUANTITY);
+            }
         }
         if !self.is_version_2 {
             return Ok(());
@@ -54,9 +62,19 @@ impl Executor<'_> {
         Ok(())
     }
 
-    /// Returns the checksum of the task, handoff or reservation that `operation` names, if there is one.
+    /// Returns the checksum of the stock, task, handoff or reservation that `operation` names, if there is one.
     pub fn read_instance_checksum(&mut self, operation: &Operation<'_>) -> Option<u64> {
         let (table, name) = match *operation {
+            Operation::Count(Count { stock, .. }) => {
+                let stock_slot = self.resolve_row(Table::Stock, &stock.names());
+                let inflows_slot = self.resolve_row(Table::Inflows, &[stock.site]);
+                let row = self.transaction.get(stock_slot).map(RowBuffer::from_slice);
+                return compute_stock_checksum(
+                    &stock,
+                    row.as_deref(),
+                    self.transaction.get(inflows_slot),
+                );
+            }
             Operation::ChangeTask(name, _) => (Table::Task, name),
             Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
                 (Table::Handoff, name)

@@ -115,6 +115,24 @@ impl Executor<'_> {
         Ok(())
     }
 
+    /// Returns the row of the open handoff that the next operation ends by its `name`. It takes no slot.
+    pub fn find_ended_handoff(
+        &mut self,
+        name: &[u8],
+        observed: &Observed<'_>,
+    ) -> Option<RowBuffer> {
+        let inferred_row;
+        let slot = Slot::declared(self.next_slot);
+        let mut target = Target::new(None, observed);
+        if matches!(target, Target::Any)
+            && let Some(row) = self.infer_handoff(slot, name).ok()?
+        {
+            inferred_row = row;
+            target = Target::from_handoff(&Handoff::decode(&inferred_row).ok()?);
+        }
+        Some(self.find_open_handoff(slot, name, target).ok()??.1)
+    }
+
     /// Returns the slot and the row of `target`, if it is open in `slot` or under an alias of `name`.
     pub(super) fn find_open_handoff(
         &mut self,

@@ -31,7 +31,7 @@ impl Executor<'_> {
         verdict
     }
 
-    pub(super) fn mutate_value(&mut self, mutation: &Mutation<'_>) -> Verdict {
+    pub fn mutate_value(&mut self, mutation: &Mutation<'_>) -> Verdict {
         let slot = self.take_slot();
         match mutation.change {
             ValueChange::Put(value) => self.transaction.put(slot, value),

@@ -13,6 +13,7 @@ mod physical;
 mod properties;
 mod queries;
 mod resolutions;
+mod spellings;
 mod stock;
 mod tasks;
 mod values;

@@ -52,23 +52,41 @@ impl CardSearch {
         end: u64,
         cancellation: &CancellationToken,
     ) -> Result<PartialPage, ViewError> {
-        let raise_position = find_raise_position(node, reader)?;
-        let mut card = StockCard::new(&self.site, &self.item);
+        let raise_positions = find_raise_positions(node, reader)?;
         let mut page = PartialPage::default();
-        for start in (0..end).step_by(SEGMENT_LENGTH as usize) {
-            if page.is_full || cancellation.is_cancelled() {
-                break;
-            }
-            let is_relevant = |operation: &[u8]| card.is_relevant(operation);
-            let entries = match index.read_segment(start / SEGMENT_LENGTH, card.item()) {
-                Some(mut entries) => {
-                    entries.retain(|entry| entry.position < end && is_relevant(&entry.operation));
-                    entries
+        let rows = (end == reader.confirmed_length()).then(|| reader.to_confirmed());
+        let start_card = || Ok(StockCard::new(&self.site, &self.item));
+        self.run_replay(
+            rows.as_ref(),
+            &mut page,
+            cancellation,
+            start_card,
+            |card, page, has_site_entries| {
+                for start in (0..end).step_by(SEGMENT_LENGTH as usize) {
+                    if page.is_full || card.needs_site_entries() || cancellation.is_cancelled() {
+                        break;
+                    }
+                    let is_relevant = |operation: &[u8]| card.is_relevant(operation);
+                    let indexed_entries = (!has_site_entries)
+                        .then(|| index.read_segment(start / SEGMENT_LENGTH, card.item()));
+                    let entries = match indexed_entries.flatten() {
+                        Some(mut entries) => {
+                            entries.retain(|entry| {
+                                entry.position < end && is_relevant(&entry.operation)
+                            });
+                            entries
+                        }
+                        None => scan_entries(
+                            reader,
+                            start..end.min(start + SEGMENT_LENGTH),
+                            is_relevant,
+                        )?,
+                    };
+                    self.replay_entries(reader, card, &raise_positions, &entries, page)?;
                 }
-                None => scan_entries(reader, start..end.min(start + SEGMENT_LENGTH), is_relevant)?,
-            };
-            self.replay_entries(reader, &mut card, raise_position, &entries, &mut page)?;
-        }
+                Ok(())
+            },
+        )?;
         Ok(page)
     }
 
@@ -80,28 +98,70 @@ impl CardSearch {
         cancellation: &CancellationToken,
     ) -> Result<(), ViewError> {
         let confirmed_rows = reader.to_confirmed();
-        let mut card = StockCard::resume(&self.site, &self.item, &confirmed_rows)?;
-        let raise_position = if reader.rules_version() < 2 {
-            u64::MAX
-        } else {
-            0
-        };
-        for start in (reader.confirmed_length()..reader.length()).step_by(SEGMENT_LENGTH as usize) {
-            if page.is_full || cancellation.is_cancelled() {
-                break;
+        let start_card = || StockCard::resume(&self.site, &self.item, &confirmed_rows);
+        let raise_positions = vec![0; reader.rules_version().saturating_sub(1) as usize];
+        self.run_replay(
+            Some(reader),
+            page,
+            cancellation,
+            start_card,
+            |card, page, _| {
+                for start in
+                    (reader.confirmed_length()..reader.length()).step_by(SEGMENT_LENGTH as usize)
+                {
+                    if page.is_full || cancellation.is_cancelled() {
+                        break;
+                    }
+                    let positions = start..reader.length().min(start + SEGMENT_LENGTH);
+                    let entries =
+                        scan_entries(reader, positions, |operation| card.is_relevant(operation))?;
+                    self.replay_entries(reader, card, &raise_positions, &entries, page)?;
+                }
+                Ok(())
+            },
+        )
+    }
+
+    /// Continues `page` by `replay` of the item's entries or, if those do not suffice, of the site's too. It fails
+    /// if the last balances differ from `final_rows`.
+    fn run_replay<'a>(
+        &self,
+        final_rows: Option<&ViewReader>,
+        page: &mut PartialPage,
+        cancellation: &CancellationToken,
+        start_card: impl Fn() -> Result<StockCard<'a>, ViewError>,
+        replay: impl Fn(&mut StockCard<'a>, &mut PartialPage, bool) -> Result<(), ViewError>,
+    ) -> Result<(), ViewError> {
+        for has_site_entries in [false, true] {
+            let (mut card, mut candidate) = (
+                start_card()?.with_site_entries(has_site_entries),
+                page.clone(),
+            );
+            replay(&mut card, &mut candidate, has_site_entries)?;
+            let is_valid = match final_rows {
+                _ if card.needs_site_entries() => false,
+                Some(rows) if !candidate.is_full && !cancellation.is_cancelled() => {
+                    card.matches_rows(rows)?
+                }
+                _ => true,
+            };
+            card.finish()?;
+            if is_valid {
+                *page = candidate;
+                return Ok(());
             }
-            let positions = start..reader.length().min(start + SEGMENT_LENGTH);
-            let entries = scan_entries(reader, positions, |operation| card.is_relevant(operation))?;
-            self.replay_entries(reader, &mut card, raise_position, &entries, page)?;
         }
-        card.finish()
+        Err(ViewError::Load(format!(
+            "the stock card of {:?} at {:?} does not end at the view's quantities",
+            self.item, self.site
+        )))
     }
 
     fn replay_entries(
         &self,
         reader: &ViewReader,
         card: &mut StockCard<'_>,
-        raise_position: u64,
+        raise_positions: &[u64],
         entries: &[CardEntry],
         page: &mut PartialPage,
     ) -> Result<(), ViewError> {
@@ -112,11 +172,9 @@ impl CardSearch {
                 // The view has checked the writer's roles.
                 is_admin: true,
                 is_revoked: false,
-                rules_version: if entry.position < raise_position {
-                    1
-                } else {
-                    2
-                },
+                rules_version: 1 + raise_positions
+                    .partition_point(|&position| position <= entry.position)
+                    as u32,
             };
             let context = Context {
                 id: entry.id,
@@ -150,15 +208,36 @@ impl CardSearch {
     }
 }
 
-/// Returns the first position that version 2 of the rules applies to.
-fn find_raise_position(node: &Node, reader: &ViewReader) -> Result<u64, ViewError> {
-    let chain = reader.chain();
-    let is_raised = |&count: &u64| chain.membership().get_rules_version_at(count) >= 2;
-    Ok(match (0..=chain.checkpoint_count()).find(is_raised) {
-        None => u64::MAX,
-        Some(0) => 0,
-        Some(count) => node.read_checkpoint(count - 1)?.confirmed_length,
-    })
+/// Returns the first position that each version of the rules from 2 on applies to.
+fn find_raise_positions(node: &Node, reader: &ViewReader) -> Result<Vec<u64>, ViewError> {
+    let (chain, mut positions) = (reader.chain(), Vec::new());
+    for version in 2..=chain.rules_version() {
+        let is_raised = |&count: &u64| chain.membership().get_rules_version_at(count) >= version;
+        positions.push(match (0..=chain.checkpoint_count()).find(is_raised) {
+            None => u64::MAX,
+            Some(0) => 0,
+            Some(count) => node.read_checkpoint(count - 1)?.confirmed_length,
+        });
+    }
+    Ok(positions)
+}
+
+/// Returns the annotations of the operation at `index` of a batch. Those of the batch are their defaults.
+fn read_annotations(operation: &[u8], index: usize) -> Annotations {
+    #[derive(Default, Deserialize)]
+    struct Batch {
+        operator: Option<String>,
+        note: Option<String>,
+        #[serde(default)]
+        operations: Vec<Annotations>,
+    }
+    let batch: Batch =
+        serde_json::from_str(kumo_ledger::format_operation(operation).get()).unwrap_or_default();
+    let own = batch.operations.into_iter().nth(index).unwrap_or_default();
+    Annotations {
+        operator: own.operator.or(batch.operator),
+        note: own.note.or(batch.note),
+    }
 }
 
 fn format_line(
@@ -174,9 +253,8 @@ fn format_line(
         time: time.map(|time| format!("{time:.0}")).unwrap_or_default(),
         writer: writer.name.clone(),
         status: ReceiptStatus::new(entry.position < reader.confirmed_length()),
+        annotations: read_annotations(&entry.operation, movement.operation_index),
         movement,
-        annotations: serde_json::from_str(kumo_ledger::format_operation(&entry.operation).get())
-            .unwrap_or_default(),
     };
     to_raw_value(&line).expect("a card line has only strings and integers")
 }

@@ -14,7 +14,7 @@ use kumo_log::{EntryId, Payload, PublicKey, codec};
 use kumo_view::{HistoryItem, ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// The number of positions in one file.
 pub const SEGMENT_LENGTH: u64 = 65_536;
 const ITEM_BUCKET_COUNT: usize = 63;
@@ -47,28 +47,40 @@ impl CardEntry {
     }
 }
 
+/// Calls `visit` with each entry at `positions`, which must be in the view.
+pub fn visit_history(
+    reader: &ViewReader,
+    mut positions: Range<u64>,
+    mut visit: impl FnMut(&HistoryItem) -> Result<(), ViewError>,
+) -> Result<(), ViewError> {
+    while !positions.is_empty() {
+        // A read ends early at its size limit.
+        let items = reader.read_history(positions.start, positions.clone().count().min(8192))?;
+        positions.start += items.len() as u64;
+        items.iter().try_for_each(&mut visit)?;
+    }
+    Ok(())
+}
+
 /// Reads from history the entries at `positions` whose operation `is_relevant`.
 pub fn scan_entries(
     reader: &ViewReader,
-    mut positions: Range<u64>,
+    positions: Range<u64>,
     is_relevant: impl Fn(&[u8]) -> bool,
 ) -> Result<Vec<CardEntry>, ViewError> {
     let mut entries = Vec::new();
-    while !positions.is_empty() {
-        let items = reader.read_history(positions.start, positions.clone().count().min(8192))?;
-        positions.start += items.len() as u64;
-        for item in &items {
-            if let Payload::Operation {
-                bytes,
-                writer_applied,
-            } = item.entry().payload
-                && (writer_applied || item.outcome.is_applied())
-                && is_relevant(bytes)
-            {
-                entries.push(CardEntry::new(item, bytes));
-            }
+    visit_history(reader, positions, |item| {
+        if let Payload::Operation {
+            bytes,
+            writer_applied,
+        } = item.entry().payload
+            && (writer_applied || item.outcome.is_applied())
+            && is_relevant(bytes)
+        {
+            entries.push(CardEntry::new(item, bytes));
         }
-    }
+        Ok(())
+    })?;
     Ok(entries)
 }
 
@@ -117,6 +129,9 @@ impl CardIndex {
         }
         let temporary_path = self.directory.join("building");
         fs::create_dir_all(&self.directory)?;
+        for version in 1..FORMAT_VERSION {
+            let _ = fs::remove_file(self.get_path(segment).with_extension(format!("v{version}")));
+        }
         let result = fs::write(&temporary_path, bytes)
             .and_then(|()| fs::rename(&temporary_path, self.get_path(segment)));
         Ok(result.inspect_err(|_| drop(fs::remove_file(&temporary_path)))?)

@@ -8,8 +8,11 @@ use kumo_view::{ViewError, ViewReader};
 use serde_json::value::RawValue;
 use tokio_util::sync::CancellationToken;
 
+use super::card_index::visit_history;
+use super::page::PartialPage;
 use crate::http::entry_json::{EntryWriter, HistoryItem};
 use crate::http::error::{ApiError, ApiResult};
+use crate::http::history::explain_history_error;
 use crate::http::limits::MAX_COMPETITOR_DISTANCE;
 use crate::http::operations::read_receipt;
 use crate::http::read::{List, respond_from_scan};
@@ -28,8 +31,9 @@ fn get_operation(item: &kumo_view::HistoryItem) -> Option<&[u8]> {
 
 /// Lists the entries that competed with a conflict, nearest first.
 ///
-/// They are the applied operations of other logs that name the same stock, task or key, are ordered
-/// before it, and were not yet confirmed on its writer. At most 200,000 entries are searched.
+/// They are the applied operations of other logs that use the same stock, task or key, are ordered
+/// before it, and were not yet confirmed on its writer. A page that has an item ends after 200,000 entries,
+/// or where the node has pruned its history. A page that starts there is a 410 `pruned`.
 #[utoipa::path(get, path = "/v1/conflicts/{id}/competitors", params(("id" = String, Path, description = "`LOG:INDEX`"), ReadQuery, PageQuery),
     responses((status = 200, description = "One page", body = inline(List<HistoryItem>))))]
 pub async fn list_competitors(
@@ -53,15 +57,9 @@ pub async fn list_competitors(
             let seen_length = last_seen_header
                 .and_then(Result::ok)
                 .map_or(0, |checkpoint| checkpoint.confirmed_length);
-            let positions = seen_length.max(position.saturating_sub(MAX_COMPETITOR_DISTANCE))
-                ..position.min(cursor.unwrap_or(position));
-            Ok(find_competitors(
-                reader,
-                &conflict,
-                positions,
-                page.limit(),
-                cancellation,
-            )?)
+            let positions = seen_length..position.min(cursor.unwrap_or(position));
+            find_competitors(reader, &conflict, positions, page.limit(), cancellation)
+                .map_err(|error| explain_history_error(&state.node, error))
         },
     )
     .await
@@ -75,35 +73,54 @@ fn find_competitors(
     cancellation: &CancellationToken,
 ) -> Result<Page<Box<RawValue>>, ViewError> {
     let mut filter = CompetitorFilter::new(get_operation(conflict).unwrap_or_default());
-    let mut competitors = Vec::new();
+    let (mut page, end) = (PartialPage::default(), positions.end);
+    let mut step_entry_count = STEP_ENTRY_COUNT;
     while !positions.is_empty() && !cancellation.is_cancelled() {
+        if page.item_count() > 0 && end - positions.end >= MAX_COMPETITOR_DISTANCE {
+            break;
+        }
         let start = positions
             .end
-            .saturating_sub(STEP_ENTRY_COUNT)
+            .saturating_sub(step_entry_count)
             .max(positions.start);
-        let items = match reader.read_history(start, (positions.end - start) as usize) {
-            Err(ViewError::Pruned(_)) => break,
+        let mut found_positions = Vec::new();
+        let result = visit_history(reader, start..positions.end, |item| {
+            if item.outcome.is_applied()
+                && item.id.log != conflict.id.log
+                && let Some(operation) = get_operation(item)
+                && filter.is_competitor(operation, |id| load_operation(reader, id))?
+            {
+                found_positions.push(item.position);
+            }
+            Ok(())
+        });
+        match result {
+            // Shorter steps reach the oldest entry that is not pruned.
+            Err(ViewError::Pruned(_)) if step_entry_count > 1 => {
+                step_entry_count /= 2;
+                continue;
+            }
+            Err(ViewError::Pruned(_)) if page.item_count() > 0 => break,
             result => result?,
-        };
-        for item in items
-            .iter()
-            .rev()
-            .filter(|item| item.outcome.is_applied() && item.id.log != conflict.id.log)
-        {
-            if get_operation(item).is_some_and(|operation| filter.is_competitor(operation)) {
-                competitors.push(EntryWriter::new(reader).format_item(item));
-                if competitors.len() == limit {
-                    return Ok(Page {
-                        items: competitors,
-                        next: Some(item.position.to_string()),
-                    });
-                }
+        }
+        for position in found_positions.into_iter().rev() {
+            let item = EntryWriter::new(reader).format_item(&reader.read_history(position, 1)?[0]);
+            page.push_item(limit, item, position);
+            if page.is_full {
+                return Ok(page.into());
             }
         }
         positions.end = start;
     }
-    Ok(Page {
-        items: competitors,
-        next: None,
-    })
+    (page.is_full, page.cursor) = (!positions.is_empty(), positions.end);
+    Ok(page.into())
+}
+
+/// Returns the operation of the entry `id`, or no bytes if the view has none.
+fn load_operation(reader: &ViewReader, id: EntryId) -> Result<Vec<u8>, ViewError> {
+    let Some(receipt) = reader.get_receipt(id)? else {
+        return Ok(Vec::new());
+    };
+    let items = reader.read_history(receipt.position, 1)?;
+    Ok(get_operation(&items[0]).unwrap_or_default().to_vec())
 }

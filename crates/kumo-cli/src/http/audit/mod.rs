@@ -9,5 +9,6 @@ mod search;
 mod unmarked;
 mod writer;
 
+pub use card_index::visit_history;
 pub use search::serve_searches;
 pub use unmarked::UnmarkedEntry;

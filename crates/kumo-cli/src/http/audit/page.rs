@@ -7,7 +7,7 @@ use serde_json::value::RawValue;
 /// A page ends after the item that takes it past this size.
 pub const MAX_PAGE_BYTES: usize = 4 << 20;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PartialPage {
     items: Vec<Box<RawValue>>,
     byte_count: usize,
@@ -18,6 +18,20 @@ pub struct PartialPage {
 }
 
 impl PartialPage {
+    pub fn item_count(&self) -> usize {
+        self.items.len()
+    }
+
+    /// Appends the page that follows this one.
+    pub fn append_page(&mut self, next: Self) {
+        if !next.items.is_empty() {
+            self.cursor = next.cursor;
+        }
+        self.items.extend(next.items);
+        self.byte_count += next.byte_count;
+        self.is_full = next.is_full;
+    }
+
     /// Appends `item`, after which `cursor` continues, unless the page has `limit` items.
     pub fn push_item(&mut self, limit: usize, item: Box<RawValue>, cursor: u64) {
         self.is_full = self.items.len() >= limit || self.byte_count > MAX_PAGE_BYTES;

@@ -69,6 +69,9 @@ pub struct HistoryQuery {
     from: Option<u64>,
     /// Only the entries of the present or removed member with this name or public key.
     writer: Option<String>,
+    /// With `true`, the newest entry is first. It needs `writer`, and excludes `from`.
+    #[serde(default)]
+    descending: bool,
 }
 
 /// Lists the entries of the order. It is a 410 `pruned` where the node no longer has them.
@@ -80,6 +83,13 @@ pub async fn list_history(
     State(state): State<ApiState>,
     Parameters { read, page, route }: Parameters<HistoryQuery>,
 ) -> ApiResult {
+    if route.descending
+        && (route.from.is_some() || route.writer.as_ref().is_none_or(String::is_empty))
+    {
+        return Err(ApiError::bad_request(
+            "parameter `descending` needs `writer`, and excludes `from`",
+        ));
+    }
     let (start, limit) = (page.get_start(route.from)?, page.limit());
     let reader = read.open_view(&state).await?;
     let Some(writer) = route.writer.filter(|writer| !writer.is_empty()) else {
@@ -100,7 +110,14 @@ pub async fn list_history(
             format!("parameter `writer` is {writer:?}, which is no present or removed member");
         return Err(ApiError::not_found(message).with_lengths(lengths));
     }
-    let search = Search::Writer(WriterSearch { keys, start, limit });
+    let search = match route.descending {
+        true => Search::DescendingWriter(WriterSearch {
+            keys,
+            start: page.parse_numeric_cursor()?.unwrap_or(u64::MAX),
+            limit,
+        }),
+        false => Search::Writer(WriterSearch { keys, start, limit }),
+    };
     lengths.respond(read_page(&state.node, &reader, search).await?)
 }
 

@@ -33,6 +33,8 @@ const INDEXING_INTERVAL: Duration = Duration::from_secs(5);
 pub enum Search {
     Card(CardSearch),
     Writer(WriterSearch),
+    /// Its `start` is the exclusive upper bound of the positions.
+    DescendingWriter(WriterSearch),
     Unmarked(UnmarkedSearch),
 }
 
@@ -48,6 +50,26 @@ enum HubQuery {
 impl Search {
     /// Returns one page of the matches in the view of `reader`.
     pub async fn read_page(self, node: &Node, reader: &ViewReader) -> ApiResult<PartialPage> {
+        let Self::DescendingWriter(mut search) = self else {
+            return self.read_from_confirmed(node, reader).await;
+        };
+        let (tail_search, tail_reader) = (search.clone(), reader.clone());
+        let mut page =
+            run_scan(move |_| Ok(tail_search.search_descending(&tail_reader, false)?)).await?;
+        if !page.is_full {
+            search.start = search.start.min(reader.confirmed_length());
+            search.limit -= page.item_count();
+            page.append_page(
+                Self::DescendingWriter(search)
+                    .read_from_confirmed(node, reader)
+                    .await?,
+            );
+        }
+        Ok(page)
+    }
+
+    /// Returns the confirmed matches, followed in an ascending search by the unconfirmed ones.
+    async fn read_from_confirmed(self, node: &Node, reader: &ViewReader) -> ApiResult<PartialPage> {
         let end = reader.confirmed_length();
         let mut page = match self.search_confirmed(node, reader, end).await? {
             Err(error @ ViewError::Pruned(_)) => self.query_hub(node, end).await?.ok_or_else(|| {
@@ -60,6 +82,7 @@ impl Search {
         run_scan(move |cancellation| {
             match self {
                 _ if page.is_full => {}
+                Self::DescendingWriter(_) => {}
                 Self::Card(search) => search.search_tail(&reader, &mut page, cancellation)?,
                 Self::Writer(search) => search.search_tail(&reader, &mut page, cancellation)?,
                 Self::Unmarked(search) => {
@@ -84,6 +107,7 @@ impl Search {
                     search.search_confirmed(&node, &open_index(&node), &reader, end, cancellation)
                 }
                 Self::Writer(search) => search.search_confirmed(&reader, end),
+                Self::DescendingWriter(search) => search.search_descending(&reader, true),
                 Self::Unmarked(search) => {
                     let mut page = PartialPage::default();
                     search

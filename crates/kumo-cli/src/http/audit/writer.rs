@@ -5,6 +5,7 @@ use kumo_view::{ViewError, ViewReader};
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
+use super::card_index::visit_history;
 use super::page::PartialPage;
 use crate::http::entry_json::EntryWriter;
 use crate::http::limits::MAX_PAGE_LIMIT;
@@ -44,18 +45,7 @@ impl WriterSearch {
                 positions.truncate(limit + 1);
             }
         }
-        let (mut page, mut writer) = (PartialPage::default(), EntryWriter::new(reader));
-        for position in positions {
-            page.push_item(
-                limit,
-                writer.format_item(&reader.read_history(position, 1)?[0]),
-                position,
-            );
-            if page.is_full {
-                break;
-            }
-        }
-        Ok(page)
+        format_entries(reader, positions, limit)
     }
 
     /// Continues `page` with the unconfirmed entries.
@@ -80,6 +70,40 @@ impl WriterSearch {
         Ok(())
     }
 
+    /// Searches the positions below `self.start`, newest first: the confirmed ones, or else the others.
+    pub fn search_descending(
+        &self,
+        reader: &ViewReader,
+        is_confirmed: bool,
+    ) -> Result<PartialPage, ViewError> {
+        let limit = self.limit.min(MAX_PAGE_LIMIT);
+        let mut positions = Vec::new();
+        if is_confirmed {
+            for (&log, state) in reader.chain().logs() {
+                if self.keys.contains(&state.header.writer) {
+                    let end = self.find_first_index(reader, log, state.length)?;
+                    let outcomes =
+                        reader.read_outcomes(log, end.saturating_sub(limit as u64 + 1)..end)?;
+                    positions.extend(outcomes.iter().map(|outcome| outcome.position));
+                }
+            }
+        } else {
+            let mut end = self.start.min(reader.length());
+            while end > reader.confirmed_length() && positions.len() <= limit {
+                let start = end
+                    .saturating_sub(STEP_ENTRY_COUNT as u64)
+                    .max(reader.confirmed_length());
+                visit_history(reader, start..end, |item| {
+                    positions.extend(self.keys.contains(&item.writer).then_some(item.position));
+                    Ok(())
+                })?;
+                end = start;
+            }
+        }
+        positions.sort_by_key(|&position| std::cmp::Reverse(position));
+        format_entries(reader, positions, limit)
+    }
+
     /// Returns the first index of `log` whose position is at least `self.start`, or `length`.
     fn find_first_index(
         &self,
@@ -97,4 +121,23 @@ impl WriterSearch {
         }
         Ok(indexes.start)
     }
+}
+
+fn format_entries(
+    reader: &ViewReader,
+    positions: Vec<u64>,
+    limit: usize,
+) -> Result<PartialPage, ViewError> {
+    let (mut page, mut writer) = (PartialPage::default(), EntryWriter::new(reader));
+    for position in positions {
+        page.push_item(
+            limit,
+            writer.format_item(&reader.read_history(position, 1)?[0]),
+            position,
+        );
+        if page.is_full {
+            break;
+        }
+    }
+    Ok(page)
 }

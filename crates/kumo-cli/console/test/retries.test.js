@@ -1,0 +1,181 @@
+// A write whose response is lost is saved once, and the console reports its result truthfully.
+
+import assert from "node:assert/strict";
+import { afterEach, beforeEach, test } from "node:test";
+import {
+  buildIssue,
+  buildReceive,
+  device,
+  findButton,
+  findRow,
+  hub,
+  openConsole,
+  openTab,
+  page,
+  saveScreenshot,
+  startFixture,
+  stopFixture,
+  submitDialog,
+  typeValues,
+  waitForWrite,
+  writeConcurrently,
+} from "./support.js";
+
+beforeEach(async () => {
+  await startFixture();
+  await openConsole([buildReceive("north", "rice", 100)]);
+});
+afterEach(stopFixture);
+
+/** @param {string | RegExp} hasText */
+function waitForAlert(hasText) {
+  return page.getByRole("alert").filter({ hasText }).waitFor();
+}
+
+/** @param {string} hasText */
+function waitForBanner(hasText) {
+  return page.locator("#attempts", { hasText }).waitFor();
+}
+
+function restartDevice() {
+  return device.start("--peer", hub.listenAddress);
+}
+
+/** @param {string} quantity */
+function issueRice(quantity) {
+  return submitDialog(findRow("rice"), "Issue", { quantity });
+}
+
+/** @param {Record<string, string>} values */
+async function saveAgain(values = {}) {
+  await typeValues("dialog", values);
+  await findButton(page, "Save").tap();
+}
+
+/** Kills the device after it has saved the write of `submit`, and before the page has the response. @param {() => Promise<void>} submit */
+async function interruptWrite(submit) {
+  await page.route(
+    /\/v1\/(operations|conflict-groups\/.*)$/,
+    async (route) => {
+      assert.equal((await route.fetch()).status(), 200);
+      await device.stop("SIGKILL");
+      await route.abort();
+    },
+    { times: 1 },
+  );
+  await submit();
+  await waitForAlert("may or may not be saved");
+  await restartDevice();
+}
+
+const DISMISSALS = {
+  Escape: () => page.keyboard.press("Escape"),
+  Cancel: () => findButton(page, "Cancel").tap(),
+  "a reload": () => page.reload(),
+  "Back and Forward": () => page.goBack().then(() => page.goForward()),
+};
+
+for (const [name, dismissDialog] of Object.entries(DISMISSALS)) {
+  test(`an interrupted write that is entered again after ${name} is saved once`, async () => {
+    await interruptWrite(() => issueRice("10"));
+    await dismissDialog();
+    await issueRice("10");
+    await waitForWrite("Issue 10");
+    assert.deepEqual(device.listStock(), ["north/rice: 90"]);
+    await waitForBanner("Saved once: Issue 10");
+    await issueRice("10");
+    await findRow("rice", "80 confirmed").waitFor();
+  });
+}
+
+test("a write that is entered twice on a paused node is saved once", async () => {
+  device.child?.kill("SIGSTOP");
+  await issueRice("10");
+  await page.keyboard.press("Escape");
+  await waitForBanner("Result unknown: Issue 10");
+  await issueRice("10");
+  await page.keyboard.press("Escape");
+  device.child?.kill("SIGCONT");
+  await findRow("rice", "90 confirmed").waitFor();
+  await device.stop();
+  await restartDevice();
+  assert.deepEqual(device.listStock(), ["north/rice: 90"]);
+});
+
+test("a write with an unknown result is listed after a reload, until a retry succeeds", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await page.reload();
+  await waitForBanner("Result unknown: Issue 10");
+  await findRow("rice", "90 confirmed").waitFor();
+  await saveScreenshot("interrupted");
+  await findButton(page, "Retry").tap();
+  await waitForWrite(/Issue 10.*confirmed/);
+  await findButton(page, "Dismiss").tap();
+  await page.locator("#attempts:empty").waitFor({ state: "attached" });
+  assert.deepEqual(device.listStock(), ["north/rice: 90"]);
+});
+
+test("a different write reports the result of the interrupted one", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await page.reload();
+  await issueRice("3");
+  await waitForAlert(/Another write was saved: Issue 10.*This one is not saved/);
+  await saveAgain();
+  await waitForWrite("Issue 3");
+  await device.stop();
+  await issueRice("20");
+  await findButton(page, "Cancel").tap();
+  await restartDevice();
+  await issueRice("4");
+  await waitForBanner("Not saved: Issue 20");
+  assert.deepEqual(device.listStock(), ["north/rice: 83"]);
+});
+
+test("a dialog names the attempt that was saved", async () => {
+  await device.stop();
+  await issueRice("10");
+  await waitForAlert("may or may not be saved");
+  await restartDevice();
+  await interruptWrite(() => saveAgain({ quantity: "20" }));
+  await saveAgain({ quantity: "10" });
+  await waitForAlert("saved instead: Issue 20");
+  await waitForWrite("Issue 20");
+  assert.deepEqual(device.listStock(), ["north/rice: 80"]);
+});
+
+test("the retry of an interrupted correction gets its receipt", async () => {
+  await writeConcurrently([buildIssue("north", "rice", 70)], [buildIssue("north", "rice", 40)]);
+  await openTab("Conflicts (1)");
+  await page.reload();
+  await interruptWrite(() => findButton(page, "Record the movement").tap());
+  await saveAgain();
+  await waitForWrite(/Record the movement.*confirmed/);
+});
+
+test("an edit withdraws the question about the previous name, also after a failed Save", async () => {
+  await device.stop();
+  await submitDialog(findRow("rice"), "Move", { quantity: "5", to: "esat1" });
+  await waitForAlert("did not answer");
+  await restartDevice();
+  await saveAgain();
+  await waitForAlert("no site named “esat1”");
+  await typeValues("dialog", { to: "east1" });
+  assert.equal(await findButton(page, "Yes, it is a new site").count(), 0);
+  await saveAgain();
+  await findButton(page, "Yes, it is a new site").tap();
+  await waitForWrite("Move 5");
+  assert.deepEqual(device.listStock(), ["east1/rice: 5", "north/rice: 95"]);
+});
+
+test("the fields keep the values that are being saved", async () => {
+  let shownQuantity = "";
+  await page.route("**/v1/operations", async (route) => {
+    const input = page.locator("dialog [name=quantity]");
+    await input.press("2");
+    shownQuantity = await input.inputValue();
+    await route.continue();
+  });
+  await issueRice("10");
+  await waitForWrite("Issue 10");
+  assert.equal(shownQuantity, "10");
+});

@@ -1,0 +1,27 @@
+//! Names with outer spaces, as release 0.1.0 stored them.
+
+use kumo_ledger::names::clean_operation;
+use kumo_ledger::{format_operation, parse_operation};
+use serde_json::{Value, json};
+
+use crate::device::Device;
+
+fn clean_names(device: &Device, operation: &Value) -> Value {
+    let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
+    let cleaned = clean_operation(&bytes, &device.replay, &|_| false).unwrap();
+    serde_json::from_str(format_operation(&cleaned).get()).unwrap()
+}
+
+#[test]
+fn a_spelling_stays_for_an_open_handoff_and_not_for_an_emptied_row() {
+    let mut device = Device::new("hub", 2);
+    let receipt = json!({"type": "stock.receive", "site": "depot ", "item": "nets ", "lot": "B2 ", "quantity": 5});
+    let mut handoff = json!({"type": "handoff.offer", "handoff": "WB-1", "from": "depot ", "to": "camp ", "item": "nets ", "lot": "B2 ", "quantity": 5});
+    device.write(&receipt);
+    assert_eq!(clean_names(&device, &receipt), receipt);
+    device.write(&handoff);
+    handoff["type"] = "handoff.accept".into();
+    assert_eq!(clean_names(&device, &handoff), handoff);
+    let expected = json!({"type": "stock.receive", "site": "depot", "item": "nets", "lot": "B2", "quantity": 5});
+    assert_eq!(clean_names(&device, &receipt), expected);
+}

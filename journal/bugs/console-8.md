@@ -1,0 +1,11 @@
+# console-8: An unlisted waybill without its lot was counted twice
+
+A model tester found it. 30 of lot L7 were accepted without the lot, and then again from the list.
+
+**Cause.** The ledger matches exact names, and nothing reported a near match.
+
+**Fix.** The console marks a handoff that resembles an early receipt, and asks before either acceptance. Rules 2 are frozen, so the API and two disconnected devices still get no flag.
+
+**Test.** `crates/kumo-cli/console/test/previews.test.js`.
+
+**Cost.** One list is read before each acceptance.
