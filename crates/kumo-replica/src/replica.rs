@@ -1020,6 +1020,7 @@ impl Replica {
     fn finish_sync(&mut self, result: SyncResult) {
         let (storage, env) = (&mut self.storage, &mut self.env);
         if let Some(sync_number) = self.group_commit.finish_sync(storage, env, result) {
+            self.confirmation.handle_sync(storage);
             // This precedes the replies, so that a client reads its own write.
             self.view.finish_sync(sync_number);
         }

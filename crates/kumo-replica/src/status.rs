@@ -169,9 +169,11 @@ impl StatusSources<'_> {
         status.is_candidate = self.snapshots.catalog().is_candidate(self.env);
         status.has_quorum = local.quorum_distance.is_some();
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
-        status.confirmer_state = confirmer.map(|machine| match machine.is_current() {
-            true => ConfirmerState::Current,
-            false => ConfirmerState::Recovering,
+        status.confirmer_state = confirmer.map(|machine| {
+            match machine.is_current() && !self.confirmation.is_awaiting_history() {
+                true => ConfirmerState::Current,
+                false => ConfirmerState::Recovering,
+            }
         });
         status.blocked_writers = self.missing_logs.list_blocked_writers(
             storage,

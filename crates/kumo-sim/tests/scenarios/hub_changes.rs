@@ -118,6 +118,8 @@ fn a_hub_whose_promotion_is_confirmed_late_votes_only_with_all_history() -> Test
     let write = save_operations(&mut cluster, FOUNDER, &[PUT])?;
     run_seconds(&mut cluster, 60)?;
     assert!(!cluster.is_confirmed(write));
+    let state = get_status(&cluster, candidate).confirmer_state;
+    assert_eq!(state, Some(ConfirmerState::Recovering));
     cluster.trust_disk(candidate)?;
     wait_until_confirmed(&mut cluster, write)
 }
