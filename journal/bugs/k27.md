@@ -1,6 +1,6 @@
 # K27: a read of truncated history gets 503 long after the damage
 
-- **Found by** the project's records (`kumo check` seed 83704). That run was not repeated; the cause is from reading, and the
+- **Found by** the project's records (`kumo check` seed 83704). It passes with the fix; the cause is from reading, and the
   test shows the same 503.
 - **Cause.** Only a read finds damage on a device, and that read failed. It marked one checkpoint, so the refetched one could
   not be authenticated by its damaged successor (the logged "cannot use refetched checkpoints"), and earlier damaged ones
