@@ -1,4 +1,4 @@
-//! Prints what version 2 of the ledger's rules adds to the truck's upload and to the snapshot.
+//! Prints what a version of the ledger's rules adds to the truck's upload and to the snapshot.
 //!
 //! `cargo run --release -p kumo-microbench --example rules_sizes -- --data rich`
 
@@ -25,6 +25,9 @@ struct Arguments {
     /// Enters the opening stock by counts, so that every row has been counted.
     #[arg(long)]
     counted: bool,
+    /// The version that is compared with the one before it.
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u32).range(2..))]
+    rules_version: u32,
 }
 
 /// Writes `lines` in a new log, and returns the operations as they are signed.
@@ -115,8 +118,8 @@ fn measure_version(arguments: &Arguments, rules_version: u32) -> anyhow::Result<
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let (before, after) = (
-        measure_version(&arguments, 1)?,
-        measure_version(&arguments, 2)?,
+        measure_version(&arguments, arguments.rules_version - 1)?,
+        measure_version(&arguments, arguments.rules_version)?,
     );
     let [upload, snapshot] =
         [0, 1].map(|index| 100.0 * (after[index] as f64 / before[index] as f64 - 1.0));

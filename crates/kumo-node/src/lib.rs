@@ -86,7 +86,7 @@ pub mod view {
     pub use kumo_view::{
         AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Event, EventPage,
         FIRST_RESERVED_KEY_BYTE, HistoryItem, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode,
-        Reason, Receipt, RowVisitor, Rows, Slot, Transaction, ViewError, ViewKind, ViewReader,
-        ViewStatus, Writer, reference,
+        Reason, Receipt, RequestPart, RowVisitor, Rows, Slot, Transaction, ViewError, ViewKind,
+        ViewReader, ViewStatus, Writer, reference,
     };
 }

@@ -11,7 +11,7 @@ use kumo_log::{
     MAX_HEADS, Payload, Slice, batch::Batch, codec,
 };
 use kumo_store::{RecordChange, Storage, StoreError};
-use kumo_view::{Outcome, ViewHandle, WriteGuard};
+use kumo_view::{Outcome, Reason, RequestPart, ViewHandle, WriteGuard};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -175,7 +175,7 @@ impl LocalWriter {
         }
 
         let heads = self.compute_write_heads(storage, &guard, head)?;
-        let entries = build_entries(env, &mut guard, &heads, operations, precheck)?;
+        let entries = build_entries(env, &mut guard, &heads, operations, precheck, idempotency)?;
         let (first, entry_count) = (
             EntryId {
                 log: head.log,
@@ -466,7 +466,12 @@ fn build_entries(
     heads: &[Head],
     operations: &[Vec<u8>],
     precheck: bool,
+    idempotency: Option<Idempotency>,
 ) -> Result<Entries, RequestError> {
+    let request_hash = idempotency.map(|Idempotency { key, body }| {
+        let hash = kumo_log::Hash::compute("kumo request 1", &[&env.key().0, &key.0, &body.0]);
+        std::array::from_fn(|index| hash.0[index])
+    });
     let (timestamp_ms, checkpoint_count) =
         (env.time().compute_timestamp_ms(), guard.checkpoint_count());
     let mut builder = EntriesBuilder::default();
@@ -478,8 +483,17 @@ fn build_entries(
                 byte_count: operation.len(),
             });
         }
+        let request = request_hash.map(|request_hash| RequestPart {
+            request_hash,
+            index: index as u64,
+        });
+        let keyed_operation = request.and_then(|request| guard.attach_request(operation, request));
+        let operation = keyed_operation.as_ref().unwrap_or(operation);
         let evaluation = guard.evaluate(operation)?;
-        if let (true, Outcome::Rejected(reason)) = (precheck, evaluation.outcome) {
+        // A retry is saved whole, because only the first entries of its write may have survived.
+        if let (true, Outcome::Rejected(reason)) = (precheck, evaluation.outcome)
+            && reason != Reason::DUPLICATE
+        {
             return Err(RequestError::Rejected { index, reason });
         }
         let payload = Payload::Operation {

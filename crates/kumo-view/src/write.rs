@@ -114,6 +114,11 @@ impl<'a> WriteGuard<'a> {
         Ok(())
     }
 
+    /// See [`Application::attach_request`](crate::Application::attach_request).
+    pub fn attach_request(&self, operation: &[u8], request: crate::RequestPart) -> Option<Vec<u8>> {
+        (self.shared.application).attach_request(operation, request, &self.writer)
+    }
+
     /// Prepares and applies the operation of the next entry. That entry's `writer_applied` must be whether
     /// the outcome is applied.
     pub fn evaluate(&mut self, operation: &[u8]) -> Result<Evaluation, ViewError> {

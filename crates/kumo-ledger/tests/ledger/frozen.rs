@@ -296,3 +296,11 @@ fn version_2_matches_release_0_2_0() {
 fn raise_from_version_1_to_2_matches_release_0_2_0() {
     assert_eq!(run_histories(1, 2).checksum.digest(), 15295807142408711203);
 }
+
+/// Version 3 is not pinned until a release uses it.
+#[test]
+fn version_3_applies_every_operation_type_among_damaged_and_legacy_entries() {
+    for rules_version in 1..=3 {
+        assert_eq!(run_histories(rules_version, 3).applied_types.len(), 21);
+    }
+}

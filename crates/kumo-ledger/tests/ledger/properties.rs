@@ -221,10 +221,15 @@ fn version_1_keeps_its_outcomes_and_view_hashes() {
 
 #[test]
 fn damaged_operations_are_rejected_or_valid_and_later_writes_proceed() {
+    [2, 3].into_iter().for_each(check_damaged_operations);
+}
+
+fn check_damaged_operations(rules_version: u32) {
     let random = &mut ChaCha8Rng::seed_from_u64(1);
     let (mut view, mut malformed_count) = (View::new(), 0);
+    view.rules_version = rules_version;
     for mut entry in (0..20)
-        .flat_map(|_| generate_entries(random, 2))
+        .flat_map(|_| generate_entries(random, rules_version))
         .collect::<Vec<_>>()
     {
         damage_entry(&mut entry, random);

@@ -146,3 +146,86 @@ fn idempotency_keys_expire_by_running_time_and_in_their_order() {
         assert_eq!(are_kept, [is_oldest_kept, true], "day {day}");
     }
 }
+
+/// Replaces an operation by its request part, and applies each part once.
+struct DeduplicatingApplication;
+
+impl Application for DeduplicatingApplication {
+    fn name(&self) -> &'static str {
+        EmptyApplication.name()
+    }
+
+    fn rules_version(&self) -> u32 {
+        1
+    }
+
+    fn reasons(&self) -> &'static [Reason] {
+        &[]
+    }
+
+    fn declare_keys(&self, _: &[u8], _: &mut KeyList) {}
+
+    fn attach_request(
+        &self,
+        _: &[u8],
+        request: kumo_view::RequestPart,
+        _: &kumo_view::Writer,
+    ) -> Option<Vec<u8>> {
+        Some([&[0, request.index as u8][..], &request.request_hash].concat())
+    }
+
+    fn apply(
+        &self,
+        operation: &[u8],
+        _: &Context<'_>,
+        transaction: &mut dyn Transaction,
+    ) -> Outcome {
+        let slot = transaction.resolve_key(operation);
+        if transaction.get(slot).is_some() {
+            return Outcome::Rejected(Reason::DUPLICATE);
+        }
+        transaction.put(slot, &[]);
+        Outcome::Applied
+    }
+}
+
+#[test]
+fn a_retry_whose_key_was_lost_passes_the_precheck_and_is_a_duplicate() {
+    let mut node = Fixture::new(DEVICE);
+    let (application, history) = (
+        Arc::new(DeduplicatingApplication),
+        node.storage.history().clone(),
+    );
+    (node.view, node.worker) = open_view(
+        ViewConfig::default(),
+        application,
+        ViewStores::in_memory(),
+        history,
+    );
+    node.publish_view();
+    let mut writer = LocalWriter::new(node.view.clone(), &mut node.env);
+    for bytes in [[1, 1], [1, 1], [1, 2], [2, 1]] {
+        let [key, body] = bytes.map(|byte| Hash([byte; 32]));
+        let write = Write {
+            operations: &[vec![1], vec![1]],
+            precheck: true,
+            idempotency: Some(Idempotency { key, body }),
+        };
+        let (storage, commit) = (get_running(&mut node.storage), GroupCommit::default());
+        writer
+            .write_operations(storage, &node.readiness, &commit, &mut node.env, write)
+            .unwrap();
+        storage
+            .delete_record(&RecordKind::Idempotency.build_key(&key.0))
+            .unwrap();
+    }
+    node.view.finish_sync(u64::MAX);
+    let history = node
+        .view
+        .read(kumo_view::ViewKind::Latest)
+        .unwrap()
+        .read_history(0, 10)
+        .unwrap();
+    let applied = Vec::from_iter(history.iter().map(|item| item.outcome.is_applied()));
+    assert_eq!(applied, [true, true, false, false, true, true, true, true]);
+}

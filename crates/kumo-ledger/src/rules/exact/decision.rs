@@ -175,8 +175,9 @@ impl ExactExecutor<'_, '_> {
         let has_seen_decision =
             report.get_state().is_settled || report.observed.get(Fact::Revision).is_some();
         match self.base.read_tombstone(id)? {
-            Some(tombstone) if tombstone.decision != Decision::Recorded && !has_seen_decision => {
-                self.request_recounts(&tombstone.stock_keys)
+            Some(tombstone) if tombstone.decision == Decision::Resolved && !has_seen_decision => {
+                self.request_recounts(&tombstone.stock_keys)?;
+                self.base.set_decision(id, Decision::Disputed)
             }
             _ => Ok(()),
         }

@@ -6,13 +6,18 @@ use kumo_view::Reason;
 use super::decision::StockKeys;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
+use crate::MAX_LIST_LENGTH;
 use crate::application::contains_operation;
 use crate::goods::GoodsMovement;
 use crate::operation::{Operation, visit_operations};
 use crate::prefix::Prefix;
+use crate::reason::OVERFLOW;
 use crate::rows::{OfferState, StockKey};
 use crate::rules::import::MarkerState;
-use crate::rules::{Mode, Verdict};
+use crate::rules::{Mode, Verdict, ensure};
+
+/// This many rows of a rejected `conflict.resolve` count as one operation in the bound on an entry's work.
+const MAX_ROWS_PER_OPERATION: usize = 16;
 
 /// Lists the rows that `operation` changes, each with the direction and the quantity.
 pub(super) fn list_changes<'a>(
@@ -136,6 +141,8 @@ impl ExactExecutor<'_, '_> {
             }
             None => self.find_conflict_keys(id)?,
         };
+        self.base.corrected_count += keys.len().div_ceil(MAX_ROWS_PER_OPERATION);
+        ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)?;
         self.request_recounts(&keys)
     }
 

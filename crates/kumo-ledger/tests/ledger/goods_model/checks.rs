@@ -143,6 +143,9 @@ impl World {
         }
         let conflicts = hub.list_conflicts();
         for truck in &self.trucks {
+            if self.trucks.iter().any(|other| truck.may_seem_ended(other)) {
+                keys.insert(truck.source);
+            }
             let has_conflict = conflicts
                 .iter()
                 .any(|conflict| truck.has_end(conflict.id.parse().unwrap()));

@@ -34,6 +34,16 @@ pub struct Truck {
 }
 
 impl Truck {
+    /// Whether this truck is under way, and `other` has its waybill and a false cancellation. The records
+    /// can then equal those of a history in which one truck returned and the other arrived.
+    pub fn may_seem_ended(&self, other: &Self) -> bool {
+        (&self.waybill, self.source, self.destination)
+            == (&other.waybill, other.source, other.destination)
+            && self.state == TruckState::InTransit
+            && other.state != TruckState::Returned
+            && !other.cancellation_ids.is_empty()
+    }
+
     pub fn is_similar(&self, other: &Self) -> bool {
         (&self.waybill, self.destination.0) == (&other.waybill, other.destination.0)
             && (self.source.0 == other.source.0) != (self.source.1 == other.source.1)
