@@ -518,3 +518,27 @@ fn a_download_does_not_wait_for_a_source_that_reports_this_node_as_removed() {
         assert_eq!(downloads.target().is_none(), is_receiver_removed);
     }
 }
+
+#[test]
+fn a_subscription_overrides_a_checkpoint_count_that_a_copy_of_the_peer_has_shown() {
+    let mut supplier = Supplier::default();
+    supplier.set_device_count(20);
+    let Supplier {
+        peers,
+        subscriptions,
+        ..
+    } = &mut supplier;
+    peers.advance(
+        Duration::ZERO,
+        Status {
+            checkpoint_count: 26,
+            ..Status::default()
+        },
+    );
+    peers.raise_checkpoint_count(DEVICE, 22);
+    subscriptions.handle_subscribe(peers, DEVICE, 20, true);
+    assert_eq!(
+        subscriptions.get_lagging_subscribers(peers)[0].1.next_index,
+        20
+    );
+}
