@@ -390,7 +390,7 @@ pub enum RequestError {
     Change(#[from] ChangeError),
     /// A waiver names a log for which no entry waits, or whose entries a peer offers.
     #[error(
-        "no entry on this hub waits for a lost entry of log {0}; `kumo status` lists the missing logs"
+        "the hub knows of no lost entry of log {0} that another waits for; `kumo status` on a hub lists the missing logs"
     )]
     LogNotMissing(LogId),
     /// A site has announced the missing entries of the log.

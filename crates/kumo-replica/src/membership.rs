@@ -72,8 +72,7 @@ struct PendingChange {
     changes: Vec<Change>,
     options: ChangeOptions,
     earlier_key_count: Option<u64>,
-    /// Whether an empty entry must still be appended, whose confirmation shows that this node has caught up.
-    needs_barrier: bool,
+    barrier: Barrier,
     /// The keys that had the removed names when the request arrived.
     removed_keys: Vec<PublicKey>,
     /// Whether the request adds a confirmer, and so waits for that node.
@@ -97,6 +96,15 @@ struct PendingChange {
     history_holders: HistoryHolders,
     /// A confirmer whose plan the changes exceed.
     refusing_confirmer: Option<PublicKey>,
+}
+
+/// An empty entry before an invitation's or a pending request's change. Once it is confirmed here, this node
+/// has every revocation that was confirmed earlier. That wait, and the round trip after it, have their own timeouts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Barrier {
+    Absent,
+    Required,
+    Appended,
 }
 
 /// The entry that added a request's new confirmers as readers.
@@ -153,6 +161,7 @@ impl PendingChange {
         self.has_majority = false;
         self.probes.clear();
         self.history_holders = HistoryHolders::default();
+        (self.required_count, self.barrier) = (None, Barrier::Required);
         self.probe_at = now + PENDING_RETRY_DELAY;
         self.expires_at = self.probe_at + REQUEST_TIMEOUT;
     }
@@ -204,7 +213,7 @@ impl MembershipChanges {
             changes,
             options,
             earlier_key_count,
-            needs_barrier: earlier_key_count.is_some(),
+            barrier: earlier_key_count.map_or(Barrier::Absent, |_| Barrier::Required),
             is_promotion: !new_confirmers.is_empty(),
             is_cancelled: false,
             has_waited: false,
@@ -473,17 +482,19 @@ fn advance_request(
         return Ok(None);
     }
     if request.has_majority {
-        if std::mem::take(&mut request.needs_barrier) {
-            let entry = writer.write_control_entry(storage, env, &[], Payload::Empty)?;
-            own_changes.record_entry(storage, entry, &request.changes);
-        }
         match own_changes.find_unconfirmed_entry(storage, &request.changes) {
             Some(entry) if is_expired => return Err(RequestError::EarlierEntryPending(entry)),
             Some(_) => {
                 request.has_waited = true;
                 return Ok(None);
             }
-            None if std::mem::take(&mut request.has_waited) => request.discard_majority(),
+            None if std::mem::take(&mut request.has_waited) => {
+                request.discard_majority();
+                if request.barrier == Barrier::Appended {
+                    (request.barrier, request.expires_at) =
+                        (Barrier::Absent, env.now() + REQUEST_TIMEOUT);
+                }
+            }
             None => {}
         }
     }
@@ -531,6 +542,14 @@ fn advance_request(
                 });
             }
             awaited_holders.into_iter().map(Some).collect()
+        }
+        (true, None) if awaited.is_empty() && request.barrier == Barrier::Required => {
+            let entry = writer.write_control_entry(storage, env, &[], Payload::Empty)?;
+            own_changes.record_entry(storage, entry, &request.changes);
+            (request.barrier, request.has_waited) = (Barrier::Appended, true);
+            request.expires_at = env.now() + REQUEST_TIMEOUT;
+            env.wake_at(request.expires_at);
+            return Ok(None);
         }
         (true, None) if awaited.is_empty() => {
             let changes = build_entry_changes(storage.chain(), &request.changes);

@@ -70,7 +70,12 @@ fn an_inviter_that_lacks_a_revocation_enrols_nobody() -> TestResult {
         };
         let error = cluster.run_command(LAPTOP, request)?.unwrap_err();
         assert!(
-            is_download_stalled || error == RequestError::Superseded,
+            is_download_stalled
+                || matches!(
+                    error,
+                    RequestError::Superseded
+                        | RequestError::Change(kumo_chain::ChangeError::NameTaken(_))
+                ),
             "{error}"
         );
         finish_scenario(&mut cluster)?;
@@ -177,4 +182,57 @@ fn known_issue_a_delayed_change_demotes_a_confirmer() {
         get_roles(&cluster, SPARE).contains(Role::Confirmer),
         "a delayed change reverted a promotion"
     );
+}
+
+#[test]
+fn a_pending_promotion_is_not_appended_by_an_admin_that_lacks_its_withdrawal() -> TestResult {
+    let mut cluster = start_with_laptop()?;
+    let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES)]);
+    let promotion = cluster.change_membership(LAPTOP, changes)?;
+    cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))?;
+    cluster.pause_node(SPARE);
+    assert_eq!(
+        wait_for_reply(&mut cluster, promotion)?,
+        WriteState::Unknown
+    );
+    cluster.isolate_nodes(&[LAPTOP]);
+    cluster.resume_node(SPARE)?;
+    confirm_roles(&mut cluster, HUB, &[(SPARE, &[Role::Reader])])?;
+    run_seconds(&mut cluster, 30)?;
+    cluster.heal_network();
+    for node in [HUB, TABLET, SPARE] {
+        cluster.stall_bulk_lane(node);
+    }
+    run_seconds(&mut cluster, 40)?;
+    finish_scenario(&mut cluster)?;
+    assert_eq!(get_roles(&cluster, SPARE), [Role::Reader].into());
+    Ok(())
+}
+
+#[test]
+fn an_invitation_is_enrolled_although_its_three_round_trips_exceed_one_timeout() -> TestResult {
+    let mut config = ClusterConfig {
+        confirmer_count: 1,
+        ..ClusterConfig::new(2, 0)
+    };
+    config.network.min_delay = std::time::Duration::from_millis(1300);
+    config.network.max_delay = config.network.min_delay;
+    let mut cluster = start_cluster_with(config)?;
+    // The checker accepts a new member only if a recorded request names its key.
+    confirm_change(&mut cluster, Change::Put(build_guest(1)))?;
+    run_seconds(&mut cluster, 2)?;
+    let (start, request) = (
+        cluster.now(),
+        Request::EnrolMember {
+            member: build_guest(1),
+            earlier_key_count: 0,
+        },
+    );
+    let reply = cluster.run_command(LAPTOP, request)?;
+    assert!(
+        reply.is_ok() && (cluster.now() - start).as_secs() >= 7,
+        "{reply:?} after {:?}",
+        cluster.now() - start
+    );
+    Ok(())
 }
