@@ -43,16 +43,18 @@ impl MembershipProofs {
                 && !self.expected_tags.contains_key(link)
         });
         for (link, key) in Vec::from_iter(unproven.map(|(link, peer)| (link, peer.key))) {
-            self.expected_tags
-                .insert(link, build_tag(storage.chain().last_hash()));
-            let nonce = u128::from(checkpoint_count - 1).to_le_bytes();
-            peers.send(
-                link,
-                &Message::Probe(Probe {
-                    nonce,
-                    candidate: Some(key),
-                }),
-            );
+            let probe =
+                self.build_request(link, key, checkpoint_count - 1, storage.chain().last_hash());
+            peers.send(link, &Message::Probe(probe));
+        }
+    }
+
+    /// Asks `key` to sign the `hash` of the checkpoint at `index`.
+    pub fn build_request(&mut self, link: LinkId, key: PublicKey, index: u64, hash: Hash) -> Probe {
+        self.expected_tags.insert(link, build_tag(hash));
+        Probe {
+            nonce: u128::from(index).to_le_bytes(),
+            candidate: Some(key),
         }
     }
 

@@ -1,7 +1,11 @@
-use kumo_sync::replication::{ChainRelation, Status};
+use kumo_log::Hash;
+use kumo_sync::replication::{ChainRelation, ProbeReply, Status};
 
 use super::*;
-use crate::{stall_report::StallMonitor, upstream_watchdog::UpstreamWatchdog};
+use crate::{
+    membership_proofs::MembershipProofs, stall_report::StallMonitor,
+    upstream_watchdog::UpstreamWatchdog,
+};
 
 const RELAY: u8 = 3;
 
@@ -78,5 +82,20 @@ fn a_view_that_lags_without_an_error_is_reported_after_20_seconds() {
                 .is_some(),
             expected
         );
+    }
+}
+
+#[test]
+fn a_membership_proof_needs_the_hash_of_the_last_checkpoint() {
+    let (mut node, mut proofs) = (Fixture::new(DEVICE), MembershipProofs::default());
+    let (link, hash) = (node.add_peer(RELAY, Access::Unknown), Hash([7; 32]));
+    let probe = proofs.build_request(link, get_keypair(RELAY).public_key(), 0, hash);
+    for (signer, signed_hash, expected_count) in
+        [(RELAY, Hash([8; 32]), 0), (HUB, hash, 0), (RELAY, hash, 1)]
+    {
+        let tag = [&b"member"[..], &signed_hash.0].concat();
+        let reply = ProbeReply::sign(&get_keypair(signer), &node.env.database(), probe, &tag);
+        proofs.handle_proof(&node.peers, &mut node.env, link, reply);
+        assert_eq!(proofs.get_proven_keys().len(), expected_count);
     }
 }

@@ -61,7 +61,7 @@ impl Downloads {
         self.drop_source(link);
     }
 
-    /// Records a verified offer, which is passed over until `retry_at`.
+    /// Records a verified offer, which is passed over until `retry_at` unless `link` is the source already.
     pub fn handle_offer(
         &mut self,
         link: LinkId,
@@ -69,6 +69,15 @@ impl Downloads {
         supply: Supply,
         retry_at: Duration,
     ) {
+        let source = self
+            .download
+            .as_ref()
+            .and_then(|download| download.request.source());
+        let retry_at = if source == Some(link) {
+            Duration::ZERO
+        } else {
+            retry_at
+        };
         if supply != Supply::Unavailable {
             self.offers.insert(
                 link,

@@ -542,3 +542,22 @@ fn a_subscription_overrides_a_checkpoint_count_that_a_copy_of_the_peer_has_shown
         20
     );
 }
+
+#[test]
+fn a_delayed_offer_of_the_source_does_not_restart_its_request() {
+    let (mut peers, mut downloads, now) = (Peers::default(), Downloads::default(), Duration::ZERO);
+    peers.insert(
+        now,
+        HUB,
+        PublicKey([1; 32]),
+        LinkKind::Upstream,
+        Access::Member,
+        1,
+    );
+    downloads.start(create_snapshot(500), &BTreeSet::new());
+    for (retry_at, expected_count) in [(now, 1), (Duration::from_secs(1), 0)] {
+        downloads.handle_offer(HUB, create_snapshot(500), Supply::Recommended, retry_at);
+        downloads.advance(now, &mut peers, |_| true, build_request);
+        assert_eq!(take_messages(&mut peers).len(), expected_count);
+    }
+}

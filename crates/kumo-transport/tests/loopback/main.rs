@@ -1,6 +1,7 @@
 //! Tests of real transports on loopback.
 
 mod admission;
+mod interfaces;
 mod links;
 mod measurements;
 mod quic;
