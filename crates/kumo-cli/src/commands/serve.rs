@@ -17,7 +17,10 @@ use tracing::level_filters::LevelFilter;
 use tracing_subscriber::{filter::Targets, prelude::*};
 
 use crate::http::status::convert_clock_offset;
-use crate::http::{build_router, divide_blocking_pool, serve_connections, serve_searches};
+use crate::http::{
+    build_router, divide_blocking_pool, serve_connections, serve_searches,
+    upgrade_rules_when_supported,
+};
 use crate::log_queue::LogQueue;
 use crate::output::print_json;
 
@@ -203,6 +206,7 @@ pub fn serve_api(
     let node = node.clone();
     let server = async move {
         tokio::spawn(serve_searches(node.clone()));
+        tokio::spawn(upgrade_rules_when_supported(node.clone()));
         serve_connections(listener, router, node.wait_until_stopped()).await;
         Ok(())
     };

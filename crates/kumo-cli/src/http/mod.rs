@@ -50,6 +50,7 @@ use self::error::ApiError;
 pub use self::lengths::Lengths;
 pub use self::operations::NDJSON_MEDIA_TYPE;
 pub use self::read::WithLengths;
+pub use self::rules::upgrade_rules_when_supported;
 pub use self::server::serve_connections;
 use self::state::ApiState;
 pub use self::work::divide_blocking_pool;

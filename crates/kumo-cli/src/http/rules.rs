@@ -1,28 +1,161 @@
 //! The version of the ledger's rules.
 
-use axum::extract::State;
-use kumo_chain::Change;
-use kumo_ledger::Ledger;
-use kumo_view::Application;
+use std::time::Duration;
 
-use super::error::ApiResult;
+use axum::extract::State;
+use axum::http::StatusCode;
+use bytes::Bytes;
+use kumo_chain::{Change, Role};
+use kumo_ledger::Ledger;
+use kumo_node::Node;
+use kumo_view::{Application, ViewKind};
+use serde::{Deserialize, Serialize};
+
+use super::error::{ApiError, ApiResult};
 use super::members::apply_changes;
 use super::operations::Receipt;
 use super::read::WithLengths;
 use super::request::Parameters;
 use super::state::ApiState;
 
+/// What a device sends to its hub. The answer is a JSON list of [`MemberRelease`].
+pub const RELEASES_QUERY: &str = r#""Releases1""#;
+const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
+/// The time in which a hub that has just started reports its release to the others.
+const REPORT_DELAY: Duration = Duration::from_secs(3);
+/// How often an admin's node checks whether it can raise the version. The first check follows one interval.
+const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+
+#[derive(Serialize, Deserialize)]
+struct MemberRelease {
+    name: String,
+    is_hub: bool,
+    /// The version of its program at the last contact.
+    release: Option<String>,
+}
+
+impl MemberRelease {
+    fn is_too_old(&self) -> bool {
+        self.release
+            .as_deref()
+            .is_none_or(|release| get_supported_version(release) < Ledger.rules_version())
+    }
+}
+
+/// Returns the rules version that a program of `release` supports at least.
+fn get_supported_version(release: &str) -> u32 {
+    match release {
+        "0.1.0" => 1,
+        "0.2.0" => 2,
+        _ => 3,
+    }
+}
+
 /// Raises the database's rules to the newest version that this node implements.
 ///
-/// It needs an admin's node and a reachable majority of confirmers, and cannot be undone. A node with an
-/// older release then stops applying entries and refuses writes until it is upgraded.
+/// It needs an admin's node, a reachable majority of confirmers and this release on every hub, and cannot be
+/// undone. A device with an older release then stops applying entries and refuses writes until it is upgraded.
 #[utoipa::path(post, path = "/v1/rules/upgrade",
     params(("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 8,000.")),
     responses((status = 200, description = "The change is confirmed", body = inline(WithLengths<Receipt>)),
         (status = 202, description = "The change is saved, and `pending`", body = inline(WithLengths<Receipt>))))]
 pub async fn upgrade_rules(State(state): State<ApiState>, parameters: Parameters) -> ApiResult {
+    let reader = parameters.read.open_view(&state).await?;
+    if can_raise_version(&state.node, reader.chain())
+        && check_hub_releases(&state.node).await.is_err()
+    {
+        tokio::time::sleep(REPORT_DELAY).await;
+        check_hub_releases(&state.node).await?;
+    }
     let change = Change::SetRulesVersion(Ledger.rules_version());
     apply_changes(&state, vec![change], &parameters.read).await
+}
+
+/// Raises the version once every member has reported a release that supports it, if `node` is an admin.
+pub async fn upgrade_rules_when_supported(node: Node) {
+    loop {
+        tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
+        if node
+            .read_view(ViewKind::Confirmed)
+            .is_ok_and(|reader| can_raise_version(&node, reader.chain()))
+            && let Ok(members) = fetch_releases(&node).await
+            && !members.iter().any(MemberRelease::is_too_old)
+        {
+            let rules_version = Ledger.rules_version();
+            match node
+                .change_membership(vec![Change::SetRulesVersion(rules_version)])
+                .await
+            {
+                Ok(_) => tracing::info!(
+                    rules_version,
+                    "every member supports rules_version; raising the database to it"
+                ),
+                Err(error) => tracing::warn!(
+                    rules_version,
+                    "cannot raise the database to rules_version yet: {error}"
+                ),
+            }
+        }
+    }
+}
+
+fn can_raise_version(node: &Node, chain: &kumo_chain::ChainState) -> bool {
+    chain.rules_version() < Ledger.rules_version()
+        && chain
+            .membership()
+            .get_roles(&node.public_key())
+            .contains(Role::Admin)
+}
+
+/// A hub that is too old for the rules would keep voting, and derive other effects from membership changes.
+async fn check_hub_releases(node: &Node) -> ApiResult<()> {
+    let mut members = fetch_releases(node).await?;
+    members.retain(|member| member.is_hub && member.is_too_old());
+    if members.is_empty() {
+        return Ok(());
+    }
+    let hubs = Vec::from_iter(members.iter().map(|hub| {
+        format!(
+            "{:?} ({})",
+            hub.name,
+            hub.release.as_deref().unwrap_or("unknown release")
+        )
+    }));
+    let message = format!(
+        "rules version {} needs this release on every hub; upgrade and connect, or remove: {}",
+        Ledger.rules_version(),
+        hubs.join(", ")
+    );
+    Err(ApiError::new(StatusCode::CONFLICT, "old_hub", message))
+}
+
+/// Only a hub knows the whole fleet, so a device asks one.
+async fn fetch_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
+    if node.get_status().await?.roles.contains(Role::Confirmer) {
+        return list_releases(node).await;
+    }
+    let answer = node.query_hub(RELEASES_QUERY.into(), QUERY_TIMEOUT).await?.ok_or_else(|| {
+        let message = "no hub listed the members' releases; check this node's link, and upgrade every hub first";
+        ApiError::new(StatusCode::CONFLICT, "old_hub", message)
+    })?;
+    serde_json::from_slice(&answer).map_err(ApiError::internal)
+}
+
+async fn list_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
+    Ok(Vec::from_iter(node.list_fleet().await?.into_iter().map(
+        |state| MemberRelease {
+            name: state.member.name,
+            is_hub: state.member.roles.contains(Role::Confirmer),
+            release: state.profile.version,
+        },
+    )))
+}
+
+/// Answers [`RELEASES_QUERY`] on a hub.
+pub async fn answer_releases_query(node: &Node) -> Option<Bytes> {
+    serde_json::to_vec(&list_releases(node).await.ok()?)
+        .ok()
+        .map(Bytes::from)
 }
 
 /// Asks for the upgrade if `version` is below the newest one.
@@ -30,8 +163,22 @@ pub fn describe_old_rules(version: u32) -> Option<String> {
     let newest_version = Ledger.rules_version();
     (version < newest_version).then(|| {
         format!(
-            "the database uses rules version {version}, with which a merge can give wrong stock; once every \
-             node runs this release, run `kumo rules upgrade` on an admin's node to use version {newest_version}"
+            "the database uses rules version {version}, with which a merge can give wrong stock; an admin's node \
+             raises it to {newest_version} once `kumo fleet` shows this release for every member, and \
+             `kumo rules upgrade` does once every hub runs it"
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_rules_version_comes_with_a_new_release() {
+        assert_eq!(
+            get_supported_version(env!("CARGO_PKG_VERSION")),
+            Ledger.rules_version()
+        );
+    }
 }

@@ -1,9 +1,12 @@
 //! A database of release 0.1.0 is raised to the newest rules.
 
+use kumo_node::DataDirectory;
+use kumo_sync::replication::Message;
 use serde_json::{Value, json};
 
 use crate::corrections::correct_all_groups;
 use crate::formats::{copy_fixture, get_fixture_path, get_hashes, start_with_first_rules};
+use crate::mock_peer::MockPeer;
 use crate::support::{TestNode, wait_until};
 
 const COMMAND: &str = "kumo rules upgrade";
@@ -125,4 +128,50 @@ fn a_rebuild_and_a_replay_keep_the_certified_tombstones_and_drop_the_later_ones(
     hub.start(&[]);
     hub.wait_until_ready();
     wait_for_view_hash(&hub, &expected);
+}
+
+#[test]
+fn an_admin_device_learns_the_releases_of_the_hubs_from_its_hub() {
+    let hub = start_hub();
+    let laptop = hub.start_member("laptop", &["admin"]);
+    assert_eq!(
+        laptop.run_json(&["rules", "upgrade"])["status"],
+        "confirmed"
+    );
+}
+
+#[test]
+fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
+    let hub = start_hub();
+    let mut old_hub = hub.start_member("old", &["reader"]);
+    hub.post(
+        "/v1/members",
+        &json!({"name": "old", "roles": ["confirmer"]}),
+    )
+    .expect_ok();
+    old_hub.terminate();
+    let get_fleet_item = || hub.get_items("/v1/fleet?search=old")[0].take();
+    wait_until("the hub has lost its link", || {
+        get_fleet_item()["connected"] != true
+    });
+    let identity = DataDirectory::new(old_hub.data_directory())
+        .read_identity()
+        .unwrap();
+    let peer = MockPeer::connect(&identity, &hub);
+    // One report of a connected member with no site, backlog or merge.
+    let report = (
+        identity.public_key(),
+        1_u8,
+        Some((None::<&str>, Some("0.1.0"))),
+        None::<u8>,
+        None::<u8>,
+    );
+    peer.send_message(
+        Message::Fleet(kumo_log::codec::encode(&(0_u8, vec![report])).into()).encode(),
+    );
+    wait_until("the hub knows the release", || {
+        get_fleet_item()["version"] == "0.1.0"
+    });
+    hub.post("/v1/rules/upgrade", &json!({}))
+        .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
 }

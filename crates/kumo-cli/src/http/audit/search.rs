@@ -20,7 +20,7 @@ use super::writer::WriterSearch;
 use crate::http::error::{ApiError, ApiResult};
 use crate::http::history::explain_history_error;
 use crate::http::read::run_scan;
-use crate::http::waivers;
+use crate::http::{rules, waivers};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a failed query, a hub that answers a ping within this time is reachable.
@@ -157,6 +157,9 @@ pub async fn serve_searches(node: Node) {
 }
 
 async fn answer_query(node: &Node, query: Bytes) -> Option<Bytes> {
+    if query == rules::RELEASES_QUERY {
+        return rules::answer_releases_query(node).await;
+    }
     if query == waivers::MISSING_LOGS_QUERY {
         return waivers::answer_missing_logs_query(node).await;
     }
