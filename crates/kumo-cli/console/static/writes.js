@@ -150,6 +150,7 @@ class WriteDialog {
       const key = this.#attempts[0]?.key ?? selectIdempotencyKey();
       attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id };
       await sendAttempt(attempt, this.#attempts);
+      if (this.#isDismissed) addResult(`Saved once: ${attempt.description}.`);
     } catch (error) {
       const message = this.#recordFailure(error, attempt);
       if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError) this.showDialog(message);

@@ -102,6 +102,16 @@ test("a write that is entered twice on a paused node is saved once", async () =>
   assert.deepEqual(device.listStock(), ["north/rice: 90"]);
 });
 
+test("a write that is saved after its dialog was closed is reported", async () => {
+  await page.route("**/v1/operations", async (route) => {
+    await page.keyboard.press("Escape");
+    await waitForBanner("Result unknown: Issue 10");
+    await route.continue();
+  });
+  await issueRice("10");
+  await waitForBanner("Saved once: Issue 10");
+});
+
 test("a write with an unknown result is listed after a reload, until a retry succeeds", async () => {
   await interruptWrite(() => issueRice("10"));
   await page.reload();
