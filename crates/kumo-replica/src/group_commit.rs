@@ -3,15 +3,12 @@
 //! A sync starts as soon as there is a change and the previous sync has finished. Clients see nothing
 //! that it does not cover: replies wait here, and views in the view engine. See `journal/durability.md`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use kumo_log::{Hash, Head};
 use kumo_store::{Storage, StoreError, SyncResult};
 
 use crate::{Output, Reply, RequestError, RequestId, environment::Environment, event::Event};
-
-/// How long an own entry stays unconfirmed before the record of its sync is synced too.
-const SYNCED_END_DELAY: Duration = Duration::from_secs(1);
 
 /// What happens once the changes before it are durable.
 #[derive(Debug)]
@@ -40,8 +37,6 @@ pub(crate) struct GroupCommit {
     /// The number of the newest sync, from 1, and the storage sequence number that it covers.
     sync_number: u64,
     covered_sequence: u64,
-    /// When the record of the finished syncs is due to be synced, and the newest own entries that it covers.
-    synced_end_due: Option<(Duration, Head)>,
 }
 
 impl GroupCommit {
@@ -61,7 +56,6 @@ impl GroupCommit {
 
     /// Starts a sync if there is a change and none is running.
     pub fn start_sync(&mut self, storage: &mut Storage, env: &mut Environment) {
-        self.request_synced_end(storage, env);
         let sequence = storage.sequence();
         if !self.is_syncing && sequence > self.covered_sequence && storage.stop_cause().is_none() {
             self.is_syncing = true;
@@ -111,28 +105,6 @@ impl GroupCommit {
                 let reply = Err(StoreError::Stopped { cause, is_damage }.into());
                 env.emit_event(Event::WaiterReleased(Waiter::Reply(id, reply)));
             }
-        }
-    }
-
-    /// Records that this process's entries up to `head` are durable.
-    pub fn record_own_entries(&mut self, now: Duration, head: Head) {
-        let deadline = self
-            .synced_end_due
-            .map_or(now + SYNCED_END_DELAY, |(deadline, _)| deadline);
-        self.synced_end_due = Some((deadline, head));
-    }
-
-    /// Makes a loss of unconfirmed own entries detectable after a power loss, with one more sync per
-    /// [`SYNCED_END_DELAY`] at most.
-    fn request_synced_end(&mut self, storage: &mut Storage, env: &mut Environment) {
-        if let Some((_, head)) = self
-            .synced_end_due
-            .take_if(|(deadline, _)| env.is_due(*deadline))
-            && storage
-                .chain()
-                .is_some_and(|chain| chain.get_log_length(&head.log) < head.length)
-        {
-            storage.request_durable_synced_end();
         }
     }
 }

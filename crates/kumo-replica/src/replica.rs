@@ -621,7 +621,6 @@ impl Replica {
             (waiter, AwaitingGenesis) => unreachable!("{waiter:?} precedes the genesis record"),
             (Waiter::Readable, _) => env.push_output(Output::Readable(true)),
             (Waiter::OwnEntries(head), _) => {
-                self.group_commit.record_own_entries(env.now(), head);
                 self.writer.record_durable(head);
                 self.confirmation.handle_new_entries();
                 self.replicator

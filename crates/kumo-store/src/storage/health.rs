@@ -54,11 +54,6 @@ impl Storage {
         }
     }
 
-    /// Asks for another sync job, which writes the record of the finished syncs if a full disk refused it.
-    pub fn request_durable_synced_end(&mut self) {
-        self.sequence += 1;
-    }
-
     /// Describes each loss of synced WAL data that this or an earlier process found, and that nobody
     /// has acknowledged.
     pub fn list_losses(&self) -> &[String] {
