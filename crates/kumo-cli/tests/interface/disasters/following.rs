@@ -202,6 +202,11 @@ fn hubs_with_a_growth_record_move_to_a_shorter_chain_while_their_former_devices_
         b"",
         "contradicts",
     );
+    let problems = get_status(&hubs[0])["problems"].to_string();
+    assert!(
+        !problems.contains("two certificates conflict"),
+        "{problems}"
+    );
     hubs[0].kill();
     start_trusted_hubs(&mut hubs);
     run_recovery(
