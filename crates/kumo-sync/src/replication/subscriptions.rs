@@ -30,9 +30,6 @@ pub struct Subscriber {
     pub sent_length: u64,
     /// The start and the end of the indexes that were last skipped for a snapshot.
     skipped_indexes: (u64, u64),
-    /// The peer's presumed checkpoint count when it subscribed. The subscription overrides that, since a forwarded
-    /// certificate may have come from another copy of the peer.
-    superseded_count: u64,
 }
 
 impl Subscriber {
@@ -85,7 +82,6 @@ impl Subscriptions {
             sent_at: Duration::ZERO,
             sent_length: 0,
             skipped_indexes: (0, 0),
-            superseded_count: peer.checkpoint_count(),
         };
         self.subscribers.insert(link, subscriber);
         peers.raise_checkpoint_count(link, first_index);
@@ -138,10 +134,7 @@ impl Subscriptions {
         let local = peers.local_status();
         let select = |(&link, subscriber): (&LinkId, &Subscriber)| {
             let peer = peers.get(link)?;
-            let next_index = match peer.checkpoint_count() > subscriber.superseded_count {
-                true => subscriber.next_index.max(peer.checkpoint_count()),
-                false => subscriber.next_index,
-            };
+            let next_index = subscriber.next_index.max(peer.checkpoint_count());
             let is_available =
                 (local.first_checkpoint_index..local.checkpoint_count).contains(&next_index);
             (is_available && peer.access == Access::Member && peer.has_bulk_capacity()).then_some((
