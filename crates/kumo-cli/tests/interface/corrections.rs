@@ -258,3 +258,23 @@ fn resolving_a_group_changes_no_stock_and_records_its_note() {
     assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
     assert_eq!(hub.get_quantities(""), json!({"north/rice/": 9}));
 }
+
+#[test]
+#[should_panic(expected = "the goods count twice, and no row needs a recount")]
+fn known_issue_an_acceptance_without_the_lot_of_its_offer_is_not_flagged() {
+    let hub = TestNode::start_founder();
+    let mut setup = [
+        build_receive("north", "rice", 100),
+        build_offer("north", "south", "rice", 30),
+    ];
+    for operation in &mut setup {
+        operation["lot"] = "L7".into();
+    }
+    hub.write(json!({"type": "handoff.accept", "handoff": "WB-2", "from": "north", "to": "south", "item": "rice", "quantity": 30}));
+    hub.write_confirmed(&setup);
+    hub.write(json!({"type": "handoff.accept", "handoff": "WB-2"}));
+    assert!(
+        hub.get_quantities("?needs_recount=true") != json!({}),
+        "the goods count twice, and no row needs a recount"
+    );
+}
