@@ -76,6 +76,7 @@ fn the_bundle_of_a_shorter_second_chain_is_refused_also_by_a_pruned_device() {
     for node in [&tablet, &hub] {
         node.assert_command_fails(&["bundle", "import", &path], b"", "another confirmed chain");
     }
+    wait_for_problem(&hub, "two certificates conflict");
 }
 
 #[test]

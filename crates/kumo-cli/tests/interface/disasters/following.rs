@@ -229,7 +229,10 @@ fn a_device_of_the_chosen_chain_keeps_no_report_of_a_conflict() {
     let path = export_bundle(&hub);
     start_second_chain(&mut hub);
     let tablet = hub.start_member("tablet", &["writer"]);
-    tablet.assert_command_fails(&["bundle", "import", &path], b"", "contradicts");
+    for node in [&tablet, &hub] {
+        node.assert_command_fails(&["bundle", "import", &path], b"", "contradicts");
+    }
+    wait_for_problem(&hub, "two certificates conflict");
     run_recovery(&hub, &["choose-chain", &path]);
     tablet.wait_for_same_view(&hub);
     assert_eq!(get_status(&tablet)["problems"], json!([]));

@@ -19,17 +19,22 @@ pub(crate) fn compare_checkpoints(
     env: &mut Environment,
     items: &[CheckpointItem],
 ) -> Result<(), RequestError> {
-    let mut conflicts = items
-        .iter()
-        .filter(|item| contradicts_chain(storage, &item.checkpoint))
-        .peekable();
-    let Some(index) = conflicts.peek().map(|item| item.checkpoint.index) else {
+    let Some(offset) = (items.iter()).position(|item| contradicts_chain(storage, &item.checkpoint))
+    else {
         return Ok(());
     };
+    let Checkpoint {
+        index,
+        parent: mut hash,
+        ..
+    } = items[offset].checkpoint;
+    let certificate = (items[offset..].iter())
+        .take_while(|item| {
+            std::mem::replace(&mut hash, item.checkpoint.compute_hash()) == item.checkpoint.parent
+        })
+        .find_map(|item| item.certificate.as_ref());
     let chain = storage.chain();
-    let certified = conflicts
-        .find_map(|item| Some((item.checkpoint.compute_hash(), item.certificate.as_ref()?)));
-    if let Some((hash, certificate)) = certified
+    if let Some(certificate) = certificate
         && certificate.vote.hash == hash
         && (certificate.verify_with_takeovers(chain.database(), chain.confirmers(), &[])).is_ok()
     {
