@@ -225,6 +225,8 @@ fn a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_recor
     let device = 1;
     for record_keys in [&b"e"[..], b"k", b"ek"] {
         let mut cluster = start_cluster_with(create_config(1, 1))?;
+        // The second call fills another history segment.
+        confirm_writes(&mut cluster, 5)?;
         confirm_writes(&mut cluster, 5)?;
         cluster.isolate_nodes(&[device]);
         let write = save_operations(&mut cluster, device, &[PUT])?;
@@ -233,6 +235,10 @@ fn a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_recor
             cluster.delete_record(device, &[*key]);
         }
         restart_without_history(&mut cluster, device)?;
+        // The previous link times out, and loses the batch that it had queued.
+        run_seconds(&mut cluster, 30)?;
+        let status = get_status(&cluster, device);
+        assert!(status.checkpoint_count < 10, "{status:?}");
         cluster.heal_network();
         wait_until_confirmed(&mut cluster, write)?;
     }
