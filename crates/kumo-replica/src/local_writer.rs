@@ -327,9 +327,20 @@ impl LocalWriter {
         let Some((_, last_kept)) = records.get(MIN_IDEMPOTENCY_RECORDS - 1) else {
             return;
         };
-        let oldest_kept_ms = (self.read_idempotency_clock_ms(storage, env))
-            .saturating_sub(IDEMPOTENCY_LIFETIME_MS)
-            .min(last_kept.timestamp_ms);
+        let now_ms = self.read_idempotency_clock_ms(storage, env);
+        // Earlier releases stored wall-clock times, which show no age. Their records count as written at `start_ms`.
+        let Some(start_ms) = RecordKind::IdempotencyClockStart.read::<i64>(storage, &[]) else {
+            let key = RecordKind::IdempotencyClockStart.build_key(&[]);
+            if let Err(error) = storage.put_record(&key, codec::encode(&now_ms)) {
+                tracing::warn!("cannot store the start of the idempotency clock: {error}");
+            }
+            return;
+        };
+        let expiry_ms = now_ms.saturating_sub(IDEMPOTENCY_LIFETIME_MS);
+        if expiry_ms < start_ms {
+            return;
+        }
+        let oldest_kept_ms = expiry_ms.min(last_kept.timestamp_ms);
         records.retain(|(_, record)| record.timestamp_ms < oldest_kept_ms);
         for expired in records.chunks(MAX_DELETIONS_PER_WRITE) {
             let changes = expired.iter().map(|(key, _)| RecordChange::delete(key));

@@ -24,6 +24,8 @@ pub(crate) enum RecordKind {
     FleetMember = b'u',
     /// The write that an idempotency key stands for, by the key's hash.
     Idempotency = b'i',
+    /// A reading of the idempotency clock that follows every record of an earlier release.
+    IdempotencyClockStart = b'I',
     /// The newest incarnation that has an operation of this node.
     LastLog = b'l',
     /// The final end of an earlier such incarnation, by the log's id.

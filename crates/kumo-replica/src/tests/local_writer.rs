@@ -229,3 +229,38 @@ fn a_retry_whose_key_was_lost_passes_the_precheck_and_is_a_duplicate() {
     let applied = Vec::from_iter(history.iter().map(|item| item.outcome.is_applied()));
     assert_eq!(applied, [true, true, false, false, true, true, true, true]);
 }
+
+#[test]
+fn a_future_timestamp_of_an_earlier_release_expires_no_key_early() {
+    const DAY: Duration = Duration::from_secs(86_400);
+    let (mut node, mut writer) = open_writer(DEVICE);
+    let build_record = |index: u32| {
+        let timestamp_ms = i64::from(index) + i64::from(index == 0) * 30 * DAY.as_millis() as i64;
+        let first = kumo_log::EntryId {
+            log: Default::default(),
+            index: index.into(),
+        };
+        let value = kumo_log::codec::encode(&(Hash::default(), first, 1_u64, timestamp_ms));
+        kumo_store::RecordChange::put(
+            &RecordKind::Idempotency.build_key(&index.to_le_bytes()),
+            value,
+        )
+    };
+    node.storage
+        .change_records((0..50_010).map(build_record).collect())
+        .unwrap();
+    for (day, expected_count) in [(0, 50_010), (1, 50_010), (8, 50_010), (10, 50_000)] {
+        let time = Time {
+            monotonic: day * DAY,
+            wall_clock_ms: 0,
+        };
+        node.env.set_time(time, Duration::MAX);
+        writer.expire_idempotency_records(&mut node.storage, &node.env);
+        let prefix = RecordKind::Idempotency.build_key(&[]);
+        assert_eq!(
+            node.storage.iter_records(&prefix).count(),
+            expected_count,
+            "day {day}"
+        );
+    }
+}
