@@ -343,25 +343,26 @@ fn a_readmission_reverts_a_merged_removal_but_not_one_of_the_chosen_chain() {
 
 #[test]
 fn an_unconfirmed_removal_takes_effect_only_if_an_admin_wrote_it() {
-    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
-    lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
-    let runs = [(HUB, "first"), (1, "second")].map(|(writer, name)| {
-        let body = codec::encode(&vec![
-            build_enrolment(name, writer + 1),
-            Change::Remove(name.into()),
-        ]);
-        append_entries(
-            &mut lost.open_log(writer, 1),
-            1,
-            1,
-            Payload::Membership(&body),
-        )
-    });
-    assert_eq!(
-        chosen.merge_chain(&lost.proposals, &runs.concat(), 9),
-        Ok((3, 0))
-    );
-    assert_eq!([1, 2].map(|index| is_member(&chosen, index)), [false, true]);
+    // Earlier releases write a removal without the member's key.
+    for states_key in [false, true] {
+        let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+        lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
+        let runs = [(HUB, "first"), (1, "second")].map(|(writer, name)| {
+            let mut changes = Vec::from_iter(states_key.then(|| build_enrolment(name, writer + 1)));
+            changes.push(Change::Remove(name.into()));
+            append_entries(
+                &mut lost.open_log(writer, 1),
+                1,
+                1,
+                Payload::Membership(&codec::encode(&changes)),
+            )
+        });
+        assert_eq!(
+            chosen.merge_chain(&lost.proposals, &runs.concat(), 9),
+            Ok((3, 0))
+        );
+        assert_eq!([1, 2].map(|index| is_member(&chosen, index)), [false, true]);
+    }
 }
 
 #[test]
