@@ -27,7 +27,10 @@ pub(crate) struct Value([u8; 8]);
 const LOAD_KEY_COUNT: usize = 1024;
 const TYPICAL_KEY_BYTES: usize = 40;
 const MAX_INLINE_BYTES: usize = 7;
-const BUFFERED_TAG: u8 = 0xfe;
+/// From its lowest bit on, a buffered value has its length, its start, and the two bits of [`BUFFERED_TAG`].
+const LENGTH_BITS: u32 = 24;
+const START_BITS: u32 = 38;
+const BUFFERED_TAG: u8 = 0b10;
 
 impl Value {
     pub const ABSENT: Self = Self([0xff; 8]);
@@ -47,19 +50,21 @@ impl Value {
 
     #[inline]
     fn from_range(start: usize, length: usize) -> Self {
-        let start = u32::try_from(start).expect("a slot table's values are below 4 GiB");
-        Self(
-            (u64::from(start) | (length as u64) << 32 | u64::from(BUFFERED_TAG) << 56)
-                .to_le_bytes(),
-        )
+        let (start, length) = (start as u64, length as u64);
+        assert!(
+            start >> START_BITS == 0,
+            "a slot table's values are below 256 GiB"
+        );
+        let tag = u64::from(BUFFERED_TAG) << (LENGTH_BITS + START_BITS);
+        Self((tag | start << LENGTH_BITS | length).to_le_bytes())
     }
 
     /// The range of a buffered value.
     #[inline]
     fn get_range(self) -> Range<usize> {
         let bits = u64::from_le_bytes(self.0);
-        let start = bits as u32 as usize;
-        start..start.wrapping_add((bits >> 32) as usize & 0xff_ffff)
+        let start = (bits >> LENGTH_BITS & ((1 << START_BITS) - 1)) as usize;
+        start..start.wrapping_add(bits as usize & ((1 << LENGTH_BITS) - 1))
     }
 
     /// The inline length, or what the value is instead.
@@ -70,7 +75,7 @@ impl Value {
 
     #[inline]
     pub fn is_buffered(self) -> bool {
-        self.get_tag() == BUFFERED_TAG
+        self.get_tag() >> 6 == BUFFERED_TAG
     }
 }
 
@@ -200,7 +205,7 @@ impl SlotTable {
     /// Prefetches the contents of `value`.
     #[inline(always)]
     pub fn prefetch_value(&self, value: Value) {
-        let start = u64::from_le_bytes(value.0) as u32 as usize;
+        let start = value.get_range().start;
         let start = std::hint::select_unpredictable(value.is_buffered(), start, 0);
         prefetch_index(&self.values, start);
         prefetch_index(&self.values, start + TYPICAL_KEY_BYTES);
@@ -441,4 +446,22 @@ impl SlotTable {
 #[inline]
 fn read_key<'a>(keys: &'a [u8], slot: &SlotState) -> &'a [u8] {
     &keys[slot.key_start as usize..][..slot.key_length as usize]
+}
+
+#[cfg(all(test, target_pointer_width = "64"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_may_start_beyond_4_gib() {
+        for start in [0, (1 << 32) - 1, 1 << 32, (256 << 30) - 1] {
+            for length in [8, crate::MAX_VALUE_BYTES] {
+                let value = Value::from_range(start, length);
+                assert!(value.is_buffered());
+                assert_eq!(value.get_range(), start..start + length);
+            }
+        }
+        let inline_value = Value::new(&[0xff; MAX_INLINE_BYTES], &mut Vec::new());
+        assert!(!inline_value.is_buffered() && !Value::ABSENT.is_buffered());
+    }
 }

@@ -27,9 +27,29 @@ pub(crate) struct Layer {
 
 #[derive(Clone, Copy, Debug)]
 struct RowLocation {
-    start: u32,
+    start: RowOffset,
     key_length: u16,
     is_deleted: bool,
+}
+
+/// An offset of 40 bits, with which a [`RowLocation`] has 8 bytes.
+#[derive(Clone, Copy, Debug)]
+struct RowOffset([u8; 5]);
+
+impl RowOffset {
+    #[inline]
+    fn new(offset: usize) -> Self {
+        let [bytes @ .., 0, 0, 0] = (offset as u64).to_le_bytes() else {
+            panic!("a layer is below 1 TiB");
+        };
+        Self(bytes)
+    }
+
+    #[inline]
+    fn to_usize(self) -> usize {
+        let [low @ .., high] = self.0;
+        (u64::from(u32::from_le_bytes(low)) | u64::from(high) << 32) as usize
+    }
 }
 
 impl Layer {
@@ -59,7 +79,7 @@ impl Layer {
                 .is_none_or(|&last| self.read_key(last) < key)
         );
         self.rows.push(RowLocation {
-            start: u32::try_from(self.bytes.len()).expect("a layer is below 4 GiB"),
+            start: RowOffset::new(self.bytes.len()),
             key_length: key.len() as u16,
             is_deleted: value.is_none(),
         });
@@ -75,7 +95,7 @@ impl Layer {
     #[inline]
     pub fn get_value(&self, index: usize) -> Option<&[u8]> {
         let row = self.rows[index];
-        let start = row.start as usize + usize::from(row.key_length);
+        let start = row.start.to_usize() + usize::from(row.key_length);
         (!row.is_deleted).then(|| &self.bytes[start..self.get_offset(index + 1)])
     }
 
@@ -138,20 +158,16 @@ impl Layer {
                 (older, older_index),
                 (newer, newer_index),
             );
-            let (row, start) = (source.rows[index], merged.bytes.len() as u32);
+            let (row, start) = (source.rows[index], RowOffset::new(merged.bytes.len()));
             merged.rows.push(RowLocation { start, ..row });
-            merged
-                .bytes
-                .extend_from_slice(&source.bytes[row.start as usize..source.get_offset(index + 1)]);
+            merged.bytes.extend_from_slice(
+                &source.bytes[row.start.to_usize()..source.get_offset(index + 1)],
+            );
             older_index += usize::from(order.is_le());
             newer_index += usize::from(order.is_ge());
         }
         merged.copy_rows(older, older_index, older.rows.len());
         merged.copy_rows(newer, newer_index, newer.rows.len());
-        assert!(
-            u32::try_from(merged.bytes.len()).is_ok(),
-            "a layer is below 4 GiB"
-        );
         merged
     }
 
@@ -162,9 +178,9 @@ impl Layer {
             return;
         }
         let bytes = source.get_offset(start)..source.get_offset(end);
-        let shift = (self.bytes.len() as u32).wrapping_sub(bytes.start as u32);
+        let shift = self.bytes.len().wrapping_sub(bytes.start);
         let rows = source.rows[start..end].iter().map(|row| RowLocation {
-            start: row.start.wrapping_add(shift),
+            start: RowOffset::new(row.start.to_usize().wrapping_add(shift)),
             ..*row
         });
         self.rows.extend(rows);
@@ -174,12 +190,12 @@ impl Layer {
     #[inline]
     fn get_offset(&self, index: usize) -> usize {
         let row = self.rows.get(index);
-        row.map_or(self.bytes.len(), |row| row.start as usize)
+        row.map_or(self.bytes.len(), |row| row.start.to_usize())
     }
 
     #[inline]
     fn read_key(&self, row: RowLocation) -> &[u8] {
-        &self.bytes[row.start as usize..][..row.key_length.into()]
+        &self.bytes[row.start.to_usize()..][..row.key_length.into()]
     }
 }
 
