@@ -20,7 +20,7 @@ mod stock;
 mod task;
 mod value;
 
-use kumo_log::{DecodeError, EntryId, PublicKey};
+use kumo_log::{DecodeError, EntryId};
 use kumo_view::{Conflict, Context, Reason, Slot, Transaction};
 
 pub(crate) use self::correction::apply_correction;
@@ -55,7 +55,6 @@ pub(crate) struct Executor<'a> {
     id: EntryId,
     /// The writer's member name.
     writer: &'a [u8],
-    writer_key: PublicKey,
     is_admin: bool,
     is_version_2: bool,
     is_version_3: bool,
@@ -85,7 +84,6 @@ impl<'a> Executor<'a> {
             is_admin: context.writer.is_admin,
             is_version_2: context.rules_version() >= 2,
             is_version_3: context.rules_version() >= 3,
-            writer_key: context.writer.key,
             is_known_applied: false,
             mode: Mode::Normal,
             rejection: None,
@@ -101,7 +99,6 @@ impl<'a> Executor<'a> {
         Self {
             id: conflict.id,
             writer: conflict.writer.as_bytes(),
-            writer_key: PublicKey::default(),
             is_admin: false,
             is_version_2: true,
             is_version_3: false,

@@ -167,7 +167,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         else {
             return Ok(true);
         };
-        let id = Identity::from_value(&(self.base.writer_key, request_hash, index / 64));
+        let id = Identity::from_value(&(self.base.writer, request_hash, index / 64));
         let slot = self.resolve_record(Table::Request, id);
         let (mask, bit) = (
             self.read_record::<u64>(slot)?.unwrap_or(0),
