@@ -35,6 +35,8 @@ enum Cause {
 impl Cause {
     fn is_named_in(self, status: &Status) -> bool {
         let wait = status.confirmation_wait.as_ref();
+        // The general report of a stall names no cause.
+        let wait = wait.filter(|text| !text.contains("has been unconfirmed for"));
         let has_phrase = |phrases: &[&str]| {
             let mut texts = status.problems.iter().chain(wait);
             texts.any(|text| phrases.iter().any(|phrase| text.contains(phrase)))
