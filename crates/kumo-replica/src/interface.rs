@@ -315,6 +315,12 @@ pub enum RequestError {
         /// The size that is above the limit.
         byte_count: usize,
     },
+    /// An operation uses too many bytes of stored values.
+    #[error("{}", ViewError::RowsTooLarge)]
+    RowsTooLarge {
+        /// The operation's index in the request.
+        index: usize,
+    },
     /// The request has no operation or change, or too many.
     #[error("item count {0} is outside the limits of one request")]
     ItemCount(usize),

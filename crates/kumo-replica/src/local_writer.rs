@@ -153,7 +153,7 @@ impl LocalWriter {
         if !(1..=MAX_WRITE_OPERATIONS).contains(&operations.len()) {
             return Err(RequestError::ItemCount(operations.len()));
         }
-        if !readiness.has_view() {
+        if !readiness.is_writable() {
             return Err(RequestError::CatchingUp);
         }
         let writer = self.get_appendable_writer(storage, env, OwnLog::Operations);
@@ -500,7 +500,10 @@ fn build_entries(
         });
         let keyed_operation = request.and_then(|request| guard.attach_request(operation, request));
         let operation = keyed_operation.as_ref().unwrap_or(operation);
-        let evaluation = guard.evaluate(operation)?;
+        let evaluation = guard.evaluate(operation).map_err(|error| match error {
+            kumo_view::ViewError::RowsTooLarge => RequestError::RowsTooLarge { index },
+            error => error.into(),
+        })?;
         // A retry is saved whole, because only the first entries of its write may have survived.
         if let (true, Outcome::Rejected(reason)) = (precheck, evaluation.outcome)
             && reason != Reason::DUPLICATE

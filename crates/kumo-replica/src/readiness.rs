@@ -13,12 +13,16 @@ const PEER_SEARCH_TIMEOUT: Duration = Duration::from_secs(5);
 const ISOLATED_SEARCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long the chain may stay unchanged before an unproven report of a longer one is ignored.
 const UNKNOWN_REPORT_TIMEOUT: Duration = Duration::from_secs(60);
+/// The longest time for which a node with a view refuses clients while it fetches checkpoints that it lost.
+const MAX_RESTORATION_TIME: Duration = Duration::from_secs(600);
 
 /// What a node may do for its clients. A process only moves down this list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum State {
     /// It has no view, and refuses reads and writes.
     CatchingUp(Target),
+    /// It has a view, but knows that its disk lost data. It refuses reads and writes while a peer can supply that.
+    Restoring(Target),
     /// It accepts writes, but has served a longer confirmed prefix than its view has.
     Writable,
     /// It accepts writes and serves reads.
@@ -104,6 +108,25 @@ impl Readiness {
         }
     }
 
+    /// Makes a node that `has_lost_data` look for a peer, and catch up with it, before it serves clients.
+    pub fn with_data_loss(mut self, has_lost_data: bool) -> Self {
+        if has_lost_data && self.state == State::Writable {
+            self.state = State::Restoring(Target::Unknown);
+        }
+        self
+    }
+
+    pub fn is_writable(&self) -> bool {
+        matches!(self.state, State::Writable | State::Ready)
+    }
+
+    /// When a node that lost data stops waiting for a peer that reports more checkpoints than it supplies.
+    pub fn get_restoration_deadline(&self) -> Option<Duration> {
+        let deadline = (self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT)
+            .min(self.started_at + MAX_RESTORATION_TIME);
+        matches!(self.state, State::Restoring(_)).then_some(deadline)
+    }
+
     pub fn has_view(&self) -> bool {
         !matches!(self.state, State::CatchingUp(_))
     }
@@ -152,7 +175,7 @@ impl Readiness {
     }
 
     fn fix_target(&mut self, checkpoint_count: u64) {
-        if let State::CatchingUp(target) = &mut self.state {
+        if let State::CatchingUp(target) | State::Restoring(target) = &mut self.state {
             *target = Target::Fixed(checkpoint_count);
         }
     }
@@ -164,16 +187,33 @@ impl Readiness {
         observation: &Observation,
     ) -> Option<Transition> {
         let size = observation.view_size;
+        let is_search_over = now >= self.search_deadline();
+        let is_restoration_over = self
+            .get_restoration_deadline()
+            .is_some_and(|deadline| now >= deadline);
         let (state, transition) = match &mut self.state {
             State::CatchingUp(target) => {
                 let target_count = target.update_count(observation.ready_peer_checkpoint_count)?;
                 (observation.is_member && size.checkpoint_count >= target_count)
                     .then_some((State::Writable, Transition::BecameWritable))?
             }
+            State::Restoring(target) => {
+                let is_restored = match target.update_count(observation.ready_peer_checkpoint_count)
+                {
+                    Some(count) => {
+                        size.checkpoint_count >= count
+                            && (size.confirmed_length >= self.previous_confirmed_length
+                                || is_search_over)
+                    }
+                    None => is_search_over,
+                };
+                (is_restored || is_restoration_over)
+                    .then_some((State::Writable, Transition::BecameWritable))?
+            }
             State::Writable => {
                 // A device must work offline, so it serves its old view if no peer has a newer one.
                 let is_isolated_device = !observation.is_confirmer
-                    && now >= self.search_deadline()
+                    && is_search_over
                     && size.checkpoint_count >= observation.known_checkpoint_count;
                 (size.confirmed_length >= self.previous_confirmed_length || is_isolated_device)
                     .then_some((State::Ready, Transition::BecameReady))?

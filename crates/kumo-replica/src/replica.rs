@@ -118,7 +118,8 @@ impl Replica {
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),
             missing_logs: MissingLogs::default(),
-            readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length),
+            readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
+                .with_data_loss(disk.is_loss_new),
             recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),

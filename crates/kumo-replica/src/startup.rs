@@ -29,6 +29,8 @@ pub(crate) struct DiskReport {
     /// The confirmed length that the node had reached since boot.
     pub previous_confirmed_length: u64,
     pub has_lost_data: bool,
+    /// Whether this start found the loss. Only a confirmer deletes the record of an earlier one.
+    pub is_loss_new: bool,
 }
 
 /// Compares the disk with the marker, and durably records a loss before anything can hide it.
@@ -71,6 +73,7 @@ pub(crate) fn inspect_disk(
     Ok(DiskReport {
         origin,
         previous_confirmed_length: marker.confirmed_length().max(stored_length.unwrap_or(0)),
+        is_loss_new: has_lost_data,
         has_lost_data: has_lost_data || RecordKind::DataLoss.is_present(storage),
     })
 }
@@ -138,6 +141,9 @@ pub(crate) fn advance_readiness(
         return;
     };
     env.is_due(readiness.search_deadline());
+    if let Some(deadline) = readiness.get_restoration_deadline() {
+        env.is_due(deadline);
+    }
     let iter_peers = || peers.iter().map(|(_, peer)| peer);
 
     let observation = Observation {

@@ -30,6 +30,9 @@ pub enum ViewError {
     /// Unconfirmed entries, or the rows of a snapshot, could not be loaded.
     #[error("cannot load entries: {0}")]
     Load(String),
+    /// A local operation uses more rows than a node should hold in memory together.
+    #[error("the operation reads or writes more than {} MiB of stored values; divide it into smaller ones", crate::write::MAX_OPERATION_VALUE_BYTES >> 20)]
+    RowsTooLarge,
 }
 
 impl ViewError {

@@ -16,6 +16,8 @@ use crate::{
 
 /// A write continues with an empty table once the values that it has read and replaced exceed this size.
 const MAX_TABLE_VALUE_BYTES: usize = 32 << 20;
+/// The most bytes of values that one new operation adds to the table. Every node holds them in memory together.
+pub(crate) const MAX_OPERATION_VALUE_BYTES: usize = 128 << 20;
 
 /// What the published view does with one new operation.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -184,6 +186,7 @@ impl<'a> WriteGuard<'a> {
         if self.executor.table.value_bytes() > MAX_TABLE_VALUE_BYTES {
             self.clear_table();
         }
+        let max_bytes = self.executor.table.value_bytes() + MAX_OPERATION_VALUE_BYTES;
         self.load_slots(operation)?;
         let id = EntryId {
             index: self.first.index + self.outcomes.len() as u64,
@@ -205,6 +208,9 @@ impl<'a> WriteGuard<'a> {
         let code =
             self.executor
                 .execute_entry(&Context { id, writer }, payload, declared, &self.rows)?;
+        if self.executor.table.value_bytes() > max_bytes {
+            return Err(ViewError::RowsTooLarge);
+        }
         self.executor.record_changes(&mut self.tracker);
         if !code.is_applied() && self.shared.application.may_use_escrow(operation) {
             self.escrow_rejections.push(self.outcomes.len() as u64);
@@ -219,8 +225,9 @@ impl<'a> WriteGuard<'a> {
         self.executor
             .declare_slots([wrap_operation(operation)].into_iter(), &mut self.declared);
         (self.executor.table)
-            .load_new_slots(&self.rows, usize::MAX)
+            .load_new_slots(&self.rows, MAX_OPERATION_VALUE_BYTES)?
             .map(drop)
+            .ok_or(ViewError::RowsTooLarge)
     }
 }
 

@@ -45,7 +45,9 @@ impl From<RequestError> for ApiError {
                     message,
                 );
             }
-            RequestError::EntryTooLarge { .. } => return Self::too_large(error),
+            RequestError::EntryTooLarge { .. } | RequestError::RowsTooLarge { .. } => {
+                return Self::too_large(error);
+            }
             RequestError::LogNotMissing(_) | RequestError::UploadInterrupted { .. } => {
                 (StatusCode::CONFLICT, "log_not_missing")
             }

@@ -375,7 +375,9 @@ async fn explain_rejection(
 fn convert_write_error(error: NodeError, lines: &[usize]) -> ApiError {
     let line = match &error {
         NodeError::Request(
-            RequestError::Rejected { index, .. } | RequestError::EntryTooLarge { index, .. },
+            RequestError::Rejected { index, .. }
+            | RequestError::EntryTooLarge { index, .. }
+            | RequestError::RowsTooLarge { index },
         ) => lines.get(*index).copied(),
         _ => None,
     };

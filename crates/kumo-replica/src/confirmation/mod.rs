@@ -245,6 +245,7 @@ impl ConfirmationDriver {
         history_repair: &HistoryRepair,
         env: &mut Environment,
     ) {
+        self.advance_own_approval(storage, peers, env);
         self.update_history_wait(storage, peers, history_repair, env);
         let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
             || !storage.is_confirmer(&env.key())

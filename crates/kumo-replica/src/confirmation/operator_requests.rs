@@ -2,7 +2,10 @@
 //!
 //! A request counts only if it comes from this node's client, or directly from a confirmer of this chain.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kumo_chain::{ChainState, Change, ChangeError, Member, Role};
 use kumo_log::{PublicKey, codec};
@@ -11,7 +14,10 @@ use kumo_order::{
     recovery::{Author, LostEntries, build_membership_checkpoint},
 };
 use kumo_store::StoreError;
-use kumo_sync::replication::{Message, Peers};
+use kumo_sync::{
+    replication::{Message, Peers},
+    topology::LinkId,
+};
 use serde::{Deserialize, Serialize};
 
 use super::ConfirmationDriver;
@@ -34,22 +40,33 @@ pub enum OperatorRequest {
     ApproveAdmin(String),
     /// Like `ConfirmEntries`, with their `readmitted_keys`. A leader that cannot decode it confirms nothing.
     ConfirmReadmissions(LostEntries, Vec<PublicKey>),
+    /// A hub's earlier approval of this key, and its age in milliseconds. Hubs send it on each new link.
+    RepeatApproval(PublicKey, u64),
 }
 
 /// The requests that wait for a checkpoint.
 #[derive(Default)]
 pub(super) struct PendingRequests {
     entries: Option<LostEntries>,
-    /// The member that each hub approved, and when.
+    /// The member that each hub approved, and when that approval expires.
     approvals: BTreeMap<PublicKey, (PublicKey, Duration)>,
+    /// Whether this process has read [`RecordKind::AdminApproval`].
+    is_approval_restored: bool,
+    /// The links on which this hub has repeated its approval.
+    informed_links: BTreeSet<LinkId>,
 }
 
 impl PendingRequests {
+    fn insert_approval(&mut self, now: Duration, hub: PublicKey, key: PublicKey, age_ms: u64) {
+        let lifetime = APPROVAL_LIFETIME.saturating_sub(Duration::from_millis(age_ms));
+        self.approvals.insert(hub, (key, now + lifetime));
+    }
+
     /// Drops the approvals that have expired or taken effect, and those of former hubs.
     pub fn discard_obsolete(&mut self, now: Duration, chain: &ChainState) {
-        self.approvals.retain(|hub, (key, approved_at)| {
+        self.approvals.retain(|hub, (key, expires_at)| {
             let roles = chain.membership().get_roles(key);
-            now < *approved_at + APPROVAL_LIFETIME
+            now < *expires_at
                 && chain.confirmers().find_index(hub).is_some()
                 && !(roles.is_empty() || roles.contains(Role::Admin))
         });
@@ -96,6 +113,45 @@ pub fn record_chain_choice(storage: &mut kumo_store::Storage) -> Result<(), Stor
 }
 
 impl ConfirmationDriver {
+    /// Restores this hub's approval of an admin, repeats it to hubs that connect, and deletes it once obsolete.
+    pub(super) fn advance_own_approval(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+    ) {
+        let requests = &mut self.pending_requests;
+        if !std::mem::replace(&mut requests.is_approval_restored, true)
+            && let Some((key, approved_at_ms)) = RecordKind::AdminApproval.read(storage, &[])
+        {
+            let age_ms = env.time().wall_clock_ms.abs_diff(approved_at_ms);
+            requests.insert_approval(env.now(), env.key(), key, age_ms);
+        }
+        requests.discard_obsolete(env.now(), storage.chain());
+        let Some(&(key, expires_at)) = requests.approvals.get(&env.key()) else {
+            if let Err(error) = RecordKind::AdminApproval.set_present(storage, false) {
+                tracing::debug!("cannot delete the obsolete approval of an admin: {error}");
+            }
+            return requests.informed_links.clear();
+        };
+        let hubs = peers.iter().filter(|(_, peer)| {
+            storage.is_confirmer(&peer.key)
+                && peer.status.is_some()
+                && peer.protocol_version >= 2
+                && !peer.is_diverged()
+        });
+        let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
+        for link in links.difference(&requests.informed_links) {
+            let age = APPROVAL_LIFETIME.saturating_sub(expires_at - env.now());
+            let request = OperatorRequest::RepeatApproval(key, age.as_millis() as u64);
+            peers.send(
+                *link,
+                &Message::OperatorRequest(codec::encode(&request).into()),
+            );
+        }
+        requests.informed_links = links;
+    }
+
     /// Handles a request of this node's operator, and passes it to the confirmers that it concerns.
     pub fn submit_operator_request(
         &mut self,
@@ -112,7 +168,7 @@ impl ConfirmationDriver {
                     storage.find_name(&key).unwrap_or_default(),
                 ));
             }
-            OperatorRequest::ChooseChain => {}
+            OperatorRequest::ChooseChain | OperatorRequest::RepeatApproval(..) => {}
             _ if !self.has_quorum(env.now()) => return Err(RequestError::NoQuorum),
             // Release 0.1.0 acknowledges neither a waiver's checkpoint nor a recovery checkpoint.
             _ if !can_apply_waivers(storage, peers, env) => {
@@ -175,6 +231,7 @@ impl ConfirmationDriver {
         request: OperatorRequest,
     ) -> Result<(), StoreError> {
         self.has_new_entries = true;
+        (self.pending_requests).discard_obsolete(env.now(), storage.chain());
         match request {
             OperatorRequest::ChooseChain => {
                 record_chain_choice(storage)?;
@@ -191,10 +248,17 @@ impl ConfirmationDriver {
             }
             OperatorRequest::ApproveAdmin(name) => {
                 let member = storage.chain().membership().find_member(&name);
-                self.pending_requests
-                    .discard_obsolete(env.now(), storage.chain());
-                (self.pending_requests.approvals)
-                    .extend(member.map(|member| (hub, (member.key, env.now()))));
+                if let Some(key) = member.map(|member| member.key) {
+                    if hub == env.key() {
+                        let value = codec::encode(&(key, env.time().wall_clock_ms));
+                        storage.put_record(&RecordKind::AdminApproval.build_key(&[]), value)?;
+                        storage.sync_now()?;
+                    }
+                    (self.pending_requests).insert_approval(env.now(), hub, key, 0);
+                }
+            }
+            OperatorRequest::RepeatApproval(key, age_ms) => {
+                (self.pending_requests).insert_approval(env.now(), hub, key, age_ms);
             }
         }
         Ok(())

@@ -23,6 +23,7 @@ mod regressions;
 mod removed_members;
 mod replication;
 mod restart;
+mod restored_state;
 mod slow_leader;
 mod snapshot_rows;
 mod snapshots;

@@ -236,3 +236,36 @@ fn an_invitation_is_enrolled_although_its_three_round_trips_exceed_one_timeout()
     );
     Ok(())
 }
+
+#[test]
+fn a_pending_promotion_completes_after_a_restart_unless_it_was_withdrawn() -> TestResult {
+    for withdrawing_admin in [None, Some(HUB), Some(LAPTOP)] {
+        let mut cluster = start_with_laptop()?;
+        let changes = build_changes(&cluster, &[(SPARE, CONFIRMER_ROLES)]);
+        let promotion = cluster.change_membership(LAPTOP, changes)?;
+        cluster.run_until(TIMEOUT, |cluster| cluster.is_member(SPARE))?;
+        cluster.pause_node(SPARE);
+        assert_eq!(
+            wait_for_reply(&mut cluster, promotion)?,
+            WriteState::Unknown
+        );
+        restart_node(&mut cluster, LAPTOP, true)?;
+        if withdrawing_admin == Some(HUB) {
+            cluster.stop_node(LAPTOP, false);
+        }
+        if let Some(admin) = withdrawing_admin {
+            confirm_roles(&mut cluster, admin, &[(SPARE, &[Role::Reader])])?;
+        }
+        restart_node(&mut cluster, LAPTOP, true)?;
+        cluster.resume_node(SPARE)?;
+        run_seconds(&mut cluster, 30)?;
+        finish_scenario(&mut cluster)?;
+        let is_promoted = get_roles(&cluster, SPARE).contains(Role::Confirmer);
+        assert_eq!(
+            is_promoted,
+            withdrawing_admin.is_none(),
+            "{withdrawing_admin:?}"
+        );
+    }
+    Ok(())
+}

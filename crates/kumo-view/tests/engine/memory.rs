@@ -5,7 +5,7 @@ use kumo_view::{ViewConfig, ViewKind};
 use crate::{
     application::{CHECK_ROWS, ERASE, GROW},
     check::check_converged,
-    world::{NEAR, World},
+    world::{LOCAL_MEMBER, NEAR, World, create_keypair},
 };
 
 const MAX_PEAK_BYTES: u64 = 24 << 20;
@@ -101,6 +101,35 @@ fn a_local_write_that_rewrites_a_large_row_takes_bounded_memory() {
     world.confirm_everything();
     check_converged(&mut world);
     assert_eq!(world.read(ViewKind::Confirmed).digest(), digest);
+}
+
+#[test]
+fn a_local_operation_that_reads_more_than_128_mib_is_refused() {
+    let mut world = World::new(ViewConfig::default());
+    let rows = (0..2048_u16).map(u16::to_be_bytes);
+    world.append_operations(
+        2,
+        0,
+        &Vec::from_iter(rows.map(|[high, low]| [GROW, high, low, 1])),
+    );
+    world.confirm_everything();
+    world.run_until_published();
+    let header = kumo_log::LogHeader {
+        writer: create_keypair(LOCAL_MEMBER).public_key(),
+        nonce: [0; 16],
+    };
+    let evaluate = |count| {
+        world
+            .handle
+            .begin_write(header, 0)
+            .unwrap()
+            .evaluate(&[CHECK_ROWS, count])
+    };
+    assert!(matches!(
+        evaluate(8),
+        Err(kumo_view::ViewError::RowsTooLarge)
+    ));
+    assert!(evaluate(7).unwrap().outcome.is_applied());
 }
 
 #[test]

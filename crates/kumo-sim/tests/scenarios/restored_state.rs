@@ -1,0 +1,114 @@
+//! What a node must regain after a restart: the data that its disk lost, and the requests that it had accepted.
+
+use std::time::Duration;
+
+use kumo_chain::Role;
+use kumo_replica::{OperatorRequest, Reply, Request, RequestError};
+use kumo_sim::{Cluster, NodeId, Violation, WriteId, WriteState};
+
+use crate::support::*;
+
+const DEVICE: NodeId = 3;
+
+/// Repeats a write until `node` no longer answers that it is catching up.
+fn save_first_write(cluster: &mut Cluster, node: NodeId) -> Result<WriteId, Violation> {
+    let deadline = cluster.now() + TIMEOUT;
+    loop {
+        let write = cluster.write_operations(node, &[PUT], false)?;
+        match wait_for_reply(cluster, write)? {
+            WriteState::Saved(_) => return Ok(write),
+            state => assert_eq!(state, WriteState::Refused(RequestError::CatchingUp)),
+        }
+        assert!(cluster.now() < deadline, "node {node} accepts no write");
+        cluster.run_for(Duration::from_millis(10))?;
+    }
+}
+
+#[test]
+fn a_node_that_lost_data_catches_up_before_its_first_write() -> TestResult {
+    for (node, is_damaged) in [(1, false), (DEVICE, false), (DEVICE, true)] {
+        let mut cluster = start_cluster(3, 1)?;
+        confirm_write(&mut cluster, 0)?;
+        let backup = cluster.back_up_disk(node);
+        let shown_write = confirm_write(&mut cluster, node)?;
+        run_seconds(&mut cluster, 3)?;
+        cluster.stop_node(node, is_damaged);
+        match is_damaged {
+            true => cluster.truncate_file(node, "history"),
+            false => cluster.restore_disk(node, &backup),
+        }
+        cluster.start_node(node)?;
+        save_first_write(&mut cluster, node)?;
+        let chain = cluster.get_storage(node).unwrap().chain().unwrap();
+        let WriteState::Saved(id) = *cluster.get_write_state(shown_write) else {
+            panic!("{shown_write:?} is not saved");
+        };
+        assert!(
+            chain.get_log_length(&id.log) > id.index,
+            "node {node} wrote before it caught up"
+        );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_lost_data_and_reaches_no_peer_writes_after_its_search() -> TestResult {
+    for node in [1, DEVICE] {
+        let mut cluster = start_cluster(3, 1)?;
+        let backup = cluster.back_up_disk(node);
+        confirm_write(&mut cluster, node)?;
+        run_seconds(&mut cluster, 1)?;
+        cluster.isolate_nodes(&[node]);
+        cluster.restore_disk(node, &backup);
+        cluster.start_node(node)?;
+        let started_at = cluster.now();
+        save_first_write(&mut cluster, node)?;
+        assert_eq!((cluster.now() - started_at).as_secs(), 5);
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+fn approve_admin(cluster: &mut Cluster, hub: NodeId) -> TestResult {
+    let request = OperatorRequest::ApproveAdmin(format!("node-{DEVICE}"));
+    let reply = cluster.run_command(hub, Request::Recover(request))?;
+    assert!(matches!(reply, Ok(Reply::MissingApprovals(_))), "{reply:?}");
+    Ok(())
+}
+
+fn has_role(cluster: &Cluster, node: NodeId, role: Role) -> bool {
+    let key = cluster.get_keypair(node).public_key();
+    cluster.chain().membership().get_roles(&key).contains(role)
+}
+
+#[test]
+fn an_approval_of_an_admin_outlasts_restarts_for_one_hour() -> TestResult {
+    for (delay_seconds, is_admin_expected) in [(1, true), (1801, false)] {
+        let mut cluster = start_cluster(3, 1)?;
+        approve_admin(&mut cluster, 0)?;
+        for _ in 0..2 {
+            for hub in 0..3 {
+                restart_node(&mut cluster, hub, true)?;
+                cluster.converge()?;
+            }
+            run_seconds(&mut cluster, delay_seconds)?;
+        }
+        approve_admin(&mut cluster, 1)?;
+        run_seconds(&mut cluster, 5)?;
+        assert_eq!(has_role(&cluster, DEVICE, Role::Admin), is_admin_expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_approval_that_took_effect_does_not_count_again_after_a_restart() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    (0..2).try_for_each(|hub| approve_admin(&mut cluster, hub))?;
+    cluster.run_until(TIMEOUT, |cluster| has_role(cluster, DEVICE, Role::Admin))?;
+    confirm_roles(&mut cluster, 0, &[(DEVICE, &[Role::Writer])])?;
+    (0..3).try_for_each(|hub| restart_node(&mut cluster, hub, false))?;
+    run_seconds(&mut cluster, 20)?;
+    assert!(!has_role(&cluster, DEVICE, Role::Admin));
+    Ok(())
+}
