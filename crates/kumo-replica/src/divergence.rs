@@ -33,8 +33,8 @@ pub enum ChainFault {
 }
 
 /// The content of a [`Message::ChainComparison`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-enum Comparison {
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Comparison {
     /// The sender's last checkpoint.
     Position { index: u64, hash: Hash },
     /// Whether the receiver's chain contradicts the sender's.
@@ -43,6 +43,11 @@ enum Comparison {
     Report(Option<ChainFault>),
     /// The confirmed view of the sending confirmer. Earlier releases ignore it.
     View(Digest),
+    /// A branch that ends below the confirmed length of its log, on its way to a confirmer. Earlier releases ignore it.
+    Branch {
+        proof: kumo_log::ForkProof,
+        hop_count: u8,
+    },
 }
 
 #[derive(Default)]
@@ -64,7 +69,7 @@ pub(crate) struct DivergenceMonitor {
     pub views: ViewComparison,
 }
 
-fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
+pub(crate) fn send_comparison(peers: &mut Peers, link: LinkId, message: Comparison) {
     peers.send(
         link,
         &Message::ChainComparison(codec::encode(&message).into()),

@@ -3,6 +3,8 @@
 //! A node that meets two branches of a log keeps the one that it does not store as evidence, and sends
 //! that towards the confirmers. A confirmer that meets two branches appends a fork proof.
 
+mod confirmed_branch;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
@@ -32,12 +34,14 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Debug, Default)]
 pub(crate) struct Forks {
     open: BTreeMap<LogId, Fork>,
+    /// When this confirmer may next compare a branch with its history.
+    compare_at: Duration,
 }
 
 #[derive(Debug)]
 struct Fork {
     proof: ForkProof,
-    /// An encoded batch with the branch that this node does not store.
+    /// An encoded batch with the branch that this node does not store. It is empty if a peer sent only the proof.
     evidence: Bytes,
     report_at: Duration,
     /// The entry in which this process appended the proof, while that can still take effect.
@@ -143,7 +147,7 @@ impl Forks {
 }
 
 /// The part of a losing branch that is kept: the first batch that reaches the confirmed length of the log,
-/// or else the last. An earlier batch may be common to both branches, and no confirmer can compare it.
+/// or else the last. An earlier batch may be common to both branches.
 fn select_evidence(runs: &[Run], get_confirmed_length: impl Fn(&LogId) -> u64) -> Vec<Run> {
     let mut evidence = Vec::new();
     for batch in batch::split_runs(runs) {
@@ -178,10 +182,10 @@ fn report_fork(
             .ok();
         return;
     }
-    // No confirmer can compare a branch that ends below the confirmed length.
+    // A batch that ends below the confirmed length would count as a duplicate.
     let head = fork.proof.losing_branch.head;
     if head.length < storage.chain().get_log_length(&head.log) {
-        return;
+        return confirmed_branch::send_proof(peers, None, fork.proof.clone(), 0);
     }
     let upward = peers
         .iter()

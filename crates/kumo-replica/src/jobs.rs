@@ -33,6 +33,8 @@ pub(crate) enum JobOutput {
     Spill(SpillResult),
     /// Old checkpoints from this link were written.
     Backfill(LinkId, BackfillResult),
+    /// The proof, if its branch contradicts the history.
+    BranchComparison(Option<kumo_log::ForkProof>),
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     Snapshot(SnapshotJobOutput),

@@ -687,9 +687,14 @@ impl Replica {
                 if is_diverged => {}
             (Message::Confirmer(_), Running(storage))
                 if is_diverged && RecordKind::ChosenChain.is_present(storage) => {}
-            (Message::ChainComparison(bytes), Running(storage)) => self
-                .divergence
-                .handle_comparison(storage, peers, link, &bytes),
+            (Message::ChainComparison(bytes), Running(storage)) => {
+                if is_member && !is_diverged && !self.is_observer {
+                    self.forks
+                        .handle_comparison(storage, peers, env, link, &bytes);
+                }
+                self.divergence
+                    .handle_comparison(storage, peers, link, &bytes)
+            }
             (Message::OperatorRequest(bytes), Running(storage)) if is_member => self
                 .confirmation
                 .handle_operator_request(storage, peers, env, key, &bytes),
@@ -784,6 +789,7 @@ impl Replica {
         };
         match output {
             JobOutput::Dropped => {}
+            JobOutput::BranchComparison(proof) => self.forks.finish_comparison(env, proof),
             JobOutput::Spill(result) => self.maintenance.finish_spill(storage, env, result),
             JobOutput::Backfill(link, result) => self
                 .history_repair

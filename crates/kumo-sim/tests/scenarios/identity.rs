@@ -366,3 +366,71 @@ fn new_evidence_of_a_known_fork_is_not_reported_before_the_interval_ends() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_losing_branch_that_ends_below_the_confirmed_length_removes_its_writer() -> TestResult {
+    for (losing_length, is_relayed) in (1..6).flat_map(|length| [(length, false), (length, true)]) {
+        let mut cluster = start_cluster(1, 2)?;
+        let clone = cluster.fork_node(2)?;
+        run_seconds(&mut cluster, 6)?;
+        cluster.isolate_nodes(&[2]);
+        save_operations(&mut cluster, 2, &vec![PUT; losing_length])?;
+        for _ in 0..3 {
+            let winning = save_operations(&mut cluster, clone, &[PUT; 2])?;
+            wait_until_confirmed(&mut cluster, winning)?;
+            confirm_write(&mut cluster, 0)?;
+        }
+        cluster.stop_node(clone, false);
+        cluster.heal_network();
+        if is_relayed {
+            cluster.block_direction(0, 2);
+            cluster.block_direction(2, 0);
+        }
+        run_seconds(&mut cluster, 40)?;
+        assert!(
+            !cluster.is_member(2),
+            "{losing_length} entries, relayed: {is_relayed}"
+        );
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_report_of_the_confirmed_branch_or_of_a_forged_one_removes_no_writer() -> TestResult {
+    const BRANCH_TAG: u8 = 4;
+    let mut cluster = start_cluster(1, 2)?;
+    let open_log = || {
+        LogWriter::new(
+            cluster.get_keypair(1).clone(),
+            *cluster.chain().database(),
+            [0; 16],
+        )
+    };
+    let (mut winning, mut losing) = (open_log(), open_log());
+    let losing_head = sign_operation(&mut losing, &[], b"losing").runs()[0].signed_head();
+    let mut heads = vec![kumo_log::SignedHead {
+        hash: Default::default(),
+        ..losing_head
+    }];
+    for index in 0..6 {
+        let batch = sign_operation(&mut winning, &[], b"winning");
+        heads.push(batch.runs()[0].signed_head());
+        assert_eq!(cluster.import_batch(1, &batch)?, Ok(()));
+        if index % 3 == 2 {
+            cluster.converge()?;
+            cluster.isolate_nodes(&[1]);
+        }
+    }
+    for head in heads.into_iter().chain([losing_head]) {
+        let report = kumo_log::codec::encode(&(BRANCH_TAG, winning.header(), head, 0_u8));
+        cluster.inject_message(
+            2,
+            &kumo_sync::replication::Message::ChainComparison(report.into()),
+        );
+        run_seconds(&mut cluster, 3)?;
+        let is_closed = cluster.chain().logs()[&head.head.log].is_closed;
+        assert_eq!(is_closed, head == losing_head, "{head:?}");
+    }
+    Ok(())
+}

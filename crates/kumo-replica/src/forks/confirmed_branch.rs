@@ -1,0 +1,131 @@
+//! Proofs of forks whose losing branch ends below the confirmed length of the log.
+//!
+//! The chain state has only a log's last hash, so a confirmer compares such a branch with its history.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kumo_log::{ForkProof, Hash, Head, codec, extend_chain, pack};
+use kumo_store::HistoryReader;
+use kumo_sync::{replication::Peers, topology::LinkId};
+
+use super::Forks;
+use crate::{
+    divergence::{Comparison, send_comparison},
+    environment::Environment,
+    event::Event,
+    jobs::JobOutput,
+    storage::ChainStorage,
+};
+
+const MAX_FORWARDING_HOPS: u8 = 16;
+/// The pause after a comparison, which reads the disk. Reports that arrive meanwhile are dropped, and repeated.
+const COMPARISON_DELAY: Duration = Duration::from_secs(1);
+
+impl Forks {
+    /// Handles a member's `Message::ChainComparison`, if it is about a branch.
+    pub fn handle_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &mut Environment,
+        link: LinkId,
+        bytes: &[u8],
+    ) {
+        let Ok(Comparison::Branch { proof, hop_count }) = codec::decode("chain comparison", bytes)
+        else {
+            return;
+        };
+        if !storage.is_confirmer(&env.key()) {
+            if hop_count < MAX_FORWARDING_HOPS {
+                send_proof(peers, Some(link), proof, hop_count + 1);
+            }
+            return;
+        }
+        let (chain, branch) = (storage.chain(), proof.losing_branch);
+        if env.now() >= self.compare_at
+            && !self.is_forked(&branch.head.log)
+            && let Some(log) = chain.logs().get(&branch.head.log)
+            && !log.is_closed
+            && log.header == proof.header
+            && (1..=log.length).contains(&branch.head.length)
+            && branch.verify(&log.header, chain.database())
+        {
+            self.compare_at = Duration::MAX;
+            let (history, last_index) = (storage.history().clone(), log.checkpoint_index);
+            env.start_job(move || {
+                let hash = compute_confirmed_hash(&history, branch.head, last_index).inspect_err(
+                    |error| {
+                        tracing::warn!("cannot compare {:?} with the history: {error}", branch.head)
+                    },
+                );
+                JobOutput::BranchComparison(
+                    hash.is_ok_and(|hash| hash != branch.hash).then_some(proof),
+                )
+            });
+        }
+    }
+
+    pub fn finish_comparison(&mut self, env: &mut Environment, proof: Option<ForkProof>) {
+        self.compare_at = env.now() + COMPARISON_DELAY;
+        if let Some(proof) = proof.filter(|proof| !self.is_forked(&proof.losing_branch.head.log)) {
+            env.emit_event(Event::ForkRecorded(proof.losing_branch.head.log));
+            self.insert(proof, Bytes::new());
+        }
+    }
+}
+
+/// Sends `proof` one hop towards the confirmers, but not back to `origin`.
+pub(super) fn send_proof(
+    peers: &mut Peers,
+    origin: Option<LinkId>,
+    proof: ForkProof,
+    hop_count: u8,
+) {
+    let route = peers.iter().find(|(link, peer)| {
+        peers.is_upward(*link) && Some(*link) != origin && peer.protocol_version >= 2
+    });
+    if let Some((link, _)) = route {
+        send_comparison(peers, link, Comparison::Branch { proof, hop_count });
+    }
+}
+
+/// The chain hash of the confirmed branch at `head`, which the checkpoints up to `last_index` cover.
+fn compute_confirmed_hash(
+    history: &HistoryReader,
+    head: Head,
+    last_index: u64,
+) -> Result<Hash, Box<dyn std::error::Error>> {
+    let mut indexes = history.get_first_index()..last_index;
+    while !indexes.is_empty() {
+        let middle = indexes.start.midpoint(indexes.end);
+        match history
+            .read_chain_state(middle + 1)?
+            .get_log_length(&head.log)
+            < head.length
+        {
+            true => indexes.start = middle + 1,
+            false => indexes.end = middle,
+        }
+    }
+    let (chain, record) = (
+        history.read_chain_state(indexes.start)?,
+        history.read_record(indexes.start)?,
+    );
+    let slice = (pack::decode(&record.pack)?.into_iter())
+        .find(|slice| {
+            slice.log == head.log && (slice.start + 1..=slice.end()).contains(&head.length)
+        })
+        .ok_or("no stored checkpoint confirms the entry")?;
+    let previous_hash = match chain.logs().get(&head.log) {
+        Some(state) => state.hash,
+        None => (record.checkpoint.logs.iter())
+            .find_map(|update| update.header.filter(|_| update.log == head.log))
+            .ok_or("the log's first checkpoint has no header")?
+            .initial_hash(chain.database()),
+    };
+    Ok(extend_chain(
+        previous_hash,
+        &slice.intersect(0..head.length).entries,
+    ))
+}
