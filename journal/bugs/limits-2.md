@@ -1,10 +1,18 @@
-# limits-2: one entry's rows have no size limit (open)
+# limits-2: one entry's rows have no size limit (partly fixed)
 
-- **Found by** a model, while fixing [storage-1](storage-1.md).
-- **Symptom:** in a test of the view, one entry that reads 48 MiB of rows exceeds every budget. By reading, one batch of
-  transactions can name 66,000 stored values of 64 KiB, and its 4 GiB would abort each node that executes it, at every
-  start. That was not run.
-- **Cause:** all rows that an entry uses are in memory together. Batches are now divided, but not below one entry.
-- **Not fixed, and no fix was tried.** Rejecting such an entry changes outcomes, so it needs a rules version and a count
-  that is the same whatever a node has cached. Loading rows on demand would not bound the undo records of deletions.
-- **Test:** `known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory`, expected to fail.
+- **Found by** a model, while fixing [storage-1](storage-1.md). A model tester then reached it through the ledger's API.
+- **Symptom:** one batch can name 66,000 stored values of 64 KiB. By reading, its 4 GiB aborted each node that executed
+  it, at every start. The abort itself was not run.
+- **Cause:** all rows that an entry uses are in memory together. Slot tables and layers had 32-bit offsets, and a
+  spilled segment had to fit one frame of 1 GiB.
+- **Fix:** offsets have 38 and 40 bits, and a blob may have several frames. The writer's node refuses, with a 413, an
+  operation that uses more than 128 MiB of values in its own view. With the wider offsets, a hub confirmed the deletion
+  of 66,000 such values, and restarted.
+- **Tests:** `a_value_may_start_beyond_4_gib`, `content_of_several_frames_is_read_whole_or_reported_as_damaged` and
+  `a_local_operation_that_reads_more_than_128_mib_is_refused`.
+- **Cost:** an application must divide such an operation.
+- **Still open:** the refusal does not help if the writer has not seen the values, runs an earlier release or has a
+  stolen key. That hub's peak was 12.9 GB, three times the values, so a smaller machine runs out of memory.
+  `known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory` shows it. No fix was tried: rejecting the
+  entry changes released outcomes, and a deletion's old value is its undo record, which would have to be streamed to
+  disk.

@@ -126,3 +126,25 @@ impl Digest {
         self.length += 1;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "two rows have the same hash")]
+    fn known_issue_chosen_values_collide() {
+        // XXH3 multiplies two words after masking them with constants, so the masked words can be swapped.
+        let seed = xxh3_64(b"key");
+        let mask = 0xbe4b_a423_396c_feb8_u64.wrapping_add(seed)
+            ^ 0x1cad_21f7_2c81_017c_u64.wrapping_sub(seed);
+        let [first, second] = [[0, u64::MAX, 0, 0], [!mask, mask, 0, 0]]
+            .map(|words| words.map(u64::to_le_bytes).concat());
+        assert_ne!(first, second);
+        assert_ne!(
+            AdditiveHash::from_row(b"key", &first),
+            AdditiveHash::from_row(b"key", &second),
+            "two rows have the same hash"
+        );
+    }
+}

@@ -13,6 +13,7 @@ mod full_disk;
 mod history_repair;
 mod hub_changes;
 mod identity;
+mod known_issues;
 mod ledger;
 mod lost_majority;
 mod many_logs;

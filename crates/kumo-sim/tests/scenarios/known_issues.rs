@@ -1,0 +1,216 @@
+//! Promises that do not hold yet. Each test fails at its last assertion.
+
+use kumo_chain::Role;
+use kumo_log::{Hash, LogWriter};
+use kumo_replica::{Idempotency, Reply, Request};
+use kumo_sim::{Cluster, Violation, WriteState};
+
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
+use crate::support::*;
+
+fn run_scenario(
+    cluster: Result<Cluster, Violation>,
+    scenario: impl FnOnce(&mut Cluster) -> TestResult,
+) {
+    scenario(&mut cluster.unwrap()).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "the intact write is not ordered")]
+fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        let mut log = LogWriter::new(
+            cluster.get_keypair(1).clone(),
+            *cluster.chain().database(),
+            [0; 16],
+        );
+        let batches = [b"first", b"later"].map(|bytes| sign_operation(&mut log, &[], bytes));
+        cluster.isolate_nodes(&[1]);
+        for batch in &batches {
+            assert_eq!(cluster.import_batch(1, batch)?, Ok(()));
+            run_seconds(cluster, 2)?;
+        }
+        let file_system = cluster.get_storage(1).unwrap().file_system().clone();
+        cluster.stop_node(1, false);
+        // This tells the checker that the disk is damaged.
+        cluster.delete_file(1, "integrity/");
+        let segment = file_system.list_directory("wal").unwrap().pop().unwrap();
+        let file = file_system
+            .open_file(&format!("wal/{}", segment.name))
+            .unwrap();
+        let (mut content, first) = (vec![0; segment.length as usize], batches[0].bytes());
+        file.read_at(0, &mut content).unwrap();
+        let offset = content
+            .windows(first.len())
+            .position(|bytes| bytes == first)
+            .unwrap();
+        file.write_at(offset as u64, &[!first[0]]).unwrap();
+        cluster.heal_network();
+        cluster.start_node(1)?;
+        run_seconds(cluster, 30)?;
+        assert!(!cluster.get_storage(1).unwrap().list_losses().is_empty());
+        assert!(
+            cluster.chain().confirmed_length() > 0,
+            "the intact write is not ordered"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the retry is saved again")]
+fn known_issue_a_retry_after_a_wipe_is_saved_again() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        let build_request = || Request::Write {
+            operations: vec![b"delivery".to_vec()],
+            precheck: false,
+            idempotency: Some(Idempotency {
+                key: Hash([1; 32]),
+                body: Hash([2; 32]),
+            }),
+        };
+        cluster.run_command(1, build_request())?.unwrap();
+        cluster.run_until(TIMEOUT, |cluster| cluster.chain().confirmed_length() > 0)?;
+        cluster.wipe_disk(1);
+        restart_node(cluster, 1, true)?;
+        let reply = cluster.run_command(1, build_request())?.unwrap();
+        assert!(
+            matches!(reply, Reply::Written { is_retry: true, .. }),
+            "the retry is saved again"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the issued stock is available again")]
+fn known_issue_an_issue_that_follows_a_losing_branch_leaves_the_view() {
+    run_scenario(start_cluster(3, 3), |cluster| {
+        let (forked, reader, honest) = (3, 4, 5);
+        save_operations(cluster, 0, &[format_stock_operation("receive", 1)])?;
+        cluster.converge()?;
+        let clone = cluster.fork_node(forked)?;
+        cluster.isolate_nodes(&[reader, honest, clone]);
+        run_seconds(cluster, 7)?;
+        let losing = save_operations(cluster, clone, &[PUT; 3])?;
+        confirm_write(cluster, forked)?;
+        cluster.run_until(TIMEOUT, |cluster| {
+            find_receipt(cluster, honest, losing).is_some()
+        })?;
+        save_operations(cluster, honest, &[format_stock_operation("issue", 1)])?;
+        cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, reader, "north") == 0)?;
+        for node in [1, 2, forked, clone] {
+            cluster.stop_node(node, false);
+        }
+        cluster.heal_network();
+        run_seconds(cluster, 30)?;
+        assert_eq!(
+            sum_stock(cluster, reader, "north"),
+            0,
+            "the issued stock is available again"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rejected write is shown as applied")]
+fn known_issue_a_removed_device_shows_its_rejected_write_as_applied() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        cluster.isolate_nodes(&[1]);
+        let write = save_operations(cluster, 1, &[PUT])?;
+        confirm_roles(cluster, 0, &[(1, &[])])?;
+        cluster.heal_network();
+        wait_until_confirmed(cluster, write)?;
+        run_seconds(cluster, 60)?;
+        let is_applied = |node| {
+            find_receipt(cluster, node, write)
+                .unwrap()
+                .outcome
+                .is_applied()
+        };
+        assert!(!is_applied(0));
+        assert!(!is_applied(1), "the rejected write is shown as applied");
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the removed device received a new entry")]
+fn known_issue_an_offline_device_sends_entries_to_a_removed_one() {
+    run_scenario(start_cluster(1, 2), |cluster| {
+        cluster.isolate_nodes(&[1, 2]);
+        confirm_roles(cluster, 0, &[(2, &[])])?;
+        let write = save_operations(cluster, 1, &[PUT])?;
+        run_seconds(cluster, 30)?;
+        assert_eq!(
+            find_receipt(cluster, 2, write),
+            None,
+            "the removed device received a new entry"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the own write has no receipt")]
+fn known_issue_an_own_write_that_a_snapshot_skipped_has_no_receipt_without_a_hub() {
+    run_scenario(start_cluster_with(create_config(2)), |cluster| {
+        (0..3)
+            .chain([4])
+            .for_each(|node| cluster.stall_bulk_lane(node));
+        let write = save_operations(cluster, 3, &[PUT])?;
+        run_seconds(cluster, 1)?;
+        cluster.stop_node(3, false);
+        cluster.heal_network();
+        wait_until_confirmed(cluster, write)?;
+        write_history(cluster, 40)?;
+        (0..3).for_each(|hub| cluster.stop_node(hub, false));
+        cluster.start_node(3)?;
+        run_seconds(cluster, 60)?;
+        assert_eq!(count_fast_forwards(cluster, 3), 1);
+        let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+            panic!("{write:?} is not saved");
+        };
+        assert!(
+            read_view(cluster, 3).get_receipt(id).is_ok(),
+            "the own write has no receipt"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the rules stored an unclean name")]
+fn known_issue_the_rules_accept_a_name_that_its_writer_did_not_clean() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        let operation = format_stock_operation("receive", 1).replace("north", "north ");
+        save_operations(cluster, 1, &[operation])?;
+        cluster.converge()?;
+        assert_eq!(
+            sum_stock(cluster, 0, "north "),
+            0,
+            "the rules stored an unclean name"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the chain keeps a log for each restart")]
+fn known_issue_the_chain_state_grows_with_each_restart_of_a_writer() {
+    const RESTART_COUNT: usize = 50;
+    run_scenario(start_cluster_with(create_config(1)), |cluster| {
+        for _ in 0..RESTART_COUNT {
+            restart_node(cluster, 3, false)?;
+            confirm_write(cluster, 3)?;
+        }
+        confirm_roles(cluster, 0, &[(3, &[Role::Reader])])?;
+        write_history(cluster, 40)?;
+        assert!(
+            cluster.chain().logs().len() < RESTART_COUNT,
+            "the chain keeps a log for each restart"
+        );
+        Ok(())
+    });
+}
