@@ -10,5 +10,7 @@
   confirmed hash at that length from its history in a background job, and appends the proof if they differ.
 - **Tests:** `a_losing_branch_that_ends_below_the_confirmed_length_removes_its_writer` and
   `a_report_of_the_confirmed_branch_or_of_a_forged_one_removes_no_writer`.
+- **Original case:** seed 731060033 fails on 0dcaae3, and passes there with this fix applied. No node detects a
+  fork in seed 101363 there, so a directed test stands in for it.
 - **Cost:** a new comparison message, which earlier releases ignore. The device, its relays and one hub need this
   release. A hub runs at most one comparison per second.

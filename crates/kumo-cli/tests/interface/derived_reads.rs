@@ -275,3 +275,24 @@ fn concurrent_resolves_of_one_group_all_succeed() {
         );
     }
 }
+
+#[test]
+fn a_competitor_is_found_behind_more_bytes_than_one_history_page_has() {
+    let (hub, [mut device]) = start_partitioned(&build_site(0));
+    device.disconnect();
+    let put = json!({"type": "kv.put", "key": "photo", "value": "x".repeat(60_000)});
+    for _ in 0..5 {
+        hub.write_confirmed(&vec![put.clone(); 150]);
+    }
+    hub.write_confirmed(&[issue_rice(60)]);
+    let receipt = device.write(issue_rice(60));
+    device.reconnect(&hub);
+    let path = format!(
+        "/v1/conflicts/{}/competitors?view=latest",
+        receipt["id"].as_str().unwrap()
+    );
+    assert_eq!(
+        list_fields(&read_all_pages(&hub, &path), "operation"),
+        json!([issue_rice(60)])
+    );
+}
