@@ -6,6 +6,7 @@
 /** @import {Receipt} from "./api.js" */
 import { ApiError, generateName, postJson } from "./api.js";
 import { recordWrite } from "./receipts.js";
+import { describeNotes } from "./text.js";
 
 /**
  * @typedef {{path: string, body: Record<string, any>, description: string}} WriteRequest
@@ -39,6 +40,17 @@ export function addResult(message) {
   localStorage.setItem(RESULTS_KEY, JSON.stringify([...new Set([...listResults(), message])]));
 }
 
+/** @param {string} message */
+function removeResult(message) {
+  localStorage.setItem(RESULTS_KEY, JSON.stringify(listResults().filter((other) => other !== message)));
+}
+
+/** Includes the notes, which may be all that distinguishes two attempts. @param {Attempt} attempt */
+export function describeAttempt({ description, body }) {
+  const notes = describeNotes(body);
+  return notes ? `${description} (${notes})` : description;
+}
+
 export function clearResults() {
   localStorage.removeItem(RESULTS_KEY);
 }
@@ -57,6 +69,11 @@ function isSameRequest(first, second) {
   return (
     first.key === second.key && first.path === second.path && JSON.stringify(first.body) === JSON.stringify(second.body)
   );
+}
+
+/** Whether `attempt` equals one of another dialog whose result is unknown. @param {Attempt} attempt */
+export function isRetryOfOtherDialog(attempt) {
+  return listAttempts().some((other) => other.dialogId !== attempt.dialogId && isSameRequest(other, attempt));
 }
 
 /** Whether `error` proves that its own request was not saved. @param {unknown} error @returns {error is ApiError} */
@@ -83,9 +100,13 @@ async function postAttempt(attempt, dialogId) {
   const receipt = receipts.find(({ reason }) => reason) ?? receipts.at(-1);
   if (!receipt) throw new ApiError(409, { code: "already_closed", message: "the conflict is already closed" });
   recordWrite(attempt.description, receipt, attempt.body);
+  removeResult(`Not saved: ${describeAttempt(attempt)}.`);
   for (const other of listAttempts()) {
     if (other.key !== attempt.key || other.dialogId === dialogId) continue;
-    addResult(`${isSameRequest(other, attempt) ? "Saved once" : "Not saved"}: ${other.description}.`);
+    const [saved, earlier] = [attempt, other].map(describeAttempt);
+    if (isSameRequest(other, attempt)) addResult(`Saved once: ${earlier}.`);
+    else if (other.description !== attempt.description) addResult(`Not saved: ${earlier}.`);
+    else addResult(`Saved once: ${saved}. It replaces the interrupted attempt: ${earlier}.`);
   }
   removeAttempts(({ key }) => key === attempt.key);
   return true;

@@ -11,6 +11,11 @@ function getBaseName({ handoff }) {
   return handoff.replace(/~\d*$/, "");
 }
 
+/** Returns the letters and digits of the waybill, in lower case. @param {Handoff} row */
+function foldName(row) {
+  return getBaseName(row).toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+}
+
 /** @param {Handoff} first @param {Handoff} second */
 function countDifferences(first, second) {
   return CONTENT_FIELDS.filter((name) => (first[name] ?? "") !== (second[name] ?? "")).length;
@@ -19,8 +24,8 @@ function countDifferences(first, second) {
 /** @param {Handoff} first @param {Handoff} second */
 export function isSimilarShipment(first, second) {
   const differenceCount = countDifferences(first, second);
-  if (getBaseName(first).toLowerCase() === getBaseName(second).toLowerCase()) return differenceCount <= 2;
-  return differenceCount === 0 && first.quantity === second.quantity;
+  // The quantities are not compared, since goods may be lost in transit.
+  return differenceCount <= (foldName(first) === foldName(second) ? 2 : 0);
 }
 
 /** @param {Handoff} row */

@@ -7,8 +7,10 @@ import { ApiError, generateName } from "./api.js";
 import {
   addResult,
   clearResults,
+  describeAttempt,
   isFinalRefusal,
   isRefusal,
+  isRetryOfOtherDialog,
   listAttempts,
   listResults,
   SupersededError,
@@ -41,9 +43,9 @@ async function retryAttempt(attempt) {
   try {
     await sendAttempt({ ...attempt, dialogId: "" });
   } catch (error) {
-    if (error instanceof SupersededError) addResult(`Not saved: ${attempt.description}.`);
+    if (error instanceof SupersededError) addResult(`Not saved: ${describeAttempt(attempt)}.`);
     else if (isRefusal(error) && isFinalRefusal(error)) {
-      addResult(`Not saved: ${attempt.description}: ${describeReason(error.code, attempt.body, error.message)}.`);
+      addResult(`Not saved: ${describeAttempt(attempt)}: ${describeReason(error.code, attempt.body, error.message)}.`);
     }
   }
   await showAttempts();
@@ -70,7 +72,7 @@ export function showAttempts() {
   };
   return redrawPage(() => {
     const lines = listAttempts().map((attempt) =>
-      createLine(`Result unknown: ${attempt.description}. A retry does not save it twice.`, "Retry", () =>
+      createLine(`Result unknown: ${describeAttempt(attempt)}. A retry does not save it twice.`, "Retry", () =>
         retryAttempt(attempt),
       ),
     );
@@ -134,6 +136,7 @@ class WriteDialog {
     };
     this.#isDismissed = false;
     this.#alert.replaceChildren();
+    this.#setLabels("Save", "Cancel");
     setBusy(true);
     suspendButtons(
       getElement("page"),
@@ -149,8 +152,10 @@ class WriteDialog {
       if (!(await this.#checkNames(values)) || !(await this.#checkWarning(values)) || this.#isDismissed) return;
       const key = this.#attempts[0]?.key ?? selectIdempotencyKey();
       attempt = { ...this.#write.buildRequest(values, key), key, dialogId: this.#id };
+      const mayBeSecondWrite = this.#write.fields.length > 0 && isRetryOfOtherDialog(attempt);
       await sendAttempt(attempt, this.#attempts);
-      if (this.#isDismissed) addResult(`Saved once: ${attempt.description}.`);
+      if (this.#isDismissed) addResult(`Saved once: ${describeAttempt(attempt)}.`);
+      else if (mayBeSecondWrite) return this.#offerSecondWrite(attempt);
     } catch (error) {
       const message = this.#recordFailure(error, attempt);
       if (!this.#isDismissed || isRefusal(error) || error instanceof SupersededError) this.showDialog(message);
@@ -160,6 +165,22 @@ class WriteDialog {
     }
     this.#dialog.remove();
     await refreshPage();
+  }
+
+  /** Only the user knows whether `attempt` was a retry or a second, equal write. @param {Attempt} attempt */
+  #offerSecondWrite(attempt) {
+    this.#attempts = [];
+    this.#setLabels("Save a second one", "Close");
+    this.showDialog(
+      `This equals an interrupted write, so the two are saved as one: ${describeAttempt(attempt)}. If you entered it again as a retry, press Close.`,
+    );
+    return refreshPage();
+  }
+
+  /** @param {string} saveLabel @param {string} cancelLabel */
+  #setLabels(saveLabel, cancelLabel) {
+    this.#saveButton.textContent = saveLabel;
+    this.#cancelButton.textContent = cancelLabel;
   }
 
   /** Asks the user to confirm the write's warning, and returns whether there is no new one. @param {Record<string, any>} values */
@@ -203,10 +224,10 @@ class WriteDialog {
       refreshPage();
       const saved = error.savedAttempt;
       if (saved?.dialogId === this.#id) {
-        return `An earlier attempt was saved instead: ${saved.description}. Cancel, and check the figures.`;
+        return `An earlier attempt was saved instead: ${describeAttempt(saved)}. Cancel, and check the figures.`;
       }
       this.#attempts = [];
-      return `Another write was saved${saved ? `: ${saved.description}` : ""}. This one is not saved. If you need both, press Save again.`;
+      return `Another write was saved${saved ? `: ${describeAttempt(saved)}` : ""}. This one is not saved. If you need both, press Save again.`;
     }
     if (isRefusal(error) && (this.#attempts.length === 0 || (attempt && isFinalRefusal(error)))) {
       return `Not saved: ${describeReason(error.code, attempt?.body, error.message)}.`;

@@ -96,3 +96,15 @@ test("an acceptance that differs from a shipment only in its lot needs a confirm
   await page.getByText(/Waybill WB-1.*is already accepted/).waitFor();
   assert.deepEqual(device.listStock(), ["north/rice: 70", "south/rice: 30"]);
 });
+
+test("a mistyped waybill with a loss needs a confirmation", async () => {
+  await openConsole([
+    buildReceive("north", "rice", 100),
+    OFFER,
+    { ...OFFER, type: "handoff.accept", handoff: "VB1", quantity: 29 },
+  ]);
+  await openTab("Handoffs");
+  await submitDialog(findRow("WB-1", "may be accepted already"), "Accept", { quantity: "29" });
+  await page.getByText(/Waybill VB1.*is already accepted/).waitFor();
+  assert.deepEqual(device.listStock(), ["north/rice: 70", "south/rice: 29"]);
+});

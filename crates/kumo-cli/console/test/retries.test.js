@@ -83,6 +83,8 @@ for (const [name, dismissDialog] of Object.entries(DISMISSALS)) {
     await waitForWrite("Issue 10");
     assert.deepEqual(device.listStock(), ["north/rice: 90"]);
     await waitForBanner("Saved once: Issue 10");
+    await waitForAlert("saved as one");
+    await findButton(page, "Close").tap();
     await issueRice("10");
     await findRow("rice", "80 confirmed").waitFor();
   });
@@ -188,4 +190,41 @@ test("the fields keep the values that are being saved", async () => {
   await issueRice("10");
   await waitForWrite("Issue 10");
   assert.equal(shownQuantity, "10");
+});
+
+test("a second write that equals an interrupted one can be saved from its dialog", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await issueRice("10");
+  await waitForAlert("saved as one: Issue 10");
+  assert.deepEqual(device.listStock(), ["north/rice: 90"]);
+  await findButton(page, "Save a second one").tap();
+  await findRow("rice", "80 confirmed").waitFor();
+});
+
+test("the banner is in the viewport at the end of a long list", async () => {
+  device.writeConfirmed(Array.from({ length: 40 }, (_, index) => buildReceive("north", `item ${index}`, 1)));
+  await findRow("item 39").waitFor();
+  await interruptWrite(() => issueRice("10"));
+  await findButton(page, "Cancel").tap();
+  await waitForBanner("Result unknown");
+  assert.equal((await page.locator("#attempts").boundingBox())?.y, 0);
+});
+
+test("a saved write is not reported as unsaved", async () => {
+  const failIssue = async (/** @type {Record<string, string>} */ values) => {
+    await device.stop();
+    await submitDialog(findRow("rice"), "Issue", values);
+    await findButton(page, "Cancel").tap();
+    await restartDevice();
+  };
+  await failIssue({ quantity: "10", note: "family 7" });
+  await submitDialog(findRow("rice"), "Issue", { quantity: "10", note: "Family 7" });
+  await waitForBanner("Saved once: Issue 10 × rice at north (Family 7). It replaces");
+  await failIssue({ quantity: "20" });
+  await issueRice("4");
+  await waitForBanner("Not saved: Issue 20");
+  await issueRice("20");
+  await page.locator("#attempts", { hasText: "Not saved" }).waitFor({ state: "detached" });
+  assert.deepEqual(device.listStock(), ["north/rice: 66"]);
 });
