@@ -3,7 +3,7 @@
 mod competitors;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
 use kumo_view::{Application, Conflict, Context, KeyList, Reason, Rows, ViewError};
@@ -109,6 +109,9 @@ pub struct StockCard<'a> {
     failure: Option<ViewError>,
     has_site_entries: bool,
     depends_on_revision: bool,
+    /// The import markers of the rejected entries that name the card's stock.
+    marker_keys: BTreeSet<Vec<u8>>,
+    has_read_absent_marker: bool,
     site: String,
     item: String,
     lot_balances: BTreeMap<String, i64>,
@@ -125,6 +128,8 @@ impl<'a> StockCard<'a> {
             failure: None,
             has_site_entries: false,
             depends_on_revision: false,
+            marker_keys: BTreeSet::new(),
+            has_read_absent_marker: false,
             site: normalize_name(site).into_owned(),
             item: normalize_name(item).into_owned(),
             lot_balances: BTreeMap::new(),
@@ -160,9 +165,9 @@ impl<'a> StockCard<'a> {
     }
 
     /// Whether the movements are invalid without the site's other entries. Those decide if a row has a
-    /// revision, which an adjustment in a resolving batch compares.
+    /// revision, which an adjustment in a resolving batch compares, and may have created a conflict's import marker.
     pub fn needs_site_entries(&self) -> bool {
-        self.depends_on_revision && !self.has_site_entries
+        (self.depends_on_revision || self.has_read_absent_marker) && !self.has_site_entries
     }
 
     /// Whether each lot's balance equals its quantity in `rows`.
@@ -174,6 +179,11 @@ impl<'a> StockCard<'a> {
             .iter()
             .filter(has_stock)
             .eq(expected.iter().filter(has_stock)))
+    }
+
+    /// Returns the quantity of all lots.
+    pub fn get_balance(&self) -> i64 {
+        (self.lot_balances.values()).fold(0, |sum, balance| balance.saturating_add(sum))
     }
 
     /// Fails if a read of the rows of [`resume`](Self::resume) did, which invalidates the movements.
@@ -267,6 +277,11 @@ impl<'a> StockCard<'a> {
     /// Records the next relevant entry of the order, which its writer saw applied and the view rejected.
     pub fn record_rejection(&mut self, context: &Context<'_>, operation: &[u8], reason: Reason) {
         let mut overlay = self.begin_entry(operation);
+        let prefix = self.encode_prefix();
+        if overlay.keys.iter().any(|key| key.starts_with(&prefix)) {
+            let marker_keys = overlay.keys.iter().filter(|key| is_marker_key(key));
+            self.marker_keys.extend(marker_keys.cloned());
+        }
         if Ledger.record_rejection(operation, reason, context, &mut overlay) {
             let mut value = Vec::new();
             Conflict::new(context, operation, reason).write_value(&mut value);
@@ -292,6 +307,9 @@ impl<'a> StockCard<'a> {
     /// Keeps the rows that later relevant entries need.
     fn end_entry(&mut self, overlay: RowOverlay<'_>) {
         self.rows = overlay.rows;
+        self.has_read_absent_marker |= overlay.keys.iter().any(|key| {
+            self.marker_keys.contains(key) && self.rows.get(key).is_none_or(Option::is_none)
+        });
         if self.base.is_some() {
             self.failure = self.failure.take().or(overlay.failure);
             return;
@@ -403,8 +421,7 @@ impl<'a> StockCard<'a> {
                     change,
                     lot_balance,
                     operation_index,
-                    balance: (self.lot_balances.values())
-                        .fold(0, |sum, balance| balance.saturating_add(sum)),
+                    balance: self.get_balance(),
                 });
             }
         }

@@ -14,7 +14,8 @@ use kumo_log::field::{Value, read_field, write_bytes, write_integer};
 use kumo_view::{Rows, ViewError};
 
 use crate::json::{find_field_name, normalize_name};
-use crate::rows::{Balance, Handoff, StockKey, Table, decode_key, get_base_name};
+use crate::query::waybills::has_waybill;
+use crate::rows::{Balance, Handoff, Route, StockKey, Table, decode_key, get_base_name};
 use crate::tag;
 
 const NON_JOINER: char = '\u{200c}';
@@ -124,7 +125,8 @@ pub fn clean_operation(
 ) -> Result<Vec<u8>, NameError> {
     let mut output = Vec::with_capacity(operation.len());
     let mut scope = Scope::default();
-    for (field_tag, value) in iter_fields(operation) {
+    let mut remaining_fields = operation;
+    while let Ok((field_tag, value)) = read_field(&mut remaining_fields) {
         let name = get_name((field_tag, value)).and_then(|name| str::from_utf8(name).ok());
         match (name, value) {
             (Some(name), _) => {
@@ -140,8 +142,44 @@ pub fn clean_operation(
                 ..Scope::default()
             };
         }
+        if field_tag == tag::HANDOFF_ACCEPT {
+            scope.waybill_names = find_waybill_names(remaining_fields, rows)?.into_iter();
+        }
     }
     Ok(output)
+}
+
+/// If `fields` start with those of an acceptance by content, returns its names, each as it is spelled or clean,
+/// as `rows` have them for a handoff. An ended one counts too, so that a repeated acceptance is rejected.
+fn find_waybill_names<'a>(
+    fields: &'a [u8],
+    rows: &dyn Rows,
+) -> Result<Vec<Cow<'a, str>>, ViewError> {
+    let own_fields = iter_fields(fields).take_while(|&(field_tag, _)| field_tag >= tag::QUANTITY);
+    let names = own_fields
+        .filter(|&(field_tag, _)| field_tag != tag::OPERATOR)
+        .filter_map(get_name);
+    let mut candidates = vec![Vec::new()];
+    for name in names.filter_map(|name| str::from_utf8(name).ok()).take(5) {
+        let mut spellings = vec![name.into(), clean_name(name)];
+        spellings.dedup();
+        candidates = (candidates.iter())
+            .flat_map(|prefix| {
+                spellings
+                    .chunks(1)
+                    .map(move |spelling| [prefix, spelling].concat())
+            })
+            .collect();
+    }
+    for names in candidates.into_iter().filter(|names| names.len() >= 4) {
+        let [name, site, to, item, lot] =
+            std::array::from_fn(|index| names.get(index).map_or(&b""[..], |name| name.as_bytes()));
+        let source = StockKey { site, item, lot };
+        if has_waybill(rows, name, Route { source, to })? {
+            return Ok(names);
+        }
+    }
+    Ok(Vec::new())
 }
 
 /// The earlier fields of one operation. Its sites precede its item, and that its lot.
@@ -151,6 +189,8 @@ struct Scope<'a> {
     sites: Vec<Cow<'a, str>>,
     item: Cow<'a, str>,
     handoff: Cow<'a, str>,
+    /// The remaining results of [`find_waybill_names`].
+    waybill_names: std::vec::IntoIter<Cow<'a, str>>,
 }
 
 impl<'a> Scope<'a> {
@@ -161,6 +201,9 @@ impl<'a> Scope<'a> {
         rows: &dyn Rows,
         is_member: &dyn Fn(&str) -> bool,
     ) -> Result<Cow<'a, str>, NameError> {
+        if let Some(stored_name) = self.waybill_names.next() {
+            return Ok(stored_name);
+        }
         let mut resolved = clean_name(name);
         if resolved != name
             && ((field_tag == tag::MEMBER && is_member(name))

@@ -6,6 +6,7 @@ import { MAX_PAGE_LIMIT } from "./api.js";
 import {
   addDetail,
   createActions,
+  createBadge,
   createElement,
   createFigure,
   createRowBadge,
@@ -164,7 +165,7 @@ export async function renderReservations(query, status) {
     const figure = createFigure(
       latest?.quantity ?? 0,
       confirmed?.quantity ?? 0,
-      isGuaranteed ? "guaranteed" : undefined,
+      isGuaranteed ? "guaranteed" : confirmed ? undefined : "tentative",
     );
     const actions = latest ? createReservationActions(latest, status) : "";
     return {
@@ -231,7 +232,7 @@ async function readHandoffRows(path, query, createRowActions, earlyReceipts = []
           ? createWarning("may be accepted already")
           : "",
       ),
-      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0),
+      createFigure(latest?.quantity ?? 0, confirmed?.quantity ?? 0, confirmed ? undefined : "tentative"),
       latest ? createRowActions(latest) : "",
     ],
   }));
@@ -339,7 +340,7 @@ export async function renderTasks(query, status) {
       row.value.title,
       row.value.site,
       row.latest ? (row.latest.owner ?? "Unclaimed") : "Completed",
-      createRowBadge(row),
+      row.confirmed ? createRowBadge(row) : createBadge("tentative"),
       row.latest ? createTaskActions(row.latest, status) : "",
     ],
   }));

@@ -5,11 +5,14 @@ import { getAllItems, getJson } from "./api.js";
 
 /** @typedef {(string | number)[]} Key */
 /**
- * `value` is the latest row, or the confirmed one if unconfirmed entries have removed it.
+ * `value` is the latest row, or the confirmed one if unconfirmed entries have removed it. A row that they have
+ * opened and closed is in neither view.
  *
  * @template Row
  * @typedef {{key: string, value: Row, latest: Row | undefined, confirmed: Row | undefined}} JoinedRow
  */
+
+const PATHS_WITH_OPENED_ROWS = ["/v1/handoffs", "/v1/reservations", "/v1/tasks"];
 
 /** Compares arrays lexicographically, and strings by code point, as the API sorts. @param {any} first @param {any} second @returns {number} */
 function compareKeys(first, second) {
@@ -35,19 +38,26 @@ function compareKeys(first, second) {
  * @returns {Promise<{rows: JoinedRow<Row>[], next: string | null}>}
  */
 export async function readBothViews(path, query, getKey, getContent = () => []) {
+  // This request is first, so that a row that is opened meanwhile does not appear as closed.
+  /** @type {{items: Row[], next: string | null}} */
+  const opened = PATHS_WITH_OPENED_ROWS.includes(path)
+    ? await getJson(path, { ...query, opened: "true" })
+    : { items: [], next: null };
   /** @type {{items: Row[], next: string | null, length: number, confirmed_length: number}} */
   const latest = await getJson(path, query);
   /** @type {typeof latest} */
   const confirmed =
     latest.length === latest.confirmed_length ? latest : await getJson(path, { ...query, view: "confirmed" });
-  const [boundary] = [latest, confirmed]
+  const [boundary] = [latest, confirmed, opened]
     .filter(({ next }) => next !== null)
     .map(({ items, next }) => ({ key: getKey(items[items.length - 1]), next }))
     .sort((first, second) => compareKeys(first.key, second.key));
   const indexRows = (/** @type {Row[]} */ rows) =>
     new Map(rows.map((row) => [JSON.stringify([getKey(row), getContent(row)]), row]));
   const [latestRows, confirmedRows] = [latest.items, confirmed.items].map(indexRows);
-  const rows = [...new Map([...confirmedRows, ...latestRows])]
+  const listedKeys = new Set([...latest.items, ...confirmed.items].map((row) => JSON.stringify(getKey(row))));
+  const closedRows = indexRows(opened.items.filter((row) => !listedKeys.has(JSON.stringify(getKey(row)))));
+  const rows = [...new Map([...closedRows, ...confirmedRows, ...latestRows])]
     .map(([key, value]) => ({ key, value, latest: latestRows.get(key), confirmed: confirmedRows.get(key) }))
     .filter(({ value }) => !boundary || compareKeys(getKey(value), boundary.key) <= 0)
     .sort((first, second) => compareKeys(getKey(first.value), getKey(second.value)));

@@ -13,7 +13,9 @@ function getBaseName({ handoff }) {
 
 /** Returns the letters and digits of the waybill, in lower case. @param {Handoff} row */
 function foldName(row) {
-  return getBaseName(row).toLowerCase().replace(/[^\p{L}\p{N}]/gu, "");
+  return getBaseName(row)
+    .toLowerCase()
+    .replace(/[^\p{L}\p{N}]/gu, "");
 }
 
 /** @param {Handoff} first @param {Handoff} second */

@@ -103,3 +103,25 @@ test("a refusal gives the reason that applies to its operation", async () => {
   await submitDialog(page, "Accept an unlisted waybill", { ...waybill, quantity: "3" });
   await page.getByText("Not saved: this waybill is already accepted").waitFor();
 });
+
+test("a handoff, reservation or task that was opened and closed stays listed until that is confirmed", async () => {
+  await openConsole([buildReceive("north", "rice", 100)]);
+  await hub.stop();
+  device.writeTentative([
+    { type: "handoff.offer", handoff: "WB-1", from: "north", to: "south", item: "rice", quantity: 10 },
+    { type: "handoff.accept", handoff: "WB-1" },
+    { type: "stock.reserve", reservation: "r", site: "north", item: "rice", quantity: 10 },
+    { type: "stock.release", reservation: "r" },
+    { type: "task.create", task: "t", site: "north", title: "Unload" },
+    { type: "task.claim", task: "t" },
+    { type: "task.complete", task: "t" },
+  ]);
+  await openTab("Handoffs");
+  await findRow("WB-1", "0 tentative").waitFor();
+  await openTab("Reservations");
+  await findRow(device.name, "0 tentative").waitFor();
+  await openTab("Tasks");
+  await findRow("Unload", "Completed", "tentative").waitFor();
+  await hub.start();
+  await findRow("Unload").waitFor({ state: "detached" });
+});

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::IntoParams;
 
 use super::audit::visit_history;
+use super::entry_json::get_writer_name;
 use super::error::{ApiError, ApiResult};
 use super::limits::DEFAULT_PAGE_LIMIT;
 use super::names::filter_by_names;
@@ -62,6 +63,9 @@ pub struct NamedStockFilter {
     item: Option<String>,
     /// Only rows whose item, lot, handoff name or holder contain all these words, in any case.
     search: Option<String>,
+    /// With `true`, lists instead what the last 100,000 unconfirmed entries opened, even if it is closed again.
+    #[serde(default)]
+    opened: bool,
     /// With `true`, each item has its `instance`.
     #[serde(default)]
     instances: bool,
@@ -77,6 +81,9 @@ pub struct TaskFilter {
     owner: Option<String>,
     /// Only tasks whose title or owner contain all these words, in any case.
     search: Option<String>,
+    /// With `true`, lists instead what the last 100,000 unconfirmed entries opened, even if it is closed again.
+    #[serde(default)]
+    opened: bool,
     /// With `true`, each item has its `instance`.
     #[serde(default)]
     instances: bool,
@@ -150,21 +157,44 @@ pub async fn list_stock(
 }
 
 fn collect_debited_stock(reader: &ViewReader) -> Result<DebitedStock, QueryError> {
+    let mut stock = DebitedStock::default();
+    visit_unconfirmed_operations(reader, |bytes, _| stock.add_operation(bytes))?;
+    Ok(stock)
+}
+
+/// Returns the rows that a list with the parameter `opened` reads.
+fn select_rows(
+    reader: &ViewReader,
+    is_opened: bool,
+) -> Result<Box<dyn kumo_view::Rows>, QueryError> {
+    if !is_opened {
+        return Ok(Box::new(reader.clone()));
+    }
+    let mut rows = query::OpenedRows::default();
+    visit_unconfirmed_operations(reader, |bytes, writer| {
+        rows.add_operation(bytes, || get_writer_name(reader, writer))
+    })?;
+    Ok(Box::new(rows))
+}
+
+fn visit_unconfirmed_operations(
+    reader: &ViewReader,
+    mut visit: impl FnMut(&[u8], &kumo_log::PublicKey),
+) -> Result<(), QueryError> {
     const MAX_SCANNED_ENTRY_COUNT: u64 = 100_000;
     let start = reader
         .length()
         .saturating_sub(MAX_SCANNED_ENTRY_COUNT)
         .max(reader.confirmed_length());
-    let mut stock = DebitedStock::default();
     visit_history(reader, start..reader.length(), |item| {
         if let Payload::Operation { bytes, .. } = item.entry().payload
             && item.outcome.is_applied()
         {
-            stock.add_operation(bytes);
+            visit(bytes, &item.writer);
         }
         Ok(())
     })?;
-    Ok(stock)
+    Ok(())
 }
 
 /// Lists the sites that have stock.
@@ -202,8 +232,10 @@ pub async fn list_tasks(
     parameters: Parameters<TaskFilter>,
 ) -> ApiResult {
     let filter = &parameters.route;
-    let is_scan = filter.site.is_some() || filter.owner.is_some() || filter.search.is_some();
-    respond_with_page(&state, parameters, is_scan, |rows, filter, request| {
+    let is_scan =
+        filter.opened || filter.site.is_some() || filter.owner.is_some() || filter.search.is_some();
+    respond_with_page(&state, parameters, is_scan, |reader, filter, request| {
+        let rows = &*select_rows(reader, filter.opened)?;
         let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.owner], |[site, owner]| {
                 query::list_tasks(rows, site, owner, request)
@@ -221,7 +253,8 @@ pub async fn list_handoffs(
     State(state): State<ApiState>,
     parameters: Parameters<NamedStockFilter>,
 ) -> ApiResult {
-    respond_with_page(&state, parameters, true, |rows, filter, request| {
+    respond_with_page(&state, parameters, true, |reader, filter, request| {
+        let rows = &*select_rows(reader, filter.opened)?;
         let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 query::filter_handoffs(rows, site, item, request)
@@ -252,7 +285,8 @@ pub async fn list_reservations(
     State(state): State<ApiState>,
     parameters: Parameters<NamedStockFilter>,
 ) -> ApiResult {
-    respond_with_page(&state, parameters, true, |rows, filter, request| {
+    respond_with_page(&state, parameters, true, |reader, filter, request| {
+        let rows = &*select_rows(reader, filter.opened)?;
         let page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.site, &filter.item], |[site, item]| {
                 query::filter_reservations(rows, site, item, request)

@@ -296,3 +296,87 @@ fn a_competitor_is_found_behind_more_bytes_than_one_history_page_has() {
         json!([issue_rice(60)])
     );
 }
+
+#[test]
+fn every_page_of_a_card_follows_a_marker_that_guards_several_items() {
+    let marker = json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": 1}]});
+    let [oil, rice] = ["oil", "rice"].map(|item| build_receive("north", item, 40));
+    let (hub, [mut device]) = start_partitioned(&build_site(0));
+    let winner = json!({"type": "batch", "operations": [marker, oil]});
+    let loser = json!({"type": "batch", "operations": [marker, oil, rice]});
+    write_concurrently(&hub, &mut device, &[winner], loser);
+    correct_all_groups(&hub);
+    // The count makes the last balance right in any case.
+    hub.write_confirmed(&[
+        issue_rice(1),
+        issue_rice(2),
+        build_count("north", "rice", 90),
+    ]);
+    assert_eq!(
+        list_fields(&read_all_pages(&hub, CARD), "balance"),
+        json!([100, 99, 97, 90])
+    );
+}
+
+#[test]
+fn an_acceptance_competes_at_the_source_only_after_a_cancellation() {
+    let offer = build_offer("north", "camp", "rice", 60);
+    let mut content_acceptance = offer.clone();
+    content_acceptance["type"] = "handoff.accept".into();
+    let cancellation = json!({"type": "handoff.cancel", "handoff": "WB-2"});
+    for (is_cancelled, is_corrected) in [(false, false), (true, false), (true, true)] {
+        let (hub, [mut device]) =
+            start_partitioned(&[build_receive("north", "rice", 100), offer.clone()]);
+        let mut winner = content_acceptance.clone();
+        if is_corrected {
+            let receipt = device.write(json!({"type": "handoff.accept", "handoff": "WB-2"}));
+            winner = json!({"type": "conflict.correct", "id": receipt["id"]});
+        }
+        if is_cancelled {
+            hub.write_confirmed(std::slice::from_ref(&cancellation));
+        }
+        device.reconnect(&hub);
+        let id = write_concurrently(&hub, &mut device, &[winner, issue_rice(1)], issue_rice(40));
+        let competitors =
+            read_all_pages(&hub, &format!("/v1/conflicts/{id}/competitors?view=latest"));
+        assert_eq!(
+            competitors.len(),
+            1 + usize::from(is_cancelled),
+            "{competitors:?}"
+        );
+    }
+}
+
+#[test]
+fn the_correction_of_a_pruned_conflict_competes_only_for_its_own_stock() {
+    let items = ["rice", "oil"];
+    let (hub, [mut device]) =
+        start_partitioned(&items.map(|item| build_receive("north", item, 100)));
+    let [related, unrelated] = items.map(|item| {
+        let id = write_concurrently(
+            &hub,
+            &mut device,
+            &[build_issue("north", item, 60)],
+            build_issue("north", item, 50),
+        );
+        json!({"type": "conflict.correct", "id": id})
+    });
+    hub.write_until_snapshot();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet
+        .get("/v1/history")
+        .assert_error(410, "pruned", "position");
+    for _ in 0..3 {
+        tablet.write_confirmed(&[build_receive("port", "salt", 1)]);
+    }
+    let winners = [issue_rice(1), related.clone(), unrelated];
+    let id = write_concurrently(&hub, &mut tablet, &winners, issue_rice(40));
+    let competitors = read_all_pages(
+        &tablet,
+        &format!("/v1/conflicts/{id}/competitors?view=latest"),
+    );
+    assert_eq!(
+        list_fields(&competitors, "operation"),
+        json!([related, issue_rice(1)])
+    );
+}

@@ -60,7 +60,17 @@ fn a_hub_opens_with_its_view_delta_its_card_index_and_its_fleet_records() {
         index_path.with_extension("v2").exists()
     });
     assert!(!index_path.exists());
-    assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
+    // The formats differ only in entries that the fixture lacks. A read deletes a file that it cannot decode.
+    let index_path = index_path.with_extension("v2");
+    for path in [
+        index_path.clone(),
+        get_path("hub/data/card-index/00000000.v1"),
+    ] {
+        let bytes = fs::read(path).unwrap();
+        fs::write(&index_path, &bytes).unwrap();
+        assert_eq!(hub.get_items("/v1/stock-card?site=north&item=rice"), lines);
+        assert_eq!(fs::read(&index_path).unwrap(), bytes);
+    }
 
     let tablet = get_fleet_item(&hub);
     assert_eq!(

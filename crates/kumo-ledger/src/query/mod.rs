@@ -7,8 +7,10 @@ mod grouping;
 mod groups;
 mod instances;
 mod items;
+mod opened;
 mod other_changes;
 mod page;
+pub(crate) mod waybills;
 
 use std::borrow::Cow;
 use std::ops::ControlFlow;
@@ -28,6 +30,7 @@ pub use self::items::{
     ConflictGroupItem, ConflictItem, ConflictTaskItem, GoodsItem, HandoffItem, LossItem,
     OtherChangeItem, ReservationItem, SiteItem, StockChangeItem, StockItem, TaskItem, ValueItem,
 };
+pub use self::opened::OpenedRows;
 pub use self::page::{MAX_PAGE_BYTES, Page, PageRequest, QueryError};
 use self::page::{PageBuilder, decode_cursor, list_rows};
 use crate::json::normalize_name;

@@ -25,3 +25,29 @@ fn a_spelling_stays_for_an_open_handoff_and_not_for_an_emptied_row() {
     let expected = json!({"type": "stock.receive", "site": "depot", "item": "nets", "lot": "B2", "quantity": 5});
     assert_eq!(clean_names(&device, &receipt), expected);
 }
+
+#[test]
+fn a_repeated_acceptance_with_an_old_spelling_is_rejected() {
+    for rules_version in [2, 3] {
+        for field in ["handoff", "from", "to", "item", "lot"] {
+            for is_cancelled in [false, true] {
+                let mut device = Device::new("hub", rules_version);
+                let mut handoff = json!({"type": "handoff.offer", "handoff": "WB-1", "from": "depot", "to": "camp", "item": "nets", "lot": "B2", "quantity": 5, "operator": "Ana"});
+                handoff[field] = "old ".into();
+                let build_movement = |operation_type: &str, site: &str| json!({"type": operation_type, "site": handoff[site], "item": handoff["item"], "lot": handoff["lot"], "quantity": 5});
+                let issue = build_movement("stock.issue", "to");
+                device.write(build_movement("stock.receive", "from"));
+                device.write(&handoff);
+                if is_cancelled {
+                    device.write(json!({"type": "handoff.cancel", "handoff": handoff["handoff"]}));
+                }
+                handoff["type"] = "handoff.accept".into();
+                assert_eq!(clean_names(&device, &handoff), handoff);
+                device.write(&handoff);
+                device.write(issue);
+                let result = device.try_write(clean_names(&device, &handoff));
+                assert_eq!(result, Err("not_found"), "{field} under {rules_version}");
+            }
+        }
+    }
+}

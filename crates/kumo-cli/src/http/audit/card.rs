@@ -1,8 +1,9 @@
 //! Computes one page of a stock card. Its cursor is a count of lines.
 
+use axum::http::StatusCode;
 use kumo_ledger::audit::{Movement, StockCard};
 use kumo_node::Node;
-use kumo_view::{Context, ViewError, ViewReader, Writer};
+use kumo_view::{Context, Rows, ViewError, ViewReader, Writer};
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use tokio_util::sync::CancellationToken;
@@ -11,6 +12,7 @@ use utoipa::ToSchema;
 use super::card_index::{CardEntry, CardIndex, SEGMENT_LENGTH, scan_entries};
 use super::page::PartialPage;
 use crate::http::entry_json::get_writer_name;
+use crate::http::error::{ApiError, ApiResult};
 use crate::http::operations::ReceiptStatus;
 
 /// One line of a stock card.
@@ -88,6 +90,30 @@ impl CardSearch {
             },
         )?;
         Ok(page)
+    }
+
+    /// Fails if a hub's last `page` does not end at the quantity in `confirmed_rows`. A hub of release 0.2.0 does
+    /// not check that.
+    pub fn check_hub_page(&self, page: &PartialPage, confirmed_rows: &dyn Rows) -> ApiResult<()> {
+        #[derive(Deserialize)]
+        struct Line {
+            balance: i64,
+        }
+        let Line { balance } = match page.items().last() {
+            Some(line) if !page.is_full => {
+                serde_json::from_str(line.get()).map_err(ApiError::internal)?
+            }
+            None if page.cursor == 0 => Line { balance: 0 },
+            _ => return Ok(()),
+        };
+        let quantity = StockCard::resume(&self.site, &self.item, confirmed_rows)?.get_balance();
+        if balance == quantity {
+            return Ok(());
+        }
+        let message = format!(
+            "the hub's stock card ends at {balance}, but the confirmed quantity is {quantity}; upgrade the hub"
+        );
+        Err(ApiError::new(StatusCode::CONFLICT, "old_hub", message))
     }
 
     /// Continues `page` with the unconfirmed entries. It needs no confirmed history.
@@ -257,4 +283,52 @@ fn format_line(
         movement,
     };
     to_raw_value(&line).expect("a card line has only strings and integers")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_page_of_a_hub_must_end_at_the_confirmed_quantity() {
+        let rows = kumo_view::reference::Replay::new(&kumo_ledger::Ledger);
+        let search = CardSearch {
+            site: "north".into(),
+            item: "rice".into(),
+            skipped_count: 0,
+            limit: 2,
+        };
+        for (balances, expected) in [
+            (&[][..], true),
+            (&[5, 0], true),
+            (&[5, 1], false),
+            (&[5, 1, 0], true),
+        ] {
+            let mut page = PartialPage::default();
+            for balance in balances {
+                let line = to_raw_value(&serde_json::json!({"balance": balance})).unwrap();
+                page.push_item(search.limit, line, page.cursor + 1);
+            }
+            assert_eq!(
+                search.check_hub_page(&page, &rows).is_ok(),
+                expected,
+                "{balances:?}"
+            );
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a receipt that never happened is served")]
+    fn known_issue_a_wrong_line_of_a_hub_is_served_if_the_card_ends_right() {
+        let rows = kumo_view::reference::Replay::new(&kumo_ledger::Ledger);
+        let search = CardSearch {
+            site: "north".into(),
+            item: "rice".into(),
+            skipped_count: 0,
+            limit: 2,
+        };
+        let page = r#"{"items": [{"balance": 40}, {"balance": 0}], "byte_count": 0, "cursor": 2, "is_full": false}"#;
+        let result = search.check_hub_page(&serde_json::from_str(page).unwrap(), &rows);
+        assert!(result.is_err(), "a receipt that never happened is served");
+    }
 }

@@ -88,7 +88,7 @@ fn find_competitors(
             if item.outcome.is_applied()
                 && item.id.log != conflict.id.log
                 && let Some(operation) = get_operation(item)
-                && filter.is_competitor(operation, |id| load_operation(reader, id))?
+                && filter.is_competitor(operation, reader, |id| load_operation(reader, id))?
             {
                 found_positions.push(item.position);
             }
@@ -111,6 +111,9 @@ fn find_competitors(
             }
         }
         positions.end = start;
+    }
+    if page.item_count() == 0 {
+        filter.check_completeness()?;
     }
     (page.is_full, page.cursor) = (!positions.is_empty(), positions.end);
     Ok(page.into())

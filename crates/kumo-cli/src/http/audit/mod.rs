@@ -4,6 +4,7 @@ mod card;
 mod card_index;
 pub mod competitors;
 mod page;
+mod reversal;
 pub mod routes;
 mod search;
 mod unmarked;

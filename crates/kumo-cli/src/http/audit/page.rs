@@ -22,6 +22,10 @@ impl PartialPage {
         self.items.len()
     }
 
+    pub fn items(&self) -> &[Box<RawValue>] {
+        &self.items
+    }
+
     /// Appends the page that follows this one.
     pub fn append_page(&mut self, next: Self) {
         if !next.items.is_empty() {

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::card::CardSearch;
 use super::card_index::{CardIndex, SEGMENT_LENGTH};
 use super::page::PartialPage;
+use super::reversal::collect_descending;
 use super::unmarked::UnmarkedSearch;
 use super::writer::WriterSearch;
 use crate::http::error::{ApiError, ApiResult};
@@ -72,7 +73,7 @@ impl Search {
     async fn read_from_confirmed(self, node: &Node, reader: &ViewReader) -> ApiResult<PartialPage> {
         let end = reader.confirmed_length();
         let mut page = match self.search_confirmed(node, reader, end).await? {
-            Err(error @ ViewError::Pruned(_)) => self.query_hub(node, end).await?.ok_or_else(|| {
+            Err(error @ ViewError::Pruned(_)) => self.fetch_hub_page(node, reader).await?.ok_or_else(|| {
                 let cause = "no hub answered: this needs a link to one, and neither it nor the site's relay may run release 0.1.0";
                 explain_history_error(node, error).with_detail(Some(cause.to_owned()))
             })?,
@@ -117,6 +118,35 @@ impl Search {
             })
         })
         .await
+    }
+
+    /// Returns the confirmed matches from a hub, which may run an earlier release.
+    async fn fetch_hub_page(
+        &self,
+        node: &Node,
+        reader: &ViewReader,
+    ) -> ApiResult<Option<PartialPage>> {
+        match (
+            self.clone(),
+            self.query_hub(node, reader.confirmed_length()).await,
+        ) {
+            // A hub of release 0.2.0 answers neither this search nor a ping.
+            (Self::DescendingWriter(search), Ok(None)) => {
+                collect_descending(search.start, search.limit, |positions| {
+                    let search = Self::Writer(WriterSearch {
+                        start: positions.start,
+                        ..search.clone()
+                    });
+                    async move { search.query_hub(node, positions.end).await }
+                })
+                .await
+            }
+            (Self::Card(search), Ok(Some(page))) => {
+                let rows = reader.to_confirmed();
+                run_scan(move |_| search.check_hub_page(&page, &rows).map(|()| Some(page))).await
+            }
+            (_, result) => result,
+        }
     }
 
     async fn query_hub(
