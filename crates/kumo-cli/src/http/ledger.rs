@@ -241,7 +241,7 @@ pub async fn list_tasks(
                 query::list_tasks(rows, site, owner, request)
             })
         })?;
-        query::add_instances(rows, page, filter.instances)
+        query::add_instances(rows, page, filter.instances && !filter.opened)
     })
     .await
 }
@@ -260,7 +260,7 @@ pub async fn list_handoffs(
                 query::filter_handoffs(rows, site, item, request)
             })
         })?;
-        query::add_instances(rows, page, filter.instances)
+        query::add_instances(rows, page, filter.instances && !filter.opened)
     })
     .await
 }
@@ -292,7 +292,7 @@ pub async fn list_reservations(
                 query::filter_reservations(rows, site, item, request)
             })
         })?;
-        query::add_instances(rows, page, filter.instances)
+        query::add_instances(rows, page, filter.instances && !filter.opened)
     })
     .await
 }
