@@ -7,13 +7,15 @@ use csv::StringRecord;
 use encoding_rs::Encoding;
 use kumo_ledger::names::clean_name;
 
-use super::needs_escape;
 use super::quotes::{check_quotes, split_line};
 use super::shifts::check_shifts;
+use super::{needs_escape, parse_quantity};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header is searched for in this many non-empty rows.
 const MAX_HEADER_SEARCH_ROWS: usize = 50;
+/// A cell with this many hexadecimal digits is taken for a key, which may be mistyped.
+const MIN_KEY_HEX_DIGITS: usize = 32;
 
 /// How to decode a CSV file.
 #[derive(Debug, clap::Args)]
@@ -132,13 +134,8 @@ fn read_table(
     }
     let mut title_row_numbers = Vec::new();
     for (number, record, source) in &records[..header_index] {
-        // A title often has a date or a time, which is no quantity.
-        let is_date = |cell: &str| cell.contains(['/', '-', ':']) || cell.matches('.').count() > 1;
-        let cells = record
-            .iter()
-            .map(|cell| if is_date(cell) { "date" } else { cell });
         ensure!(
-            !has_row_form(cells, &header, schema),
+            !has_row_form(record.iter(), &header, schema),
             "row {number}: it looks like data, but is above the header in row {}; move the header to the top, or delete this row if it is a title",
             records[header_index].0
         );
@@ -156,7 +153,7 @@ fn read_table(
     })
 }
 
-/// Whether `cells` has every required cell, one of which is a number or a hexadecimal key.
+/// Whether `cells` has every required cell, with a number as its `quantity` or hexadecimal digits as its `public_key`.
 fn has_row_form<'a>(
     cells: impl Iterator<Item = &'a str> + Clone,
     header: &[String],
@@ -165,14 +162,22 @@ fn has_row_form<'a>(
     let cells = header.iter().zip(cells);
     let cells =
         cells.filter(|(name, cell)| schema.required.contains(&name.as_str()) && !cell.is_empty());
-    let is_number = |cell: &str| {
-        cell.contains(char::is_numeric)
-            && !cell.contains(|character: char| {
-                character.is_alphabetic() && !character.is_ascii_hexdigit()
-            })
-    };
     cells.clone().count() == schema.required.len()
-        && cells.into_iter().any(|(_, cell)| is_number(cell))
+        && cells.into_iter().any(|(name, cell)| match name.as_str() {
+            "quantity" => has_quantity_form(cell),
+            "public_key" => {
+                cell.chars().filter(char::is_ascii_hexdigit).count() >= MIN_KEY_HEX_DIGITS
+            }
+            _ => false,
+        })
+}
+
+/// Whether `cell` is a valid or an invalid number, and neither a date nor a time.
+fn has_quantity_form(cell: &str) -> bool {
+    let is_date =
+        cell.trim_start_matches('-').contains(['/', '-', ':']) || cell.matches('.').count() > 1;
+    parse_quantity(cell, None).is_ok()
+        || (cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic) && !is_date)
 }
 
 /// Returns the non-empty records of `text`, each with its line number and the text from its start on.
@@ -413,6 +418,75 @@ mod tests {
         ] {
             let expected = [["rice", "A", "1"], ["salt", "", "2"]];
             assert_eq!(read_cells(file.as_bytes()).unwrap(), expected, "{file:?}");
+        }
+    }
+
+    fn count_stock_rows(file: &str) -> Result<usize> {
+        let schema = Schema {
+            required: &["site", "item", "quantity"],
+            optional: &["lot", "note"],
+        };
+        Ok(read_rows(file.as_bytes(), &schema, &OPTIONS)?.rows.len())
+    }
+
+    #[test]
+    fn ditto_marks_in_incomplete_rows_are_errors() {
+        for body in [
+            "north,rice,\",5\n,insulin,\",60\n",
+            "north,rice,\",\nnorth,insulin,\",60\n",
+            "north,rice,\" ,-\nnorth,insulin, \",60\n",
+            "north,rice,\"\n,insulin,\",60\n",
+            "north,rice,\"torn,5\n,insulin,\",60\n",
+            "north,rice,\",\nnorth,pipe,size 5\",60\n",
+        ] {
+            let error = count_stock_rows(&format!("site,item,note,quantity\n{body}")).unwrap_err();
+            assert!(
+                format!("{error:#}").starts_with("row 2: a quote joins 2 rows"),
+                "{body:?}: {error:#}"
+            );
+        }
+    }
+
+    #[test]
+    fn a_split_quantity_among_shorter_rows_is_an_error() {
+        let count_rows = |cells| {
+            count_stock_rows(&format!(
+                "site,item,quantity,lot,note\nnorth,rice,5\nnorth,salt,{cells}\n"
+            ))
+        };
+        for cells in ["1,20,000", "12,5", "1200,50", "1,200 kg", "1,5kg"] {
+            let message = count_rows(cells).unwrap_err().to_string();
+            assert!(message.contains("may be one quantity"), "{message}");
+        }
+        for cells in ["12,A5", "12,12JAN27", "12,240115", "12,27-01"] {
+            assert_eq!(count_rows(cells).unwrap(), 2);
+        }
+    }
+
+    #[test]
+    fn the_cells_after_a_multiline_note_are_no_row() {
+        for cells in [
+            "\"keep dry\nchecked\",WFP,2027-05-01",
+            "\"keep dry\nchecked\",A1,Omar",
+            "\"keep dry, cool\nchecked\",A1,12",
+            "\"keep dry\nchecked, sealed\",A1,12",
+            "\"keep dry\nchecked, sealed\",2027-05-01,12",
+        ] {
+            let file = format!("site,item,quantity,note,lot,other\nnorth,rice,5,{cells}\n");
+            assert_eq!(count_stock_rows(&file).unwrap(), 1);
+        }
+    }
+
+    #[test]
+    fn a_title_with_hexadecimal_letters_is_no_row() {
+        for cells in [
+            "North,Dec 2026",
+            "North,3 Feb 2027",
+            "North,B2",
+            "2026,North",
+        ] {
+            let file = format!("Stock report,{cells}\nsite,item,quantity\nnorth,rice,5\n");
+            assert_eq!(count_stock_rows(&file).unwrap(), 1);
         }
     }
 

@@ -55,3 +55,12 @@ fn is_reformatted(text: &str) -> bool {
         _ => word.len() >= 3 && MONTH_NAMES.split(' ').any(|name| name.starts_with(word)),
     })
 }
+
+/// Whether an export escapes `name` with an apostrophe that the importers of earlier releases keep.
+pub fn has_newer_escape(name: &str) -> bool {
+    let text = name.trim_start_matches('\'');
+    let is_digit = |character: char| character.is_ascii_digit();
+    let is_ascii_number = text.trim_start_matches([' ', '.']).starts_with(is_digit)
+        && (text.chars()).all(|character| is_digit(character) || " .,:/+-%eE".contains(character));
+    is_reformatted(text) && !is_ascii_number && !text.trim_start().starts_with(FORMULA_PREFIXES)
+}

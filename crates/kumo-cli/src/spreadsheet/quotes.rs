@@ -10,7 +10,8 @@ pub fn check_quotes(
     is_short: bool,
     is_row: impl Fn(&str) -> bool,
 ) -> Result<()> {
-    let mut text = source;
+    let (mut text, mut column_index) = (source, 0);
+    let (mut may_join_rows, mut has_ditto_mark) = (false, false);
     let record_end = loop {
         if let Some(quoted) = text.strip_prefix('"') {
             let Some((content, remainder)) = split_at_closing_quote(quoted) else {
@@ -29,22 +30,41 @@ pub fn check_quotes(
                     "a quote joins several cells of the row; replace each ditto mark with its value"
                 );
             }
+            if let Some((_, last_line)) = content.rsplit_once('\n') {
+                // The last line of joined rows has the cells that precede the closing quote.
+                let closing_index = last_line.matches(delimiter).count();
+                may_join_rows |= is_short || column_index == 0 || closing_index > 0;
+                has_ditto_mark |=
+                    is_bounded_by_ditto_mark(content, delimiter, closing_index == column_index);
+            }
             text = remainder;
         }
         match text.find([delimiter, '\n']) {
-            Some(offset) if !text[offset..].starts_with('\n') => text = &text[offset + 1..],
+            Some(offset) if !text[offset..].starts_with('\n') => {
+                text = &text[offset + 1..];
+                column_index += 1;
+            }
             offset => break source.len() - text.len() + offset.unwrap_or(text.len()),
         }
     };
     let record = &source[..record_end];
-    if record.contains('\n')
-        && let row_count @ 2.. = record.lines().filter(|line| is_row(line)).count()
-    {
+    let rows = record
+        .lines()
+        .filter(|line| has_ditto_mark || (may_join_rows && is_row(line)));
+    if let row_count @ 2.. = rows.count() {
         bail!(
             "a quote joins {row_count} rows of the table; is it a ditto mark, or is its closing quote missing?"
         );
     }
     Ok(())
+}
+
+/// Whether the quotes around the multi-line `content` are cells of their own. With `is_aligned`, both are
+/// in the same column of their lines, and one such quote suffices.
+fn is_bounded_by_ditto_mark(content: &str, delimiter: char, is_aligned: bool) -> bool {
+    let (content, boundaries) = (content.trim_matches(' '), [delimiter, '\n']);
+    (content.starts_with(delimiter) || content.ends_with(delimiter))
+        && (is_aligned || (content.starts_with(boundaries) && content.ends_with(boundaries)))
 }
 
 /// Splits one `line` into cells. A quote that does not enclose a whole cell is text.

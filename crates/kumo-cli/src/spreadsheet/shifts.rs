@@ -35,7 +35,8 @@ pub fn check_shifts(
         {
             let is_digit_group = digit_count == 3 && quantity.chars().count() <= 3;
             if exceeds_header
-                || (is_digit_group && (exceeds_other_row || header[index + 1].is_empty()))
+                || (exceeds_other_row && digit_count <= 3)
+                || (is_digit_group && header[index + 1].is_empty())
             {
                 bail!(
                     "row {number}: {quantity},{next} may be one quantity or two cells; write a quantity without a comma, or name every column and give every row {} cells",
@@ -57,8 +58,10 @@ pub fn check_shifts(
     Ok(())
 }
 
-/// Counts the digits before the decimal point, if `cell` is a plain number.
+/// Counts the digits before the decimal point, if `cell` is a plain number with an optional unit.
 fn count_integer_digits(cell: &str) -> Option<usize> {
+    let cell = cell
+        .trim_end_matches(|character: char| character.is_alphabetic() || character.is_whitespace());
     let (integer, fraction) = cell.split_once('.').unwrap_or((cell, ""));
     let is_number = integer
         .chars()

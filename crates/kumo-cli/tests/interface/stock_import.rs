@@ -178,3 +178,28 @@ fn a_pruned_device_asks_a_hub_for_imports_of_the_first_release() {
     hub.kill();
     tablet.assert_command_fails(IMPORT, file, "cannot check whether release 0.1.0");
 }
+
+const ESCAPED_FILE: &[u8] = b"site,item,lot,quantity\nnorth,insulin,'12JAN27,40\n";
+
+#[test]
+fn a_lot_counts_once_if_an_earlier_release_keeps_its_apostrophe() {
+    // This gives the lot and the marker that an earlier release derives from `ESCAPED_FILE`.
+    let earlier_file: &[u8] = b"site,item,lot,quantity\nnorth,insulin,''12JAN27,40\n";
+    for [first, second] in [[earlier_file, ESCAPED_FILE], [ESCAPED_FILE, earlier_file]] {
+        let hub = TestNode::start_founder();
+        hub.run_text(IMPORT, first);
+        assert!(hub.run_text(IMPORT, second).contains("nothing was saved"));
+    }
+}
+
+#[test]
+fn correcting_a_second_import_of_an_escaped_lot_adds_nothing() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    hub.run_text(IMPORT, ESCAPED_FILE);
+    tablet.run_text(IMPORT, ESCAPED_FILE);
+    tablet.reconnect(&hub);
+    assert_eq!(correct_all_groups(&hub), 1);
+    assert_eq!(hub.get_quantities(""), json!({"north/insulin/12JAN27": 40}));
+}

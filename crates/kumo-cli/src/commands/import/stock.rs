@@ -18,16 +18,31 @@ use super::Items;
 use crate::client::{Client, ResponseError};
 use crate::http::limits::{MAX_BULK_LINE_COUNT, MAX_LINE_COUNT};
 use crate::http::{NDJSON_MEDIA_TYPE, UnmarkedEntry};
+use crate::spreadsheet::has_newer_escape;
 
 const MARKER_HEX_DIGITS: usize = 20;
 
 /// The rows of a file with one site, item and lot.
 pub struct Lot {
     marker: String,
+    /// The markers of the spellings under which an earlier release imports this lot. That of an export is last.
+    escaped_markers: Vec<String>,
     row_numbers: Vec<u64>,
     quantity: u64,
     /// One `stock.receive` for each distinct note.
     operations: Vec<Value>,
+}
+
+impl Lot {
+    fn iter_markers(&self) -> impl Iterator<Item = &String> {
+        [&self.marker].into_iter().chain(&self.escaped_markers)
+    }
+
+    /// Looks up the lot in `quantities`, whose keys are markers.
+    fn find_quantity<'a>(&self, quantities: &'a HashMap<String, Value>) -> Option<&'a Value> {
+        self.iter_markers()
+            .find_map(|marker| quantities.get(marker))
+    }
 }
 
 /// Saves the rows that the database lacks in one request, which the node saves whole or not at all.
@@ -40,21 +55,15 @@ pub async fn import_stock(
     let mut lots = group_rows(items)?;
     if !is_repeat_allowed {
         lots = select_new_lots(client, lots).await?;
-        for Lot {
-            marker,
-            quantity,
-            operations,
-            ..
-        } in &mut lots
-        {
-            let (condition, mutation) = (
-                json!({"key": marker, "absent": true}),
-                json!({"key": marker, "put": quantity}),
-            );
-            operations.insert(
-                0,
-                json!({"type": "kv.transact", "conditions": [condition], "mutations": [mutation]}),
-            );
+        for lot in &mut lots {
+            // A correction compares the last marker, which is therefore the lot's own.
+            let markers = lot.escaped_markers.last().into_iter().chain([&lot.marker]);
+            let transactions = markers.map(|marker| {
+                let condition = json!({"key": marker, "absent": true});
+                let mutation = json!({"key": marker, "put": lot.quantity});
+                json!({"type": "kv.transact", "conditions": [condition], "mutations": [mutation]})
+            });
+            lot.operations.splice(..0, transactions);
         }
     }
     if !lots.is_empty() {
@@ -82,6 +91,20 @@ fn compute_marker(stock: &Value) -> String {
     )
 }
 
+/// Returns a marker for each combination of the names in `stock` that may have kept an apostrophe.
+fn compute_escaped_markers(stock: &Value) -> Vec<String> {
+    let mut spellings = vec![stock.clone()];
+    for field in ["site", "item", "lot"] {
+        if let Some(name) = stock[field].as_str().filter(|name| has_newer_escape(name)) {
+            for mut spelling in spellings.clone() {
+                spelling[field] = format!("'{name}").into();
+                spellings.push(spelling);
+            }
+        }
+    }
+    spellings[1..].iter().map(compute_marker).collect()
+}
+
 pub fn group_rows(items: &Items) -> Result<Vec<Lot>> {
     let mut note_indexes = HashMap::<_, usize>::new();
     let (mut lots, mut indexes) = (Vec::new(), HashMap::new());
@@ -91,6 +114,7 @@ pub fn group_rows(items: &Items) -> Result<Vec<Lot>> {
             .or_insert_with_key(|marker| {
                 lots.push(Lot {
                     marker: marker.clone(),
+                    escaped_markers: compute_escaped_markers(operation),
                     row_numbers: Vec::new(),
                     quantity: 0,
                     operations: Vec::new(),
@@ -117,13 +141,18 @@ pub fn group_rows(items: &Items) -> Result<Vec<Lot>> {
         "nothing was imported: the file has {} lots, and the limit is {MAX_BULK_LINE_COUNT}; split it",
         lots.len()
     );
+    let mut used_markers: HashSet<_> = indexes.into_keys().collect();
     for lot in &mut lots {
-        // The marker is one more operation of the batch.
-        if lot.operations.len() >= MAX_LIST_LENGTH {
+        // Spellings that the file distinguishes are different lots.
+        lot.escaped_markers
+            .retain(|marker| used_markers.insert(marker.clone()));
+        // Each written marker is one more operation of the batch.
+        let max_receipt_count = MAX_LIST_LENGTH - lot.iter_markers().take(2).count();
+        if lot.operations.len() > max_receipt_count {
             join_notes(&mut lot.operations);
         }
         ensure!(
-            lot.operations.len() < MAX_LIST_LENGTH,
+            lot.operations.len() <= max_receipt_count,
             "nothing was imported: row {}: the notes of this lot's {} rows exceed the size of one entry; shorten them",
             lot.row_numbers[0],
             lot.row_numbers.len()
@@ -174,18 +203,21 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
         )
         .await?;
     lots.retain(|lot| {
-        imported
-            .get(&lot.marker)
+        lot.find_quantity(&imported)
             .is_none_or(|quantity| *quantity != lot.quantity)
     });
     if lots.is_empty() {
         return Ok(lots);
     }
     // A stored site may have another spelling than the file's.
-    let sites = BTreeSet::from_iter(
+    let mut sites = BTreeSet::from_iter(
         lots.iter()
             .filter_map(|lot| lot.operations[0]["site"].as_str()),
     );
+    let escaped_sites = Vec::from_iter(
+        (sites.iter().filter(|site| has_newer_escape(site))).map(|site| format!("'{site}")),
+    );
+    sites.extend(escaped_sites.iter().map(String::as_str));
     let mut stored_sites = Vec::new();
     client
         .visit_items("/v1/sites", &[], |row: Value| {
@@ -205,10 +237,12 @@ async fn select_new_lots(client: &Client, mut lots: Vec<Lot>) -> Result<Vec<Lot>
     }
     let unmarked_imports = list_unmarked_imports(client, &sites).await?;
     for lot in &lots {
-        let cause = match (imported.get(&lot.marker), on_hand.get(&lot.marker)) {
+        let is_received =
+            |marker: &String| unmarked_imports.contains(&(marker.clone(), lot.quantity));
+        let cause = match (lot.find_quantity(&imported), lot.find_quantity(&on_hand)) {
             (Some(quantity), _) => format!("was already imported with the quantity {quantity}"),
             (None, Some(quantity)) => format!("already has the quantity {quantity}"),
-            (None, None) if unmarked_imports.contains(&(lot.marker.clone(), lot.quantity)) => {
+            (None, None) if lot.iter_markers().any(is_received) => {
                 format!("was already received with the quantity {}", lot.quantity)
             }
             (None, None) => continue,
