@@ -1,6 +1,7 @@
 //! HTTP client of a running node, used by every client command.
 
 pub mod pages;
+mod view_renewal;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -6,7 +6,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Client, ResponseError};
-use crate::http::limits::MAX_PAGE_LIMIT;
+use crate::http::limits::{MAX_PAGE_LIMIT, PINNED_VIEW_IDLE_TIMEOUT};
 use crate::http::pinned_views::PinnedView;
 
 /// The part of a list to read, and its view. The default is the whole list in the latest view.
@@ -87,6 +87,9 @@ impl Client {
             .build_request(Method::POST, "/v1/views")
             .query(&range.view);
         let view_id = self.pin_view(request).await?;
+        let _renewal = view_id
+            .map(|view_id| self.start_view_renewal(view_id, PINNED_VIEW_IDLE_TIMEOUT / 10))
+            .transpose()?;
         let read_pages = async {
             let mut first_lengths = None;
             loop {
@@ -99,6 +102,8 @@ impl Client {
                     "the view changed between two pages of the list; repeat the command, or upgrade the node"
                 );
                 remaining_count = remaining_count.saturating_sub(items.len() as u64);
+                // The connection returns to the pool first, so that it expires there if `visit` blocks for long.
+                tokio::task::yield_now().await;
                 visit(items)?;
                 if end.next.is_none() || remaining_count == 0 {
                     return Ok(end);

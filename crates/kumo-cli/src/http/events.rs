@@ -247,7 +247,13 @@ impl Subscription {
     /// Replaces events that this process does not have by ones that cover all that the client may
     /// lack: everything after its confirmed length. Only the last one advances the cursor.
     fn summarize_gap(&mut self, end_sequence: u64, reader: &ViewReader) -> Vec<sse::Event> {
-        let (old_cursor, start) = (self.cursor, self.cursor.confirmed_length);
+        let start = self.cursor.confirmed_length;
+        // A part of a summary invalidates the old sequence number. No process has nonce 0, so each summarizes again.
+        let partial_cursor = Cursor {
+            process_nonce: 0,
+            next_sequence: 0,
+            confirmed_length: start,
+        };
         let mut events = vec![EventData::Reorder {
             position: start,
             outcomes_listed: false,
@@ -270,7 +276,7 @@ impl Subscription {
             if index + 1 == events.len() {
                 self.cursor
             } else {
-                old_cursor
+                partial_cursor
             }
         };
         events

@@ -18,7 +18,7 @@ pub struct ApiState(Arc<Shared>);
 pub struct Shared {
     pub node: Node,
     pub token: String,
-    /// Distinguishes this process's event cursors from those of earlier ones.
+    /// Distinguishes this process's event cursors from those of earlier ones. It is never 0.
     pub process_nonce: u32,
     pub request_permits: Arc<Semaphore>,
     pub bodies: BodyBudget,
@@ -40,7 +40,7 @@ impl ApiState {
         Self(Arc::new(Shared {
             node,
             token,
-            process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()),
+            process_nonce: u32::from_le_bytes(kumo_node::generate_random_bytes()).max(1),
             request_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS)),
             bodies: BodyBudget::default(),
             responses: ResponseBudget::default(),

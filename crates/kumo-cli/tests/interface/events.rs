@@ -202,3 +202,19 @@ fn unsent_items_count_against_the_budget_for_responses() {
     });
     assert_eq!(streams.map(|(_, has_items)| has_items), [true, true, false]);
 }
+
+#[test]
+fn the_first_node_replaces_the_entries_of_an_interrupted_summary() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    let (cursor, ..) = open_events(&hub, None).next().unwrap();
+    hub.write_confirmed(&[build_receive("north", "tea", 1)]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    tablet.write(build_receive("south", "salt", 1));
+    let mut summary = open_events(&tablet, Some(&cursor));
+    let (cursor, _, entries) = summary.find(|(_, name, _)| name == "entries").unwrap();
+    hub.write_confirmed(&[build_receive("north", "rice", 1)]);
+    let (_, name, data) = open_events(&hub, Some(&cursor)).next().unwrap();
+    assert_eq!((&*name, &data["position"]), ("reorder", &entries["start"]));
+}
