@@ -47,7 +47,11 @@ async fn wait_for_membership(
     let is_member = |reader: &ViewReader| reader.chain().membership().get_member(&key).is_some();
     let mut linked_at = Instant::now();
     while linked_at.elapsed() < NO_LINK_TIMEOUT {
-        if let Some(expected) = node.get_status().await?.expected_application {
+        let status = node.get_status().await?;
+        if let Some(cause) = status.download_failure {
+            return Err(InvitationError::Download(cause));
+        }
+        if let Some(expected) = status.expected_application {
             let actual = application_name;
             return Err(crate::SetupError::Application { expected, actual }.into());
         }

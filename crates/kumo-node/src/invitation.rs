@@ -58,6 +58,9 @@ pub enum InvitationError {
     /// The enrolled node lost its peers before it had a view.
     #[error("no peer is reachable")]
     NoView,
+    /// The enrolled node's disk is full or has failed.
+    #[error("cannot store the download: {0}")]
+    Download(String),
     /// This node cannot invite now.
     #[error(transparent)]
     Node(#[from] NodeError),

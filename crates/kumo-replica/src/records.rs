@@ -45,6 +45,8 @@ pub(crate) enum RecordKind {
     // Earlier releases stored records with the prefix `g`, so it is not reused.
     /// Present once the node has caught up for the first time.
     HasView = b'r',
+    /// The checkpoint count after the last whole bundle that the node imported without a view.
+    ImportedCount = b'B',
     /// Present on the disk that the key first ran on, which is therefore no wiped one.
     FirstDisk = b'0',
     /// Present once the view is known to need no rebuild after an upgrade.

@@ -136,6 +136,14 @@ impl Replica {
         replica
             .membership
             .set_planned_count(config.planned_confirmer_count);
+        // An earlier process may have stopped before its view had applied the bundle.
+        if let Some(count) = RecordKind::ImportedCount.read(&replica.storage, &[])
+            && !replica.readiness.has_view()
+            && !replica.storage.lacks_lost_checkpoints()
+            && replica.storage.history().checkpoint_count() >= count
+        {
+            replica.readiness.finish_import(count);
+        }
         match config.genesis {
             Some(genesis) => replica.storage.start_chain(&mut replica.env, genesis)?,
             None => replica.env.emit_event(Event::ChainChanged),
@@ -986,8 +994,15 @@ impl Replica {
                 return Ok(Some(Reply::Done));
             }
             (Request::FinishImport { .. }, Running(storage)) => {
-                self.readiness.finish_import(storage.checkpoint_count());
-                Reply::Done
+                let count = storage.checkpoint_count();
+                self.readiness.finish_import(count);
+                if !self.readiness.has_view() {
+                    storage.put_record(
+                        &RecordKind::ImportedCount.build_key(&[]),
+                        kumo_log::codec::encode(&count),
+                    )?;
+                }
+                return Ok(Some(Reply::Done));
             }
         };
         self.env.send_reply(id, Ok(immediate_reply));

@@ -51,6 +51,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// Why this node cannot follow the chain of a peer. `problems` describes it.
     pub chain_fault: Option<ChainFault>,
+    /// Why the disk cannot store what the node downloads. `problems` includes it.
+    pub download_failure: Option<String>,
     /// The number of durable checkpoints.
     pub checkpoint_count: u64,
     /// The greatest number of checkpoints here, on a linked peer, or on that peer's route.
@@ -234,6 +236,7 @@ impl StatusSources<'_> {
         });
         Status {
             problems: self.list_storage_problems(self.storage),
+            download_failure: self.describe_download_failure(),
             checkpoint_count: self.storage.history().durable_checkpoint_count(),
             snapshot_length: self.snapshots.catalog().get_committed_length(),
             snapshot_download: self.snapshots.get_progress(),
@@ -251,6 +254,21 @@ impl StatusSources<'_> {
             ],
             ..Status::default()
         }
+    }
+
+    fn describe_download_failure(&self) -> Option<String> {
+        let backoff = self.storage.download_backoff();
+        (self.storage.stop_cause().map(|cause| cause.to_string()))
+            .or_else(|| {
+                backoff
+                    .describe_problem()
+                    .filter(|_| backoff.is_persistent())
+            })
+            .or_else(|| {
+                self.snapshots
+                    .describe_problems()
+                    .find(|problem| problem.contains("the disk is full"))
+            })
     }
 
     fn count_own_unconfirmed(&self, storage: &ChainStorage) -> u64 {

@@ -1,6 +1,6 @@
 //! Replacing a stopped node's chain by a peer's.
 //!
-//! The peer's chain is downloaded into a second directory, so the node's data is unchanged until two renames.
+//! The peer's chain is downloaded into a second directory, so the node's data is unchanged until it is complete.
 
 use std::fs;
 use std::net::Ipv4Addr;
@@ -21,6 +21,8 @@ use crate::directory::{RunMode, create_private_directory, sync_directory};
 use crate::{DataDirectory, Identity, Node, Settings, SetupError, generate_random_bytes};
 
 const DOWNLOAD_DIRECTORY: &str = "followed-chain";
+/// The name of the download's `data/` once it is ready to replace that of the node.
+const STAGED_DIRECTORY: &str = "staged-data";
 /// The start of the name of a bundle with writes that the node's chain lacked when it was replaced.
 const UNMERGED_PREFIX: &str = "unmerged-";
 /// How long a download may be without a peer that serves it.
@@ -119,6 +121,31 @@ pub async fn follow_chain(
 }
 
 impl DataDirectory {
+    /// Completes a replacement by [`follow_chain`] that has moved the former `data/` away, and cancels one
+    /// that has not. The caller holds the directory's lock.
+    pub(crate) fn install_staged_data(
+        &self,
+        identity: &Identity,
+        settings: &Settings,
+    ) -> Result<(), SetupError> {
+        let download = Self::new(self.path().join(DOWNLOAD_DIRECTORY));
+        let (staged_path, data_path) = (download.path().join(STAGED_DIRECTORY), self.data_path());
+        if !staged_path.exists() {
+            return Ok(());
+        }
+        // Another command may have created an empty `data/` since.
+        if data_path.exists() && fs::remove_dir(&data_path).is_err() {
+            return rename_durably(&staged_path, &download.data_path());
+        }
+        // The markers have the votes and the confirmed length of the former chain.
+        crate::marker::remove_markers(
+            &self.get_marker_path(identity),
+            identity,
+            settings.durable_marker_directory.as_deref(),
+        )?;
+        rename_durably(&staged_path, &data_path)
+    }
+
     /// The bundles that [`follow_chain`] has left, and nobody has deleted.
     pub(crate) fn list_unmerged_bundles(&self) -> Vec<PathBuf> {
         let entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
@@ -230,6 +257,9 @@ impl Follower {
                 self.remove_download()?;
                 break status.problems.join("; ");
             }
+            if let Some(cause) = status.download_failure {
+                break cause;
+            }
             let applied_count = node.shared().view.get_status().applied_checkpoint_count;
             let limit = target_count.unwrap_or(u64::MAX);
             let counts = [status.checkpoint_count, applied_count].map(|count| count.min(limit));
@@ -262,24 +292,24 @@ impl Follower {
         Err(RecoveryError::Download(cause))
     }
 
-    /// A crash between the renames leaves no `data/`, which is as safe as a wipe.
+    /// A crash between the renames leaves no `data/`, and the next start installs the staged one.
     fn replace_data(&self, replaced_path: &Path) -> Result<(), SetupError> {
         let mut target = self.download.open_storage()?;
-        copy_idempotency_records(&self.directory.open_storage()?, &mut target)?;
+        let source = self.directory.open_storage()?;
+        copy_idempotency_records(&source, &mut target)?;
+        target.copy_losses(&source)?;
+        drop(source);
         if target.chain().is_some_and(|chain| self.is_hub(chain)) {
             record_chain_choice(&mut target)?;
         }
         target.close()?;
-        let durable_directory = self.settings.durable_marker_directory.as_deref();
-        let data_path = self.directory.data_path();
-        rename_durably(&data_path, replaced_path)?;
-        // The markers have the votes and the confirmed length of the former chain.
-        crate::marker::remove_markers(
-            &self.directory.get_marker_path(&self.identity),
-            &self.identity,
-            durable_directory,
+        rename_durably(
+            &self.download.data_path(),
+            &self.download.path().join(STAGED_DIRECTORY),
         )?;
-        rename_durably(&self.download.data_path(), &data_path)
+        rename_durably(&self.directory.data_path(), replaced_path)?;
+        self.directory
+            .install_staged_data(&self.identity, &self.settings)
     }
 
     fn remove_download(&self) -> Result<(), SetupError> {

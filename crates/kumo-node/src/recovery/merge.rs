@@ -116,10 +116,13 @@ impl Node {
     ) -> Result<(), RecoveryError> {
         while let Some(mut entries) = reader.poll_entries() {
             let chain = self.read_confirmed_chain()?;
-            entries.restrict_readmissions(&chain, reader.shared_count().unwrap_or(0), |index| {
+            let shared_count = reader.shared_count().unwrap_or(0);
+            let read_checkpoint = |index| {
                 let header = self.shared().history.read_header(index);
                 Ok::<_, NodeError>(header.map_err(RequestError::from)?.0)
-            })?;
+            };
+            entries.restrict_readmissions(&chain, shared_count, read_checkpoint)?;
+            entries.preserve_demotions(&chain, shared_count, read_checkpoint)?;
             let counts = entries.count_entries(&chain)?;
             if counts.new_count > 0 {
                 self.confirm_entries(&entries).await?;

@@ -37,6 +37,7 @@ pub(crate) fn start_runtime(
     let mut locks = vec![directory.lock()?];
     let data_path = directory.data_path();
     let transport_config = build_transport_config(identity, settings, &data_path)?;
+    directory.install_staged_data(identity, settings)?;
     directory.prepare_data_path()?;
     sync_directory(directory.path())?;
 

@@ -145,6 +145,46 @@ impl LostEntries {
         Ok(())
     }
 
+    /// Limits the roles of each member that `chosen` has demoted after its first `shared_count` checkpoints,
+    /// other than by a merge, to those that it last assigned. `read_checkpoint` reads the checkpoint of
+    /// `chosen` at an index.
+    pub fn preserve_demotions<E>(
+        &mut self,
+        chosen: &ChainState,
+        shared_count: u64,
+        read_checkpoint: impl Fn(u64) -> Result<Checkpoint, E>,
+    ) -> Result<(), E> {
+        let membership = chosen.membership();
+        for change in self.changes.iter_mut().flat_map(|(_, changes)| changes) {
+            let Change::Put(Member { key, roles, .. }) = change else {
+                continue;
+            };
+            if roles.is_empty() || membership.count_changes(key) < 2 {
+                continue;
+            }
+            let (mut is_demoted, mut assigned_roles) = (false, Roles::default());
+            for index in shared_count..chosen.checkpoint_count() {
+                let [before, after] =
+                    [index, index + 1].map(|count| membership.get_roles_at(key, count));
+                if before != after && !is_merge(membership, &read_checkpoint(index)?) {
+                    let is_revoked = |role| before.contains(role) && !after.contains(role);
+                    is_demoted |= is_revoked(Role::Admin) || is_revoked(Role::Writer);
+                    assigned_roles = after;
+                }
+            }
+            if is_demoted {
+                let is_kept =
+                    |role: &Role| *role != Role::Confirmer && assigned_roles.contains(*role);
+                *roles = roles.iter().filter(is_kept).collect();
+                // Empty roles would be a removal, which the lost chain did not make.
+                if roles.is_empty() {
+                    *roles = [Role::Reader].into();
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// The checkpoint after `base` that confirms the entries which it lacks, if there are any.
     pub fn build_checkpoint(
         &self,

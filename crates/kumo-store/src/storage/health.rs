@@ -83,6 +83,15 @@ impl Storage {
         self.delete_record(UNHANDLED_LOSS_KEY)
     }
 
+    /// Adds the unacknowledged losses of `source`, which this storage replaces.
+    pub fn copy_losses(&mut self, source: &Self) -> Result<(), StoreError> {
+        for description in source.list_losses() {
+            self.losses.add_description(description.clone());
+            self.has_unsaved_losses = true;
+        }
+        self.save_losses()
+    }
+
     /// Empties [`list_losses`](Self::list_losses).
     pub fn acknowledge_losses(&mut self) -> Result<(), StoreError> {
         let losses = Losses {

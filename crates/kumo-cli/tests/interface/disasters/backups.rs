@@ -151,3 +151,31 @@ fn a_device_whose_last_checkpoint_is_damaged_exports_its_writes_without_it() {
         hub.get_quantities("")["north/rice/"] == 2
     });
 }
+
+#[test]
+fn an_offline_device_that_is_killed_right_after_its_first_import_has_a_view() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.initialize_peer();
+    let member =
+        json!({"name": "tablet", "public_key": tablet.identity["public_key"], "roles": ["writer"]});
+    hub.post("/v1/members", &member).expect_ok();
+    // Large batches take much longer to apply than to import.
+    for round in 0..10 {
+        hub.write_confirmed(&Vec::from_iter((0..20).map(|batch| {
+            let receipts = (0..1000).map(|index| {
+                build_receive(
+                    &format!("site-{round}-{batch}"),
+                    &format!("item-{index}"),
+                    1,
+                )
+            });
+            json!({"type": "batch", "operations": Vec::from_iter(receipts)})
+        })));
+    }
+    let bundle = export_bundle(&hub);
+    hub.kill();
+    start_node(&mut tablet, "tablet", &[]);
+    tablet.run_json(&["bundle", "import", &bundle]);
+    restart_node(&mut tablet, "tablet", &[]);
+    tablet.write(build_issue("site-9-19", "item-999", 1));
+}

@@ -237,3 +237,114 @@ fn a_device_of_the_chosen_chain_keeps_no_report_of_a_conflict() {
     tablet.wait_for_same_view(&hub);
     assert_eq!(get_status(&tablet)["problems"], json!([]));
 }
+
+/// Returns a hub, and an offline tablet of the chain that the hub has lost.
+fn create_diverged_tablet() -> [TestNode; 2] {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 5));
+    assert!(tablet.terminate());
+    start_second_chain(&mut hub);
+    restart_node(&mut tablet, "tablet", &[]);
+    [hub, tablet]
+}
+
+fn merge_and_follow(hub: &TestNode, tablet: &mut TestNode) {
+    run_recovery(hub, &["choose-chain", &export_bundle(tablet)]);
+    assert!(tablet.terminate());
+    let summary = run_recovery(tablet, &["follow", "--peer", &hub.listen_address]);
+    assert!(summary["replaced_directory"].is_string());
+}
+
+#[test]
+fn a_start_completes_an_interrupted_replacement_with_its_idempotency_keys() {
+    let [hub, mut tablet] = create_diverged_tablet();
+    let receipt = write_with_key(&tablet);
+    merge_and_follow(&hub, &mut tablet);
+    // This reverts the command's last rename.
+    let download_path = tablet.data_directory().join("followed-chain");
+    fs::create_dir(&download_path).unwrap();
+    fs::rename(
+        tablet.data_directory().join("data"),
+        download_path.join("staged-data"),
+    )
+    .unwrap();
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    assert_eq!(write_with_key(&tablet)["id"], receipt["id"]);
+}
+
+#[test]
+fn a_replacement_keeps_the_report_of_lost_writes() {
+    let [hub, mut tablet] = create_diverged_tablet();
+    let entries = fs::read_dir(tablet.data_directory().join("data/wal")).unwrap();
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let path = paths
+        .filter(|path| path.extension().is_some_and(|extension| extension == "wal"))
+        .max()
+        .unwrap();
+    let bytes = fs::read(&path).unwrap();
+    tablet.write(build_receive("north", "tea", 1));
+    assert!(tablet.terminate());
+    fs::write(path, bytes).unwrap();
+    restart_node(&mut tablet, "tablet", &[]);
+    wait_for_problem(&tablet, "acknowledge-loss");
+    merge_and_follow(&hub, &mut tablet);
+    restart_node(&mut tablet, "tablet", &[]);
+    let has_report = || {
+        get_status(&tablet)["problems"]
+            .to_string()
+            .contains("acknowledge-loss")
+    };
+    assert!(has_report());
+    tablet.run_json(&["storage", "acknowledge-loss"]);
+    assert!(!has_report());
+}
+
+#[cfg(unix)]
+#[test]
+fn a_download_ends_with_an_error_if_the_disk_refuses_writes() {
+    let hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    assert!(tablet.terminate());
+    let mut hashes =
+        (0_u32..).map(|index| kumo_log::Hash::compute("test", &[&index.to_le_bytes()]).to_string());
+    hub.write_confirmed(&[(); 60].map(|()| {
+        json!({"type": "kv.put", "key": "k", "value": String::from_iter(hashes.by_ref().take(750))})
+    }));
+    let token = hub.run_text(&["invite", "--name", "laptop"], b"");
+    for (node, arguments) in [
+        (
+            TestNode::create(),
+            vec!["join", token.trim(), "--no-discovery"],
+        ),
+        (
+            tablet,
+            vec!["recover", "follow", "--peer", &hub.listen_address, "--yes"],
+        ),
+    ] {
+        let command = node.build_command(&arguments);
+        let log_path = node.get_path("download.log");
+        // A limit on the size of files needs no privileges, unlike a small volume.
+        let mut child = std::process::Command::new("sh")
+            .args(["-c", "trap '' XFSZ; ulimit -f 512; exec \"$@\"", "sh"])
+            .arg(command.get_program())
+            .args(command.get_args())
+            .envs(
+                command
+                    .get_envs()
+                    .filter_map(|(name, value)| Some((name, value?))),
+            )
+            .stderr(fs::File::create(&log_path).unwrap())
+            .spawn()
+            .unwrap();
+        let deadline = std::time::Instant::now() + Duration::from_secs(60);
+        while child.try_wait().unwrap().is_none() && std::time::Instant::now() < deadline {
+            thread::sleep(Duration::from_millis(50));
+        }
+        child.kill().unwrap();
+        assert_eq!(child.wait().unwrap().code(), Some(1));
+        let message = fs::read_to_string(log_path).unwrap();
+        assert!(message.contains("the disk refuses writes"), "{message}");
+    }
+}

@@ -58,3 +58,35 @@ fn a_merge_keeps_readmissions_and_the_removal_in_a_pruned_bundle() {
     let actual = [stolen, namesake, early, late].map(|node| has_member(&hub, &node));
     assert_eq!(actual, [false, true, true, true]);
 }
+
+#[test]
+fn a_merge_keeps_the_demotions_of_the_chosen_chain() {
+    let mut hub = TestNode::start_founder();
+    let [demoted, promoted] = ["demoted", "promoted"].map(|name| (name, hub.initialize_peer()));
+    let set_roles = |hub: &TestNode, (name, node): &(&str, TestNode), roles: &[&str]| {
+        let member =
+            json!({"name": name, "public_key": node.identity["public_key"], "roles": roles});
+        hub.post("/v1/members", &member).expect_ok();
+        confirm_write(hub, build_receive("north", "rice", 1));
+    };
+    set_roles(&hub, &demoted, &["admin"]);
+    set_roles(&hub, &promoted, &["writer"]);
+    back_up_hub(&mut hub);
+    set_roles(&hub, &demoted, &["admin", "writer"]);
+    // A demotion that the merge itself applies does not limit the later changes.
+    set_roles(&hub, &promoted, &["reader"]);
+    set_roles(&hub, &promoted, &["admin"]);
+    let bundle = export_bundle(&hub);
+    start_second_chain(&mut hub);
+    set_roles(&hub, &demoted, &["reader"]);
+    run_recovery(&hub, &["choose-chain", &bundle]);
+    let members = hub.get_items("/v1/members");
+    for (name, role) in [("demoted", "reader"), ("promoted", "admin")] {
+        let member = members
+            .as_array()
+            .unwrap()
+            .iter()
+            .find(|member| member["name"] == name);
+        assert_eq!(member.unwrap()["roles"], json!([role]));
+    }
+}
