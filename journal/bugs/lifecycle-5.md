@@ -3,7 +3,8 @@
 - **Found by** a model tester.
 - **Symptom:** a retried write counted twice.
 - **Cause:** a start between the two renames created an empty `data/`, and the repeated command deleted the download.
-- **Fix:** the complete download is first renamed to `followed-chain/staged-data`. A start installs it if there is no
-  `data/`, and otherwise cancels the replacement.
+- **Fix:** the file `followed-chain/is-staged` marks a complete download before the first rename. A start installs it if
+  there is no `data/`, and otherwise cancels the replacement. A first version marked it by a third rename, which moved
+  the crash of the tester's script out of the gap.
 - **Test:** `a_start_completes_an_interrupted_replacement_with_its_idempotency_keys`.
-- **Cost:** one more rename.
+- **Cost:** one more file and sync.

@@ -21,8 +21,8 @@ use crate::directory::{RunMode, create_private_directory, sync_directory};
 use crate::{DataDirectory, Identity, Node, Settings, SetupError, generate_random_bytes};
 
 const DOWNLOAD_DIRECTORY: &str = "followed-chain";
-/// The name of the download's `data/` once it is ready to replace that of the node.
-const STAGED_DIRECTORY: &str = "staged-data";
+/// An empty file beside the download's `data/`, once that is ready to replace the data of the node.
+const STAGED_FLAG_FILE: &str = "is-staged";
 /// The start of the name of a bundle with writes that the node's chain lacked when it was replaced.
 const UNMERGED_PREFIX: &str = "unmerged-";
 /// How long a download may be without a peer that serves it.
@@ -129,21 +129,23 @@ impl DataDirectory {
         settings: &Settings,
     ) -> Result<(), SetupError> {
         let download = Self::new(self.path().join(DOWNLOAD_DIRECTORY));
-        let (staged_path, data_path) = (download.path().join(STAGED_DIRECTORY), self.data_path());
-        if !staged_path.exists() {
+        let flag_path = download.path().join(STAGED_FLAG_FILE);
+        if !flag_path.exists() {
             return Ok(());
         }
+        let (staged_path, data_path) = (download.data_path(), self.data_path());
         // Another command may have created an empty `data/` since.
-        if data_path.exists() && fs::remove_dir(&data_path).is_err() {
-            return rename_durably(&staged_path, &download.data_path());
+        if staged_path.exists() && (!data_path.exists() || fs::remove_dir(&data_path).is_ok()) {
+            // The markers have the votes and the confirmed length of the former chain.
+            crate::marker::remove_markers(
+                &self.get_marker_path(identity),
+                identity,
+                settings.durable_marker_directory.as_deref(),
+            )?;
+            rename_durably(&staged_path, &data_path)?;
         }
-        // The markers have the votes and the confirmed length of the former chain.
-        crate::marker::remove_markers(
-            &self.get_marker_path(identity),
-            identity,
-            settings.durable_marker_directory.as_deref(),
-        )?;
-        rename_durably(&staged_path, &data_path)
+        fs::remove_file(&flag_path).map_err(SetupError::for_file(&flag_path))?;
+        sync_directory(download.path())
     }
 
     /// The bundles that [`follow_chain`] has left, and nobody has deleted.
@@ -303,10 +305,11 @@ impl Follower {
             record_chain_choice(&mut target)?;
         }
         target.close()?;
-        rename_durably(
-            &self.download.data_path(),
-            &self.download.path().join(STAGED_DIRECTORY),
-        )?;
+        let flag_path = self.download.path().join(STAGED_FLAG_FILE);
+        fs::File::create(&flag_path)
+            .and_then(|file| file.sync_all())
+            .map_err(SetupError::for_file(&flag_path))?;
+        sync_directory(self.download.path())?;
         rename_durably(&self.directory.data_path(), replaced_path)?;
         self.directory
             .install_staged_data(&self.identity, &self.settings)

@@ -265,9 +265,10 @@ fn a_start_completes_an_interrupted_replacement_with_its_idempotency_keys() {
     // This reverts the command's last rename.
     let download_path = tablet.data_directory().join("followed-chain");
     fs::create_dir(&download_path).unwrap();
+    fs::write(download_path.join("is-staged"), "").unwrap();
     fs::rename(
         tablet.data_directory().join("data"),
-        download_path.join("staged-data"),
+        download_path.join("data"),
     )
     .unwrap();
     restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
