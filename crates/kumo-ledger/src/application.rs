@@ -245,6 +245,12 @@ impl Application for Ledger {
         Ok(has_tombstone)
     }
 
+    /// No rule reads a tombstone before its conflict is closed, so it may exist from the start.
+    fn derive_initial_value(&self, key: &[u8], value: &[u8]) -> Option<Vec<u8>> {
+        key.starts_with(&[Table::ConflictTombstone as u8])
+            .then(|| crate::rules::reset_tombstone(value))?
+    }
+
     fn may_use_escrow(&self, operation: &[u8]) -> bool {
         contains_operation(operation, |operation| {
             matches!(operation, Operation::ReleaseReservation(_))

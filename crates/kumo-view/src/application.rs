@@ -110,8 +110,14 @@ pub trait Application: Send + Sync + 'static {
         Ok(false)
     }
 
-    /// Whether an earlier release may have computed the `confirmed` rows wrongly. Each node of a database
-    /// that started at rules version 1 asks once, and then replays the entries after its newest snapshot.
+    /// Returns the value with which the row `key` must start, if a replay cannot otherwise reach its certified
+    /// `value`. See [`needs_rebuild`](Self::needs_rebuild).
+    fn derive_initial_value(&self, _key: &[u8], _value: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Whether an earlier release may have computed other `confirmed` rows than a replay would, in a database
+    /// that started at rules version 1. The hubs certify such rows if most have them, and otherwise replay.
     fn needs_rebuild(&self, _confirmed: &dyn Rows) -> Result<bool, ViewError> {
         Ok(false)
     }

@@ -64,6 +64,9 @@ pub(crate) enum Command {
     Rebuild(u64),
     /// Computes the confirmed view again from the first checkpoint.
     ReplayHistory,
+    /// The same, with the rows of a certified snapshot that a replay may not reproduce.
+    ReplayTowards(crate::RowSource),
+    CaptureConfirmed,
 }
 
 #[derive(Default)]
@@ -89,6 +92,7 @@ pub(crate) struct Shared {
     pub history: Box<dyn CheckpointSource>,
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
+    is_disputed: AtomicBool,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -109,6 +113,7 @@ impl Shared {
             history,
             observer: OnceLock::new(),
             are_guarantees_suspended: AtomicBool::new(false),
+            is_disputed: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -355,6 +360,27 @@ impl ViewHandle {
     /// stays until that has caught up.
     pub fn replay_history(&self) {
         self.shared.push_command(Command::ReplayHistory);
+    }
+
+    /// Like [`replay_history`](Self::replay_history), from the [`Application::derive_initial_value`] of each row
+    /// of a certified snapshot.
+    pub fn replay_history_towards(&self, read_rows: crate::RowSource) {
+        self.shared.push_command(Command::ReplayTowards(read_rows));
+    }
+
+    /// Passes the confirmed view to the observer, at whichever checkpoint it is.
+    pub fn capture_confirmed(&self) {
+        self.shared.push_command(Command::CaptureConfirmed);
+    }
+
+    /// Says whether the nodes that this one follows have other rows for the same confirmed entries.
+    pub fn set_disputed(&self, is_disputed: bool) {
+        self.shared.is_disputed.store(is_disputed, Ordering::SeqCst);
+    }
+
+    /// See [`set_disputed`](Self::set_disputed).
+    pub fn is_disputed(&self) -> bool {
+        self.shared.is_disputed.load(Ordering::SeqCst)
     }
 
     /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.

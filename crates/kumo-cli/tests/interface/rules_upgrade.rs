@@ -93,41 +93,54 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
     correct_merged_backlog(&hub, &tablet);
 }
 
-fn start_with_tombstones(name: &str) -> TestNode {
-    let mut hub = copy_fixture(&get_fixture_path("../tombstones").join(name));
-    hub.start(&[]);
-    hub.wait_until_ready();
-    hub
+fn start_with_tombstones(name: &str, arguments: &[&str]) -> TestNode {
+    let mut node = copy_fixture(&get_fixture_path("../tombstones").join(name));
+    node.start(arguments);
+    node.wait_until_ready();
+    node
+}
+
+fn restart_without_view(node: &mut TestNode) {
+    std::fs::remove_dir_all(node.data_directory().join("data/view")).unwrap();
+    node.start(&[]);
+    node.wait_until_ready();
 }
 
 #[track_caller]
-fn wait_for_view_hash(node: &TestNode, expected: &Value) {
+fn wait_for_view_hash(node: &TestNode, expected: &str) {
     wait_until("the confirmed view has the expected view_hash", || {
-        get_hashes(node, "confirmed")[1] == *expected
+        node.get("/v1/digest?view=confirmed").body["view_hash"] == expected
     });
 }
 
 #[test]
-fn a_view_with_a_tombstone_of_the_first_rules_gets_the_hash_that_release_0_1_0_computes() {
-    let hub = start_with_tombstones("unsnapshotted");
-    wait_for_view_hash(&hub, &json!("3fa04a46fa6aa58a4b60fb59e4f50d96"));
+fn a_device_with_a_tombstone_that_its_hub_lacks_gets_the_hash_that_release_0_1_0_computes() {
+    let mut hub = copy_fixture(&get_fixture_path("../tombstones/unsnapshotted"));
+    restart_without_view(&mut hub);
+    let tablet = start_with_tombstones("tablet", &["--peer", &hub.listen_address]);
+    for node in [&hub, &tablet] {
+        wait_for_view_hash(node, "3fa04a46fa6aa58a4b60fb59e4f50d96");
+    }
 }
 
 #[test]
-fn a_rebuild_and_a_replay_keep_the_certified_tombstones_and_drop_the_later_ones() {
-    let mut hub = start_with_tombstones("snapshotted");
-    wait_until("the view is rebuilt", || {
-        get_hashes(&hub, "confirmed")[1] != "ee37489e86b8b0decb81421b663b09b8"
-    });
-    let [_, expected] = get_hashes(&hub, "confirmed");
-    assert_eq!(hub.get("/v1/status").expect_ok()["problems"], json!([]));
-    assert_eq!(list_outcomes(&hub, "tablet")[6], "rejected");
-
-    hub.terminate();
-    std::fs::remove_dir_all(hub.data_directory().join("data/view")).unwrap();
-    hub.start(&[]);
-    hub.wait_until_ready();
-    wait_for_view_hash(&hub, &expected);
+fn tombstones_that_the_hubs_agree_on_reach_a_new_device_and_survive_a_replay() {
+    for (name, length, expected) in [
+        ("unsnapshotted", 29, "e1562a29102cd582a210ce3c668d165d"),
+        ("snapshotted", 70_032, "ee37489e86b8b0decb81421b663b09b8"),
+    ] {
+        let mut hub = start_with_tombstones(name, &[]);
+        wait_until("the view is certified", || {
+            hub.get("/v1/status").body["snapshot_length"].as_u64() >= Some(length)
+        });
+        assert_eq!(get_hashes(&hub, "confirmed")[1], expected);
+        hub.identity = hub.run_json(&["status"]);
+        hub.run_json(&["confirmer", "trust-disk"]);
+        wait_for_view_hash(&hub.start_member("auditor", &["reader"]), expected);
+        hub.terminate();
+        restart_without_view(&mut hub);
+        wait_for_view_hash(&hub, expected);
+    }
 }
 
 #[test]
@@ -174,4 +187,22 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
     });
     hub.post("/v1/rules/upgrade", &json!({}))
         .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
+}
+
+#[test]
+fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
+    let mut hub = start_with_tombstones("counted", &[]);
+    wait_until("the view is certified", || {
+        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
+    });
+    let (expected, [_, view_hash]) = (
+        hub.get_items("/v1/history?limit=38"),
+        get_hashes(&hub, "confirmed"),
+    );
+    hub.terminate();
+    restart_without_view(&mut hub);
+    wait_for_view_hash(&hub, view_hash.as_str().unwrap());
+    wait_until("history has its outcomes again", || {
+        hub.get("/v1/history?limit=38").body["items"] == expected
+    });
 }

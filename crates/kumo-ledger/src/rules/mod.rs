@@ -29,7 +29,7 @@ pub use self::import::IMPORT_MARKER_PREFIX;
 pub(crate) use self::import::{find_marker, is_marker_key};
 pub(crate) use self::instance::{compute_instance_checksum, compute_stock_checksum};
 pub(crate) use self::keys::declare_keys;
-pub(crate) use self::resolution::Tombstone;
+pub(crate) use self::resolution::{Tombstone, reset_tombstone};
 pub(crate) use self::stock::{check_reserved_withdrawal, decode_observed_reservation};
 pub(crate) use self::task::is_observed_task;
 use crate::MAX_LIST_LENGTH;

@@ -35,6 +35,15 @@ pub(crate) struct Tombstone {
     pub movement_hashes: Vec<u32>,
 }
 
+/// Returns the tombstone `value` as `conflict.resolve` first wrote it.
+pub(crate) fn reset_tombstone(value: &[u8]) -> Option<Vec<u8>> {
+    let tombstone = codec::decode("tombstone", value).ok()?;
+    Some(codec::encode(&Tombstone {
+        decision: Decision::Resolved,
+        ..tombstone
+    }))
+}
+
 fn hash_movement(operation: &Operation<'_>, observed: &Observed<'_>) -> Option<u32> {
     let movement = GoodsMovement::from_operation(operation, observed)?;
     let names = [movement.debited, movement.credited].map(|stock| stock.map(|stock| stock.names()));

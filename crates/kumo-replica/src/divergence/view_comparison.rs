@@ -1,15 +1,21 @@
-//! Detects the confirmers that compute other rows from the same confirmed entries.
+//! Detects the confirmers that compute other rows from the same confirmed entries. In a database whose
+//! views earlier releases may have split, each device also compares its view with its uplink's.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use kumo_log::PublicKey;
-use kumo_sync::{replication::Peers, topology::LinkId};
+use kumo_sync::{
+    replication::{Access, Peers},
+    topology::{LinkId, LinkKind},
+};
 use kumo_view::{Digest, ViewHandle, ViewKind};
 
-use crate::{environment::Environment, storage::ChainStorage};
+use crate::{
+    environment::Environment, snapshots::view_rebuild::may_have_split_views, storage::ChainStorage,
+};
 
 /// The least time between two digests on one link.
 const SEND_INTERVAL: Duration = Duration::from_secs(2);
@@ -31,6 +37,7 @@ pub(crate) struct ViewComparison {
     /// The digests of the confirmed view in `store_generation`, by ascending length.
     digests: VecDeque<Digest>,
     store_generation: Option<u64>,
+    is_confirmer: bool,
 }
 
 impl ViewComparison {
@@ -51,7 +58,12 @@ impl ViewComparison {
         env: &mut Environment,
     ) -> Vec<(LinkId, Digest)> {
         let mut outgoing = Vec::new();
-        if !storage.is_confirmer(&env.key()) {
+        let (is_confirmer, includes_devices) = (
+            storage.is_confirmer(&env.key()),
+            may_have_split_views(storage),
+        );
+        self.is_confirmer = is_confirmer;
+        if !is_confirmer && !includes_devices {
             self.links.clear();
             return outgoing;
         }
@@ -59,12 +71,20 @@ impl ViewComparison {
             return outgoing;
         };
         for (link, peer) in peers.iter() {
-            if peer.protocol_version < 2 || !storage.is_confirmer(&peer.key) {
+            let is_mesh = is_confirmer && storage.is_confirmer(&peer.key);
+            let is_source = is_mesh || (!is_confirmer && peer.kind == LinkKind::Upstream);
+            let is_receiver = is_mesh || (includes_devices && peer.kind == LinkKind::Downstream);
+            if peer.protocol_version < 2 || peer.access != Access::Member {
+                continue;
+            }
+            if !is_source && !is_receiver && !includes_devices {
                 self.links.remove(&link);
                 continue;
             }
             let state = self.links.entry(link).or_default();
-            if let Some(received) = state.received
+            if !is_source {
+                state.mismatch = None;
+            } else if let Some(received) = state.received
                 && let Ok(index) = self
                     .digests
                     .binary_search_by_key(&received.length, |own| own.length)
@@ -79,6 +99,19 @@ impl ViewComparison {
                 outgoing.push((link, digest));
             }
         }
+        let keys = BTreeSet::from_iter(
+            self.links
+                .values()
+                .filter_map(|state| Some(state.mismatch?.0)),
+        );
+        let confirmers = storage.chain().confirmers();
+        // A confirmer keeps a view that a majority may have.
+        let tolerated_count = if is_confirmer {
+            confirmers.keys.len() - confirmers.majority()
+        } else {
+            0
+        };
+        view.set_disputed(keys.len() > tolerated_count);
         outgoing
     }
 
@@ -104,6 +137,11 @@ impl ViewComparison {
         let mismatches = self.links.values().filter_map(|state| state.mismatch);
         let length = mismatches.clone().map(|(_, length)| length).max()?;
         let names = Vec::from_iter(mismatches.filter_map(|(key, _)| storage.find_name(&key)));
+        if !self.is_confirmer {
+            return Some(format!(
+                "the view differs from that of {names:?} at confirmed_length {length}; it is replaced once a majority of hubs run this release and agree"
+            ));
+        }
         Some(format!(
             "the view differs from that of the hubs {names:?} at confirmed_length {length}; compare \
              `view_hash` in `GET /v1/digest?view=confirmed`, then stop each hub that differs from the majority, \

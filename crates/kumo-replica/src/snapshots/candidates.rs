@@ -69,6 +69,7 @@ impl CheckpointObserver for Observer {
             .store(previous_length, Ordering::Relaxed);
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
+            || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
     }
 
     fn handle_capture(&self, capture: ConfirmedCapture) {
@@ -208,7 +209,7 @@ impl Candidates {
             "was replaced"
         };
         Some(format!(
-            "the view differed from the certified snapshot at checkpoint_count {count}, and {action}; check this node's memory and disk"
+            "the view differed from the certified snapshot at checkpoint_count {count}, and {action}; unless earlier releases ran this database, check this node's memory and disk"
         ))
     }
 

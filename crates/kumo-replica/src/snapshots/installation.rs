@@ -101,10 +101,6 @@ impl Installation {
         self.is_reinstallation_requested = true;
     }
 
-    pub fn is_reinstallation_requested(&self) -> bool {
-        self.is_reinstallation_requested
-    }
-
     pub fn fast_forward_count(&self) -> u64 {
         self.fast_forward_count
     }

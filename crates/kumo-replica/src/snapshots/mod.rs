@@ -15,7 +15,7 @@ pub(crate) mod pruning;
 pub(crate) mod rows;
 mod screening;
 pub(crate) mod upload;
-mod view_rebuild;
+pub(crate) mod view_rebuild;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -108,7 +108,7 @@ pub(crate) enum SnapshotJobOutput {
     EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
     DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
     Outcomes(OutcomeJobOutput),
-    ViewChecked(Result<bool, kumo_view::ViewError>),
+    ViewChecked(Result<view_rebuild::ViewCheck, kumo_view::ViewError>),
 }
 
 impl From<SnapshotJobOutput> for JobOutput {
@@ -140,11 +140,13 @@ impl SnapshotManager {
     /// Reads the committed snapshot, and has `view` capture candidates.
     pub fn open(storage: &Storage, view: &ViewHandle) -> Self {
         let (config, catalog) = (SnapshotConfig::default(), Catalog::open(storage));
+        let mut candidates = Candidates::observe(view, config.interval);
+        candidates.select_copy_target(&catalog);
         Self {
             config,
             view: view.clone(),
             is_round_due: false,
-            candidates: Candidates::observe(view, config.interval),
+            candidates,
             builder: Builder::new(config),
             certification: Certification::default(),
             downloader: Downloader::default(),
@@ -153,7 +155,7 @@ impl SnapshotManager {
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
             screening: Screening::default(),
-            view_rebuild: ViewRebuild::new(),
+            view_rebuild: ViewRebuild::default(),
             catalog,
         }
     }
@@ -246,6 +248,7 @@ impl SnapshotManager {
                 storage,
                 &self.view,
                 &self.catalog,
+                &mut self.candidates,
                 &mut self.installation,
                 env,
             );

@@ -18,7 +18,7 @@ use kumo_view::{ConfirmedOutcome, OutcomeCode, ViewError, ViewHandle, ViewKind, 
 
 use crate::{
     environment::Environment,
-    snapshots::{SnapshotJobOutput, catalog::Catalog},
+    snapshots::{SnapshotJobOutput, catalog::Catalog, view_rebuild::may_have_split_views},
     storage::ChainStorage,
 };
 
@@ -66,6 +66,7 @@ pub(crate) struct OutcomeRepair {
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
     pending_reply_count: usize,
+    has_replayed: bool,
 }
 
 impl OutcomeRepair {
@@ -80,6 +81,7 @@ impl OutcomeRepair {
             install_at: Duration::ZERO,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
+            has_replayed: false,
         }
     }
 
@@ -147,16 +149,33 @@ impl OutcomeRepair {
             self.progressed_at = env.now();
             return self.start_outcome_scan(env, (!is_confirmer).then_some(env.key()));
         }
+        // The only confirmer has nobody to wait for. Later replays keep the delay, in case the first one failed.
+        let is_only_source = !self.has_replayed
+            && may_have_split_views(storage)
+            && storage.chain().confirmers().keys.len() == 1;
         let replay_at = self.progressed_at + REPLAY_DELAY;
         if is_confirmer
-            && env.is_due(replay_at)
+            && (is_only_source || env.is_due(replay_at))
             && catalog
                 .find_missing_history(storage, &self.view, env)
                 .is_none()
         {
             tracing::warn!("no confirmer supplies the skipped outcomes; replaying the history");
-            self.view.replay_history();
-            (self.missing, self.cursor) = (Vec::new(), None);
+            match catalog
+                .get_intact()
+                .filter(|_| may_have_split_views(storage))
+                .cloned()
+            {
+                Some(snapshot) => {
+                    let store = catalog.store().clone();
+                    self.view.replay_history_towards(Box::new(move |sink| {
+                        let mut hashes = snapshot.manifest.row_chunks.iter();
+                        hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
+                    }));
+                }
+                None => self.view.replay_history(),
+            }
+            (self.missing, self.cursor, self.has_replayed) = (Vec::new(), None, true);
         } else {
             self.send_outcome_request(storage, peers, env);
         }

@@ -1,94 +1,135 @@
-//! Computes a stored view again, once, if an earlier release may have computed it wrongly.
+//! Reconciles views that two earlier releases computed differently from the same entries.
 //!
-//! The rebuild starts at the committed snapshot, so certified rows and the outcomes before them stay.
+//! A view on which a majority of confirmers agree never changes. A replay may not reproduce it, so they certify
+//! a snapshot of it at once. Only a node whose view is disputed installs that snapshot, or else replays.
 
 use std::time::Duration;
 
 use kumo_view::{CheckpointSource, ViewError, ViewHandle, ViewKind};
 
-use super::{SnapshotJobOutput, catalog::Catalog, installation::Installation};
+use super::{
+    SnapshotJobOutput, candidates::Candidates, catalog::Catalog, installation::Installation,
+};
 use crate::{environment::Environment, records::RecordKind, storage::ChainStorage};
 
 /// The delay before a view or a history that could not be read is checked again.
 const CHECK_RETRY_DELAY: Duration = Duration::from_secs(60);
+/// A confirmer captures a view that has not advanced for this long, so the others capture the same one.
+const CAPTURE_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy)]
-pub(crate) enum ViewRebuild {
-    Unchecked {
-        check_at: Duration,
+/// Whether an earlier release may have computed this database's views differently.
+pub(crate) fn may_have_split_views(storage: &ChainStorage) -> bool {
+    storage.chain().genesis().rules_version == 1
+}
+
+/// What a job of [`ViewRebuild`] found.
+pub(crate) enum ViewCheck {
+    /// Whether a replay may not reproduce the view at `checkpoint_count`.
+    Reproducibility {
+        checkpoint_count: u64,
+        needs_snapshot: bool,
     },
-    Checking,
-    Required,
-    /// The view's rows are replaced once it has another store generation.
-    Running {
-        store_generation: Option<u64>,
-    },
-    /// No rebuild is needed, and storage has no record of that yet.
-    Unrecorded,
-    Finished,
+    /// Whether a replay can run, and may change the view.
+    Replay(bool),
+}
+
+#[derive(Default)]
+pub(crate) struct ViewRebuild {
+    is_job_running: bool,
+    check_at: Duration,
+    /// The least checkpoint count of a certified snapshot that covers the stored view, once that is checked.
+    required_snapshot_count: Option<u64>,
+    /// The view's checkpoint count, and when to capture it.
+    next_capture: (u64, Option<Duration>),
+    /// The count of the newest certified snapshot at the last repair. Repeating that would change nothing.
+    repaired_count: Option<u64>,
+    is_replay_due: bool,
 }
 
 impl ViewRebuild {
-    pub fn new() -> Self {
-        Self::Unchecked {
-            check_at: Duration::ZERO,
-        }
-    }
-
     pub fn advance(
         &mut self,
         storage: &mut ChainStorage,
         view: &ViewHandle,
         catalog: &Catalog,
+        candidates: &mut Candidates,
         installation: &mut Installation,
         env: &mut Environment,
     ) {
-        match *self {
-            Self::Unchecked { .. }
-                if storage.chain().genesis().rules_version > 1
-                    || RecordKind::ViewChecked.is_present(storage) =>
-            {
-                *self = Self::Finished;
+        if !may_have_split_views(storage) || self.is_job_running || !env.is_due(self.check_at) {
+            return;
+        }
+        let (newest_count, checkpoint_count) =
+            (catalog.get_newest_count(), catalog.get_intact_count());
+        if std::mem::take(&mut self.is_replay_due) {
+            tracing::warn!(
+                checkpoint_count,
+                "the view differs from that of the hubs; rebuilding it from checkpoint_count"
+            );
+            match catalog.get_intact() {
+                Some(_) => installation.request_reinstallation(),
+                None => view.replay_history(),
             }
-            Self::Unchecked { check_at } if env.is_due(check_at) => {
-                self.start_check(storage, view, catalog, env)
+        } else if view.is_disputed()
+            && !candidates.needs_repair()
+            && self.repaired_count != Some(newest_count)
+        {
+            self.repaired_count = Some(newest_count);
+            match newest_count > checkpoint_count {
+                true => candidates.record_divergence(newest_count),
+                false => self.start_replay_check(storage, view, checkpoint_count, env),
             }
-            Self::Required => {
-                tracing::warn!(
-                    checkpoint_count = catalog.get_intact_count(),
-                    "an earlier release may have computed the view wrongly; rebuilding it from checkpoint_count"
-                );
-                *self = Self::Running {
-                    store_generation: view.get_store_generation(),
-                };
-                match catalog.get_intact() {
-                    Some(_) => installation.request_reinstallation(),
-                    None => view.replay_history(),
-                }
-            }
-            Self::Running { store_generation }
-                if store_generation != view.get_store_generation()
-                    && !installation.is_reinstallation_requested() =>
-            {
-                *self = Self::Unrecorded;
-                env.wake_now();
-            }
-            // Without the record, the next start repeats the rebuild, which gives the same view.
-            Self::Unrecorded => {
-                if let Err(error) = RecordKind::ViewChecked.set_present(storage, true) {
-                    tracing::warn!("cannot record that the view was checked: {error}");
-                }
-                *self = Self::Finished;
-            }
-            _ => {}
+        } else if storage.is_confirmer(&env.key()) && !RecordKind::ViewChecked.is_present(storage) {
+            self.certify_view(storage, view, newest_count, env);
         }
     }
 
-    fn start_check(
+    fn certify_view(
+        &mut self,
+        storage: &mut ChainStorage,
+        view: &ViewHandle,
+        newest_count: u64,
+        env: &mut Environment,
+    ) {
+        let Some(reader) = view.read(ViewKind::Confirmed) else {
+            return;
+        };
+        let checkpoint_count = reader.chain().checkpoint_count();
+        match self.required_snapshot_count {
+            None => self.start_job(env, move || {
+                let needs_snapshot = reader.application().needs_rebuild(&reader)?;
+                Ok(ViewCheck::Reproducibility {
+                    checkpoint_count,
+                    needs_snapshot,
+                })
+            }),
+            Some(count) if count <= newest_count => {
+                if let Err(error) = RecordKind::ViewChecked.set_present(storage, true) {
+                    tracing::warn!("cannot record that the view was checked: {error}");
+                    self.check_at = env.now() + CHECK_RETRY_DELAY;
+                }
+            }
+            Some(_) => {
+                if self.next_capture.0 != checkpoint_count {
+                    self.next_capture = (checkpoint_count, Some(env.now() + CAPTURE_DELAY));
+                }
+                if self
+                    .next_capture
+                    .1
+                    .take_if(|time| env.is_due(*time))
+                    .is_some()
+                {
+                    view.capture_confirmed();
+                }
+            }
+        }
+    }
+
+    fn start_replay_check(
         &mut self,
         storage: &ChainStorage,
         view: &ViewHandle,
-        catalog: &Catalog,
+        first_index: u64,
         env: &mut Environment,
     ) {
         let Some(reader) = view.read(ViewKind::Confirmed) else {
@@ -96,33 +137,44 @@ impl ViewRebuild {
         };
         let (history, indexes) = (
             storage.history().clone(),
-            catalog.get_intact_count()..storage.checkpoint_count(),
+            first_index..storage.checkpoint_count(),
         );
-        let check_view = move || {
-            if !reader.application().needs_rebuild(&reader)? {
-                return Ok(false);
+        self.start_job(env, move || {
+            if first_index == 0 && !reader.application().needs_rebuild(&reader)? {
+                return Ok(ViewCheck::Replay(false));
             }
             // The view may be the only remaining record of a damaged checkpoint.
             for index in indexes {
                 history.load_checkpoint(index)?;
             }
-            Ok(true)
-        };
-        env.start_job(move || SnapshotJobOutput::ViewChecked(check_view()).into());
-        *self = Self::Checking;
+            Ok(ViewCheck::Replay(true))
+        });
     }
 
-    /// `result` says whether the view needs a rebuild.
-    pub fn finish_check(&mut self, env: &Environment, result: Result<bool, ViewError>) {
-        *self = match result {
-            Ok(true) => Self::Required,
-            Ok(false) => Self::Unrecorded,
-            Err(error) => {
-                tracing::warn!("cannot rebuild the view of an earlier release yet: {error}");
-                Self::Unchecked {
-                    check_at: env.now() + CHECK_RETRY_DELAY,
-                }
+    fn start_job(
+        &mut self,
+        env: &mut Environment,
+        check: impl FnOnce() -> Result<ViewCheck, ViewError> + Send + 'static,
+    ) {
+        self.is_job_running = true;
+        env.start_job(move || SnapshotJobOutput::ViewChecked(check()).into());
+    }
+
+    pub fn finish_check(&mut self, env: &Environment, result: Result<ViewCheck, ViewError>) {
+        self.is_job_running = false;
+        match result {
+            Ok(ViewCheck::Reproducibility {
+                checkpoint_count,
+                needs_snapshot,
+            }) => {
+                self.required_snapshot_count =
+                    Some(if needs_snapshot { checkpoint_count } else { 0 });
             }
-        };
+            Ok(ViewCheck::Replay(is_due)) => self.is_replay_due = is_due,
+            Err(error) => {
+                tracing::warn!("cannot check the view of an earlier release yet: {error}");
+                (self.check_at, self.repaired_count) = (env.now() + CHECK_RETRY_DELAY, None);
+            }
+        }
     }
 }

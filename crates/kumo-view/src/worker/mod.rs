@@ -246,6 +246,28 @@ impl ViewWorker {
                 self.discard_corrupt_data()?
             }
             Command::Rebuild(_) => return Ok(()),
+            Command::CaptureConfirmed => {
+                if let Some(observer) = self.shared.observer.get() {
+                    observer.handle_capture(self.confirmed.capture_rows());
+                    self.shared.notify_listener();
+                }
+                return Ok(());
+            }
+            Command::ReplayTowards(read_rows) => {
+                let (mut rows, mut point) = (Vec::new(), crate::ConfirmedPoint::default());
+                read_rows(&mut |key, value| {
+                    if let Some(value) = self.shared.application.derive_initial_value(key, value) {
+                        point.digest.view_hash += crate::AdditiveHash::from_row(key, &value);
+                        rows.push((key.to_vec(), value));
+                    }
+                    Ok(())
+                })?;
+                let read_rows: crate::RowSource =
+                    Box::new(move |sink| rows.iter().try_for_each(|(key, value)| sink(key, value)));
+                snapshot::replace_rows(&mut self.confirmed, &point, read_rows, false)?;
+                self.store_generation += 1;
+                (self.needs_reload, self.maintenance) = (true, Maintenance::default());
+            }
             Command::ReplayHistory => {
                 self.store_generation += 1;
                 self.clear_confirmed_view()?;

@@ -110,6 +110,17 @@ impl World {
         // So is that of a row whose count only one of two reports of a truck has seen.
         let has_duplicate_end = self.features.contains(&Counts)
             && self.trucks.iter().any(|truck| truck.has_duplicate_end());
+        let [first, second] = hubs.each_ref().map(|hub| {
+            let mut rows = hub.list_stock();
+            rows.retain(|row| {
+                !row.lot.is_empty() || self.find_shelf(&row.site, &row.item).is_none()
+            });
+            rows
+        });
+        assert!(
+            has_guesses || first == second,
+            "a row without a shelf depends on the order"
+        );
         for &key in self.shelves.keys().filter(|_| !has_guesses) {
             let [first, second] = hubs.each_ref().map(|hub| {
                 let rows = query::list_stock(&hub.replay, Some(key.0), Some(key.1), ALL)
@@ -119,9 +130,16 @@ impl World {
                     .map_or((0, false), |row| (row.quantity, row.needs_recount))
             });
             // An early receipt is flagged if it meets a similar handoff before its own offer.
-            let has_near_match = self.trucks.iter().any(|truck| {
-                truck.destination == key && self.trucks.iter().any(|other| truck.is_similar(other))
-            });
+            let has_near_match = self
+                .trucks
+                .iter()
+                .filter(|truck| truck.destination == key)
+                .any(|truck| {
+                    self.trucks.iter().any(|other| {
+                        truck.is_similar(other)
+                            && (truck.has_early_acceptance || other.has_early_acceptance)
+                    })
+                });
             let is_quantity_valid =
                 first.0 == second.0 || (has_duplicate_end && first.1 && second.1);
             if !is_quantity_valid || (first.1 != second.1 && !has_near_match) {

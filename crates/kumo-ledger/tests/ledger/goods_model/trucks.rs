@@ -31,14 +31,20 @@ pub struct Truck {
     cancellation_ids: Vec<EntryId>,
     /// An acceptance by name that was saved although its writer saw no handoff.
     pub unchecked_id: Option<EntryId>,
+    /// Whether a device that saw no handoff has accepted it.
+    pub has_early_acceptance: bool,
 }
 
 impl Truck {
+    fn has_same_waybill(&self, other: &Self) -> bool {
+        (&self.waybill, self.source, self.destination)
+            == (&other.waybill, other.source, other.destination)
+    }
+
     /// Whether this truck is under way, and `other` has its waybill and a false cancellation. The records
     /// can then equal those of a history in which one truck returned and the other arrived.
     pub fn may_seem_ended(&self, other: &Self) -> bool {
-        (&self.waybill, self.source, self.destination)
-            == (&other.waybill, other.source, other.destination)
+        self.has_same_waybill(other)
             && self.state == TruckState::InTransit
             && other.state != TruckState::Returned
             && !other.cancellation_ids.is_empty()
@@ -108,6 +114,7 @@ impl World {
                 acceptance_ids: Vec::new(),
                 cancellation_ids: Vec::new(),
                 unchecked_id: None,
+                has_early_acceptance: false,
             });
         }
     }
@@ -134,12 +141,22 @@ impl World {
             TruckState::Delivered(_) if !self.is_enabled(DisputedHandoffs) => true,
             _ => self.random.random_bool(0.6),
         };
+        // Entered again after its own retry, the end of a reused waybill looks like that of the next truck.
+        let is_reused = self
+            .trucks
+            .iter()
+            .filter(|other| truck.has_same_waybill(other))
+            .count()
+            > 1;
         let ids = if is_acceptance {
             &truck.acceptance_ids
         } else {
             &truck.cancellation_ids
         };
-        if !ids.iter().any(|&id| self.has_seen_write(id)) {
+        if !ids
+            .iter()
+            .any(|&id| self.device().has_entry(id) || (is_reused && self.has_seen_write(id)))
+        {
             match is_acceptance {
                 true => self.accept_truck(index),
                 false => self.cancel_truck(index),
@@ -223,6 +240,8 @@ impl World {
         if let Some(id) = id {
             self.trace.push(format!("truck {index} delivers {change}"));
             self.trucks[index].acceptance_ids.push(id);
+            self.trucks[index].has_early_acceptance |=
+                !handoffs.iter().any(|handoff| truck.matches(handoff));
             if truck.state != TruckState::Returned {
                 self.trucks[index].state = TruckState::Delivered(quantity);
             }
