@@ -8,6 +8,7 @@ mod frozen;
 mod goods_model;
 mod instances;
 mod json;
+mod known_issues;
 mod merges;
 mod physical;
 mod properties;

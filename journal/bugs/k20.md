@@ -1,0 +1,7 @@
+# K20: an operation acts on another instance of its name
+
+Found in the project's records. It stays open under rules version 2, which is frozen.
+
+- **Cause.** Instances had hashes of 5 to 21 bits, or none.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. They have 128-bit identities, also with UUID names.
+- **Test.** `completion_of_a_task_with_a_uuid_name_leaves_an_equal_task_open` in `merges.rs`, under both versions.

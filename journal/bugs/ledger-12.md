@@ -1,0 +1,7 @@
+# ledger-12: a group's correction drops a removed tablet's delivery
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** That of [ledger-8](ledger-8.md).
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. That of ledger-8.
+- **Test.** `acceptance_is_corrected_before_the_offer_of_a_removed_writer` in `merges.rs`, under both versions.

@@ -1,0 +1,7 @@
+# ledger-20: a reoffered waybill is accepted twice
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** The old cancellation was matched before the deliveries.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. A new offer ends that match.
+- **Test.** `reoffered_waybill_is_accepted_once` in `merges.rs`, under both versions.

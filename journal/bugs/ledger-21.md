@@ -1,0 +1,7 @@
+# ledger-21: correcting a duplicate acceptance delivers a later shipment
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** The handoff was looked up at the correction.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The match is stored at the rejection, and a legacy entry never means an offer of version 3.
+- **Test.** `corrected_duplicate_acceptance_leaves_a_later_offer_open` in `merges.rs`, under both versions.

@@ -1,0 +1,7 @@
+# ledger-22: an inflow that precedes a correction hides its shortfall
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** Only an inflow after the shortfall flagged.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The row remembers that reported outflows exceeded inflows, and the correction flags.
+- **Test.** `receipt_before_a_correction_does_not_hide_its_shortfall` in `merges.rs`, under both versions.

@@ -1,0 +1,7 @@
+# ledger-5: a removed tablet's count disappears with no flag
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** Its rejection was deferred to a correction that skips counts.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The count is recorded at once, and the correction flags.
+- **Test.** `corrected_count_of_a_removed_writer_requests_a_recount` in `merges.rs`, under both versions.

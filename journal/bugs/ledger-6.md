@@ -1,0 +1,7 @@
+# ledger-6: a conflict that was closed as not moved takes effect later
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** The rejected resolve found no conflict, and so no rows to flag.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. A resolve records its conflict's rows.
+- **Test.** `resolved_entry_that_the_final_order_applies_requests_recounts` in `merges.rs`, under both versions.

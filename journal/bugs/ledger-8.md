@@ -1,0 +1,7 @@
+# ledger-8: an acceptance that is corrected before a removed writer's offer credits nothing
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** A revoked offer left no record.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. Every rejected offer has a row, and an acceptance records the whole route.
+- **Test.** `acceptance_is_corrected_before_the_offer_of_a_removed_writer` in `merges.rs`, under both versions.

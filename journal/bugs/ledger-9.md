@@ -1,0 +1,7 @@
+# ledger-9: a returned load is booked as lost
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** An acceptance of 0 reversed the cancellation.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The cancellation wins, and the source is flagged.
+- **Test.** `returned_load_of_which_none_was_accepted_is_not_lost` in `merges.rs`, under both versions.

@@ -1,0 +1,7 @@
+# record-3: an old rejected offer makes an unchecked acceptance fail
+
+A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+
+- **Cause.** An entry that saw no handoff looked like one of version 1.
+- **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. It records that it saw none.
+- **Test.** `unchecked_acceptance_ignores_its_writers_resolved_offer` in `merges.rs`, under both versions.
