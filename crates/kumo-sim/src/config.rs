@@ -25,6 +25,8 @@ pub struct ClusterConfig {
     /// Whether promotions may exceed the plan, as in earlier releases. With a plan of 1, every epoch must
     /// then resume by itself.
     pub allows_growth_past_plan: bool,
+    /// Replaces the rules version of the genesis record.
+    pub rules_version: Option<u32>,
     /// Writers of the genesis record.
     pub device_count: usize,
     /// Running nodes that are not members at first.
@@ -128,6 +130,7 @@ impl ClusterConfig {
             snapshots: SnapshotConfig::default(),
             max_event_count: u64::MAX,
             defect: None,
+            rules_version: None,
         }
     }
 

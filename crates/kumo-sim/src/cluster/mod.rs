@@ -219,7 +219,7 @@ fn build_genesis(config: &ClusterConfig, nodes: &[Node]) -> Genesis {
     Genesis {
         nonce: [0; 16],
         application: Ledger.name().into(),
-        rules_version: Ledger.rules_version(),
+        rules_version: config.rules_version.unwrap_or(Ledger.rules_version()),
         members: members.map(build_member).collect(),
     }
 }
