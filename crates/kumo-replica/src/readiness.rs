@@ -62,6 +62,8 @@ pub(crate) struct Observation {
     pub known_checkpoint_count: u64,
     /// The greatest checkpoint count of a linked member that is ready, or else of this node if it leads.
     pub ready_peer_checkpoint_count: Option<u64>,
+    /// Whether one of those members is a confirmer, or this node leads.
+    pub has_ready_confirmer: bool,
 }
 
 /// The greatest checkpoint counts that the linked peers report.
@@ -91,6 +93,7 @@ pub(crate) struct Readiness {
     unfinished_import_count: u64,
     started_at: Duration,
     chain_changed_at: Duration,
+    download_progress_at: Duration,
 }
 
 impl Readiness {
@@ -105,6 +108,7 @@ impl Readiness {
             unfinished_import_count: 0,
             started_at: now,
             chain_changed_at: now,
+            download_progress_at: now,
         }
     }
 
@@ -122,8 +126,9 @@ impl Readiness {
 
     /// When a node that lost data stops waiting for a peer that reports more checkpoints than it supplies.
     pub fn get_restoration_deadline(&self) -> Option<Duration> {
-        let deadline = (self.chain_changed_at + UNKNOWN_REPORT_TIMEOUT)
-            .min(self.started_at + MAX_RESTORATION_TIME);
+        let progress_at = self.chain_changed_at.max(self.download_progress_at);
+        let deadline =
+            (progress_at + UNKNOWN_REPORT_TIMEOUT).min(self.started_at + MAX_RESTORATION_TIME);
         matches!(self.state, State::Restoring(_)).then_some(deadline)
     }
 
@@ -146,6 +151,11 @@ impl Readiness {
 
     pub fn record_chain_change(&mut self, now: Duration) {
         self.chain_changed_at = now;
+    }
+
+    /// Reports that a part of a bulk message arrived at `received_at` from a peer with more checkpoints.
+    pub fn record_download_progress(&mut self, received_at: Duration) {
+        self.download_progress_at = self.download_progress_at.max(received_at);
     }
 
     /// Reports the end of a bundle without checkpoints, which does not replace an unfinished one.
@@ -198,8 +208,10 @@ impl Readiness {
                     .then_some((State::Writable, Transition::BecameWritable))?
             }
             State::Restoring(target) => {
-                let is_restored = match target.update_count(observation.ready_peer_checkpoint_count)
-                {
+                // A device may lag behind what this node lost, so its report does not end the search.
+                let reported_count = (observation.ready_peer_checkpoint_count)
+                    .filter(|_| observation.has_ready_confirmer || is_search_over);
+                let is_restored = match target.update_count(reported_count) {
                     Some(count) => {
                         size.checkpoint_count >= count
                             && (size.confirmed_length >= self.previous_confirmed_length
@@ -285,6 +297,7 @@ mod tests {
             is_confirmer: true,
             known_checkpoint_count: checkpoint_count.max(peer_count.unwrap_or(0)),
             ready_peer_checkpoint_count: peer_count,
+            has_ready_confirmer: peer_count.is_some(),
         }
     }
 

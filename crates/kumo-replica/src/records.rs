@@ -8,10 +8,8 @@ use serde::de::DeserializeOwned;
 #[derive(Clone, Copy, Debug)]
 #[repr(u8)]
 pub(crate) enum RecordKind {
-    /// The key that this hub's operator approved as an admin, and the wall-clock time of the approval.
+    /// The key that this hub's operator approved as an admin, its change count, and the wall-clock time of the approval.
     AdminApproval = b'A',
-    /// The membership requests that were answered as pending.
-    PendingPromotions = b'P',
     /// A checkpoint that is accepted but not certified, and its pack, by the checkpoint's hash.
     Body = b'b',
     /// A certificate that contradicts the chain.

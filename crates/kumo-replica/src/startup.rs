@@ -140,11 +140,20 @@ pub(crate) fn advance_readiness(
     let Some(view) = view.read(ViewKind::Confirmed) else {
         return;
     };
+    let iter_peers = || peers.iter().map(|(_, peer)| peer);
+    for peer in iter_peers().filter(|peer| peer.checkpoint_count() > storage.checkpoint_count()) {
+        readiness.record_download_progress(peer.bulk_progress_at);
+    }
     env.is_due(readiness.search_deadline());
     if let Some(deadline) = readiness.get_restoration_deadline() {
         env.is_due(deadline);
     }
-    let iter_peers = || peers.iter().map(|(_, peer)| peer);
+    let iter_ready_members = || {
+        iter_peers().filter(|peer| {
+            peer.access == Access::Member
+                && peer.status.is_some_and(|status| !status.is_catching_up)
+        })
+    };
 
     let observation = Observation {
         view_size: get_chain_size(view.chain()),
@@ -153,10 +162,10 @@ pub(crate) fn advance_readiness(
         known_checkpoint_count: iter_peers()
             .map(|peer| peer.checkpoint_count())
             .fold(storage.checkpoint_count(), u64::max),
-        ready_peer_checkpoint_count: iter_peers()
-            .filter_map(|peer| peer.status.filter(|_| peer.access == Access::Member))
-            .filter(|status| !status.is_catching_up)
-            .map(|status| status.checkpoint_count)
+        has_ready_confirmer: role.is_leader
+            || iter_ready_members().any(|peer| storage.is_confirmer(&peer.key)),
+        ready_peer_checkpoint_count: iter_ready_members()
+            .map(|peer| peer.checkpoint_count())
             .max()
             .or(role.is_leader.then(|| storage.checkpoint_count())),
     };

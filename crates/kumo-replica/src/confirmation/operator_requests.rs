@@ -40,16 +40,19 @@ pub enum OperatorRequest {
     ApproveAdmin(String),
     /// Like `ConfirmEntries`, with their `readmitted_keys`. A leader that cannot decode it confirms nothing.
     ConfirmReadmissions(LostEntries, Vec<PublicKey>),
-    /// A hub's earlier approval of this key, and its age in milliseconds. Hubs send it on each new link.
-    RepeatApproval(PublicKey, u64),
+    /// A hub's earlier approval, and its age in milliseconds. Hubs send it on each new link.
+    RepeatApproval(ApprovedMember, u64),
 }
+
+/// A member's key, and the number of changes that had named it. Any later change ends the approval.
+type ApprovedMember = (PublicKey, usize);
 
 /// The requests that wait for a checkpoint.
 #[derive(Default)]
 pub(super) struct PendingRequests {
     entries: Option<LostEntries>,
     /// The member that each hub approved, and when that approval expires.
-    approvals: BTreeMap<PublicKey, (PublicKey, Duration)>,
+    approvals: BTreeMap<PublicKey, (ApprovedMember, Duration)>,
     /// Whether this process has read [`RecordKind::AdminApproval`].
     is_approval_restored: bool,
     /// The links on which this hub has repeated its approval.
@@ -57,23 +60,34 @@ pub(super) struct PendingRequests {
 }
 
 impl PendingRequests {
-    fn insert_approval(&mut self, now: Duration, hub: PublicKey, key: PublicKey, age_ms: u64) {
+    fn insert_approval(
+        &mut self,
+        now: Duration,
+        hub: PublicKey,
+        member: ApprovedMember,
+        age_ms: u64,
+    ) {
         let lifetime = APPROVAL_LIFETIME.saturating_sub(Duration::from_millis(age_ms));
-        self.approvals.insert(hub, (key, now + lifetime));
+        self.approvals.insert(hub, (member, now + lifetime));
     }
 
-    /// Drops the approvals that have expired or taken effect, and those of former hubs.
+    /// Drops the approvals that have expired or taken effect, and those of changed members or former hubs.
     pub fn discard_obsolete(&mut self, now: Duration, chain: &ChainState) {
-        self.approvals.retain(|hub, (key, expires_at)| {
-            let roles = chain.membership().get_roles(key);
-            now < *expires_at
-                && chain.confirmers().find_index(hub).is_some()
-                && !(roles.is_empty() || roles.contains(Role::Admin))
-        });
+        self.approvals
+            .retain(|hub, ((key, change_count), expires_at)| {
+                let roles = chain.membership().get_roles(key);
+                now < *expires_at
+                    && chain.membership().count_changes(key) <= *change_count
+                    && chain.confirmers().find_index(hub).is_some()
+                    && !(roles.is_empty() || roles.contains(Role::Admin))
+            });
     }
 
     fn count_missing_approvals(&self, chain: &ChainState, key: &PublicKey) -> usize {
-        let approvals = self.approvals.values().filter(|(other, _)| other == key);
+        let approvals = self
+            .approvals
+            .values()
+            .filter(|((other, _), _)| other == key);
         chain
             .confirmers()
             .majority()
@@ -95,7 +109,7 @@ impl PendingRequests {
                 .ok()?;
         }
         self.discard_obsolete(env.now(), base);
-        let mut keys = self.approvals.values().map(|(key, _)| key);
+        let mut keys = self.approvals.values().map(|((key, _), _)| key);
         let key = keys.find(|key| self.count_missing_approvals(base, key) == 0)?;
         let member = base.membership().get_member(key)?;
         let change = Change::Put(Member {
@@ -122,13 +136,13 @@ impl ConfirmationDriver {
     ) {
         let requests = &mut self.pending_requests;
         if !std::mem::replace(&mut requests.is_approval_restored, true)
-            && let Some((key, approved_at_ms)) = RecordKind::AdminApproval.read(storage, &[])
+            && let Some((member, approved_at_ms)) = RecordKind::AdminApproval.read(storage, &[])
         {
             let age_ms = env.time().wall_clock_ms.abs_diff(approved_at_ms);
-            requests.insert_approval(env.now(), env.key(), key, age_ms);
+            requests.insert_approval(env.now(), env.key(), member, age_ms);
         }
         requests.discard_obsolete(env.now(), storage.chain());
-        let Some(&(key, expires_at)) = requests.approvals.get(&env.key()) else {
+        let Some(&(member, expires_at)) = requests.approvals.get(&env.key()) else {
             if let Err(error) = RecordKind::AdminApproval.set_present(storage, false) {
                 tracing::debug!("cannot delete the obsolete approval of an admin: {error}");
             }
@@ -143,7 +157,7 @@ impl ConfirmationDriver {
         let links = BTreeSet::from_iter(hubs.map(|(link, _)| link));
         for link in links.difference(&requests.informed_links) {
             let age = APPROVAL_LIFETIME.saturating_sub(expires_at - env.now());
-            let request = OperatorRequest::RepeatApproval(key, age.as_millis() as u64);
+            let request = OperatorRequest::RepeatApproval(member, age.as_millis() as u64);
             peers.send(
                 *link,
                 &Message::OperatorRequest(codec::encode(&request).into()),
@@ -249,16 +263,17 @@ impl ConfirmationDriver {
             OperatorRequest::ApproveAdmin(name) => {
                 let member = storage.chain().membership().find_member(&name);
                 if let Some(key) = member.map(|member| member.key) {
+                    let member = (key, storage.chain().membership().count_changes(&key));
                     if hub == env.key() {
-                        let value = codec::encode(&(key, env.time().wall_clock_ms));
+                        let value = codec::encode(&(member, env.time().wall_clock_ms));
                         storage.put_record(&RecordKind::AdminApproval.build_key(&[]), value)?;
                         storage.sync_now()?;
                     }
-                    (self.pending_requests).insert_approval(env.now(), hub, key, 0);
+                    (self.pending_requests).insert_approval(env.now(), hub, member, 0);
                 }
             }
-            OperatorRequest::RepeatApproval(key, age_ms) => {
-                (self.pending_requests).insert_approval(env.now(), hub, key, age_ms);
+            OperatorRequest::RepeatApproval(member, age_ms) => {
+                (self.pending_requests).insert_approval(env.now(), hub, member, age_ms);
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kumo_chain::Role;
+use kumo_chain::{Change, Member, Role};
 use kumo_replica::{OperatorRequest, Reply, Request, RequestError};
 use kumo_sim::{Cluster, NodeId, Violation, WriteId, WriteState};
 
@@ -110,5 +110,87 @@ fn an_approval_that_took_effect_does_not_count_again_after_a_restart() -> TestRe
     (0..3).try_for_each(|hub| restart_node(&mut cluster, hub, false))?;
     run_seconds(&mut cluster, 20)?;
     assert!(!has_role(&cluster, DEVICE, Role::Admin));
+    Ok(())
+}
+
+#[test]
+fn an_approval_that_took_effect_while_its_hub_was_stopped_does_not_count_again() -> TestResult {
+    let mut cluster = start_cluster(3, 1)?;
+    approve_admin(&mut cluster, 0)?;
+    run_seconds(&mut cluster, 1)?;
+    cluster.stop_node(0, false);
+    confirm_write(&mut cluster, 1)?;
+    approve_admin(&mut cluster, 1)?;
+    cluster.run_until(TIMEOUT, |cluster| has_role(cluster, DEVICE, Role::Admin))?;
+    confirm_roles(&mut cluster, 2, &[(DEVICE, &[Role::Writer])])?;
+    cluster.start_node(0)?;
+    run_seconds(&mut cluster, 20)?;
+    approve_admin(&mut cluster, 1)?;
+    run_seconds(&mut cluster, 5)?;
+    assert!(!has_role(&cluster, DEVICE, Role::Admin));
+    approve_admin(&mut cluster, 0)?;
+    cluster.run_until(TIMEOUT, |cluster| has_role(cluster, DEVICE, Role::Admin))
+}
+
+fn get_confirmed_length(cluster: &Cluster, node: NodeId) -> u64 {
+    let chain = cluster.get_storage(node).unwrap().chain().unwrap();
+    chain.confirmed_length()
+}
+
+#[test]
+fn a_lagging_device_does_not_end_the_peer_search_of_a_restored_node() -> TestResult {
+    let (mut cluster, lagging_device) = (start_cluster(3, 2)?, DEVICE + 1);
+    confirm_write(&mut cluster, 0)?;
+    run_seconds(&mut cluster, 3)?;
+    let backup = cluster.back_up_disk(DEVICE);
+    cluster.stop_node(lagging_device, false);
+    confirm_write(&mut cluster, DEVICE)?;
+    let expected_length = cluster.chain().confirmed_length();
+    run_seconds(&mut cluster, 3)?;
+    // The power loss clears the boot marker, so only the damaged file shows the loss.
+    cluster.stop_node(DEVICE, true);
+    cluster.restore_disk(DEVICE, &backup);
+    cluster.truncate_file(DEVICE, "history");
+    cluster.isolate_nodes(&[DEVICE, lagging_device]);
+    cluster.start_node(lagging_device)?;
+    run_seconds(&mut cluster, 10)?;
+    cluster.start_node(DEVICE)?;
+    run_seconds(&mut cluster, 3)?;
+    let write = cluster.write_operations(DEVICE, &[PUT], false)?;
+    assert_eq!(
+        wait_for_reply(&mut cluster, write)?,
+        WriteState::Refused(RequestError::CatchingUp)
+    );
+    finish_scenario(&mut cluster)?;
+    assert!(get_confirmed_length(&cluster, DEVICE) >= expected_length);
+    Ok(())
+}
+
+#[test]
+fn a_restored_node_waits_for_a_checkpoint_whose_download_exceeds_60_seconds() -> TestResult {
+    let create_change = |index: u32| {
+        let seed = kumo_log::Hash::compute("member", &[&index.to_le_bytes()]);
+        Change::Put(Member {
+            name: format!("{index:0120}"),
+            key: kumo_log::Keypair::from_seed(seed.0).public_key(),
+            roles: [Role::Reader].into(),
+        })
+    };
+    let mut cluster = start_cluster(3, 1)?;
+    let backup = cluster.back_up_disk(DEVICE);
+    let change = cluster.change_membership(0, (0..2000).map(create_change).collect())?;
+    wait_until_confirmed(&mut cluster, change)?;
+    let expected_length = cluster.chain().confirmed_length();
+    run_seconds(&mut cluster, 3)?;
+    cluster.restore_disk(DEVICE, &backup);
+    cluster.set_lane_rate(Some(4_000));
+    cluster.start_node(DEVICE)?;
+    run_seconds(&mut cluster, 70)?;
+    assert!(get_confirmed_length(&cluster, DEVICE) < expected_length);
+    save_first_write(&mut cluster, DEVICE)?;
+    assert!(
+        get_confirmed_length(&cluster, DEVICE) >= expected_length,
+        "the node wrote during its download"
+    );
     Ok(())
 }
