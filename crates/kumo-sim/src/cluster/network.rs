@@ -83,6 +83,18 @@ impl Cluster {
         self.network.lane_bytes_per_second = bytes_per_second;
     }
 
+    /// Tells `receiver` that a part has arrived of each link's bulk message in flight, as its transport would.
+    pub fn report_bulk_progress(&mut self, receiver: NodeId) {
+        let links = self.network.links.iter().filter(|(_, link)| {
+            let end = link.nodes.iter().position(|node| *node == receiver);
+            end.is_some_and(|end| !link.queues[end][Lane::Bulk as usize].is_empty())
+        });
+        for link in Vec::from_iter(links.map(|(id, _)| *id)) {
+            let event = ProcessEvent::Input(Input::BulkProgress { link });
+            self.schedule_for(receiver, Duration::ZERO, event);
+        }
+    }
+
     /// Sends `message` on every link of `sender`, as the holder of its key could.
     pub fn inject_message(&mut self, sender: NodeId, message: &Message) {
         let links = (self.network.links.iter()).filter(|(_, link)| link.nodes.contains(&sender));

@@ -185,7 +185,10 @@ fn a_restored_node_waits_for_a_checkpoint_whose_download_exceeds_60_seconds() ->
     cluster.restore_disk(DEVICE, &backup);
     cluster.set_lane_rate(Some(4_000));
     cluster.start_node(DEVICE)?;
-    run_seconds(&mut cluster, 70)?;
+    for _ in 0..70 {
+        run_seconds(&mut cluster, 1)?;
+        cluster.report_bulk_progress(DEVICE);
+    }
     assert!(get_confirmed_length(&cluster, DEVICE) < expected_length);
     save_first_write(&mut cluster, DEVICE)?;
     assert!(
