@@ -192,6 +192,22 @@ impl ChainState {
         &self.confirmers
     }
 
+    /// The confirmer count once removed ones are replaced: the greatest so far of which the present count is a majority.
+    pub fn compute_full_confirmer_count(&self) -> usize {
+        let (membership, present_count) = (self.membership(), self.confirmers.keys.len());
+        let count_confirmers = |checkpoint_count| {
+            let roles = (membership.all_members())
+                .map(|member| membership.get_roles_at(&member.key, checkpoint_count));
+            roles
+                .filter(|roles| roles.contains(Role::Confirmer))
+                .count()
+        };
+        (membership.list_epoch_starts().into_iter())
+            .map(count_confirmers)
+            .filter(|count| *count < 2 * present_count)
+            .fold(present_count, usize::max)
+    }
+
     /// The members, now and at every earlier checkpoint count.
     pub fn membership(&self) -> &Membership {
         &self.membership

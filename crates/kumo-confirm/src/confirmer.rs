@@ -221,15 +221,15 @@ impl Confirmer {
         self.is_recovery_requested = true;
     }
 
-    /// Reports whether the node stores the confirmed history that it must keep. A node that has lost data
+    /// Reports whether the node stores the confirmed history that it must keep. A `recovering` node
     /// becomes `current` only then. Call it before each [`Confirmer::advance`].
     pub fn set_history_stored(&mut self, is_stored: bool) {
         self.is_history_stored = is_stored;
     }
 
-    /// Makes the node `current`, unless it has yet to replace its lost copy of the history.
+    /// Makes the node `current`, unless it lacks history. A restored image looks like a reboot, so both wait.
     pub(crate) fn finish_recovery(&mut self) {
-        if self.is_history_stored || self.disk_state() != DiskState::Lost {
+        if self.is_history_stored {
             self.acceptor.recover();
         }
     }

@@ -163,6 +163,8 @@ pub(crate) fn open_marker(
     let link =
         get_marker_path(&get_user_runtime_directory(), identity).with_added_extension("latest");
     let is_superseded = kumo_platform::read_marker_link(&link).is_some_and(|latest| latest != path);
+    // A wipe also deletes `DURABLE_FLAG_FILE`.
+    let is_wiped = !data_path.join(UNUSED_KEY_FILE).exists() && !data_path.join("wal").exists();
     if !is_used && !is_superseded && take_unused_marker(data_path, identity, &path) {
         marker
             .write_marker(&[])
@@ -176,7 +178,7 @@ pub(crate) fn open_marker(
     let flag_path = data_path.join(DURABLE_FLAG_FILE);
     if let Some(directory) = durable_directory {
         let path = get_durable_path(directory, data_path, identity)?;
-        create_durable_marker(directory, &path, &flag_path)?;
+        create_durable_marker(directory, &path, &flag_path, is_wiped)?;
         marker = marker.with_durable_copy(path);
     } else if flag_path.exists() {
         fs::remove_file(&flag_path).map_err(SetupError::for_file(&flag_path))?;
@@ -229,7 +231,12 @@ fn create_durable_marker(
     directory: &Path,
     path: &Path,
     flag_path: &Path,
+    is_wiped: bool,
 ) -> Result<(), SetupError> {
+    if (is_wiped || flag_path.exists()) && !path.exists() {
+        let message = "the marker is missing from durable_marker_directory; mount its medium, or create this as an empty file if the medium is new";
+        return Err(SetupError::for_file(path)(io::Error::other(message)));
+    }
     if !flag_path.exists() {
         kumo_platform::open_marker_file(path).map_err(SetupError::for_file(path))?;
         sync_directory(directory)?;
@@ -237,9 +244,6 @@ fn create_durable_marker(
         if let Err(error) = write_private_file(flag_path, "") {
             tracing::warn!("cannot record the use of durable_marker_directory: {error}");
         }
-    } else if !path.exists() {
-        let message = "the marker is missing from durable_marker_directory; mount its medium, or create this as an empty file if the medium was replaced";
-        return Err(SetupError::for_file(path)(io::Error::other(message)));
     }
     Ok(())
 }

@@ -172,7 +172,10 @@ impl StatusSources<'_> {
         status.has_quorum = local.quorum_distance.is_some();
         status.leader = local.leader.and_then(|key| storage.find_name(&key));
         status.confirmer_state = confirmer.map(|machine| {
-            match machine.is_current() && !self.confirmation.is_awaiting_history() {
+            match machine.is_current()
+                && !self.confirmation.is_awaiting_history()
+                && !self.confirmation.has_startup_gap()
+            {
                 true => ConfirmerState::Current,
                 false => ConfirmerState::Recovering,
             }

@@ -96,7 +96,6 @@ fn simulate(
         } else {
             UNPLANNED_CONFIRMER_COUNT
         });
-        config.allows_growth_past_plan = false;
     }
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;

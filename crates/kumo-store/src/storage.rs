@@ -331,10 +331,18 @@ impl Storage {
         &mut self,
         records: &[HistoryRecord],
     ) -> Result<(), StoreError> {
+        let job = self.begin_certified_backfill(records)?;
+        self.finish_backfill(job.run())
+    }
+
+    /// Like [`backfill_certified_history`](Self::backfill_certified_history), but returns a job.
+    pub fn begin_certified_backfill(
+        &mut self,
+        records: &[HistoryRecord],
+    ) -> Result<BackfillJob, StoreError> {
         let certificate = records.last().and_then(|last| last.certificate.as_ref());
         let hash = certificate.map(|certificate| certificate.vote.hash);
-        let job = self.run_write(|storage| storage.history.prepare_backfill(records, hash))?;
-        self.finish_backfill(job.run())
+        self.run_write(|storage| storage.history.prepare_backfill(records, hash))
     }
 
     /// Makes the checkpoints that a job has stored readable.

@@ -232,9 +232,10 @@ fn describe_exceeded_plan(node: &Node, chain: &ChainState) -> Option<String> {
         .genesis()
         .get_max_confirmer_count(node.settings().planned_hubs.map(u8::from));
     (hub_count > planned_count).then(|| {
+        let full_count = chain.compute_full_confirmer_count();
         format!(
             "the database has {hub_count} hubs but planned {planned_count}, so disk images from when it had fewer \
-             could confirm another history; set `planned_hubs = {hub_count}` or more in this hub's kumo.toml, \
+             could confirm another history; set `planned_hubs = {full_count}` or more in this hub's kumo.toml, \
              restart it, and replace its older backups"
         )
     })

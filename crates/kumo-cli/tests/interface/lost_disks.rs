@@ -153,10 +153,27 @@ fn three_rolled_back_volumes_of_seven_do_not_resume_their_epoch_after_the_plan_w
 }
 
 fn check_restore_of_three_hubs_of_seven(restore_disk: fn(&TestNode)) {
-    let mut founder = TestNode::initialize(&["--name", "hub", "--planned-hubs", "4"]);
+    check_restore_after_growth(restore_disk, &["--name", "hub"], Some(4));
+    check_restore_after_growth(
+        restore_disk,
+        &["--name", "hub", "--planned-hubs", "4"],
+        None,
+    );
+}
+
+fn check_restore_after_growth(
+    restore_disk: fn(&TestNode),
+    init_arguments: &[&str],
+    configured_count: Option<u8>,
+) {
+    let mut founder = TestNode::initialize(init_arguments);
     founder.start(&["--site", "hub"]);
+    if let Some(count) = configured_count {
+        stop_and_set_plan(&mut founder, count);
+        founder.start(&["--site", "hub"]);
+    }
     founder.wait_until_ready();
-    let [second, third] = add_two_hubs(&founder);
+    let [second, third] = add_hubs(&founder, ["hub-1", "hub-2"], configured_count);
     let mut first_hubs = [founder, second, third];
     let addresses = first_hubs.each_ref().map(|hub| hub.listen_address.clone());
     let start_hub = |hub: &mut TestNode, index: usize| {
@@ -374,6 +391,12 @@ fn a_hub_neither_votes_nor_starts_without_the_medium_of_its_marker() {
         "--listen=127.0.0.1:0",
     ];
     hub.assert_command_fails(&serve, b"", "mount its medium");
+    // Nor does it start with an empty disk, however often that is tried.
+    let (data_path, saved_path) = (hub.data_directory().join("data"), hub.get_path("saved"));
+    fs::rename(&data_path, &saved_path).unwrap();
+    (0..2).for_each(|_| hub.assert_command_fails(&serve, b"", "mount its medium"));
+    wipe_data(&hub);
+    fs::rename(&saved_path, &data_path).unwrap();
     fs::rename(&medium_path, &mount_path).unwrap();
     hub.start(&[]);
     hub.wait_until_ready();

@@ -90,6 +90,8 @@ pub(crate) struct ConfirmationDriver {
     /// Whether storage refused the last attempt to save the vote.
     is_vote_refused: bool,
     is_awaiting_history: bool,
+    /// Whether this confirmer has lacked history ever since the process started.
+    has_startup_gap: bool,
     needs_fresh_entry: bool,
     /// Whether the process started with a disk that is known to have lost data.
     has_lost_data: bool,
@@ -124,6 +126,7 @@ impl ConfirmationDriver {
             unsaved_vote: None,
             is_vote_refused: false,
             is_awaiting_history: false,
+            has_startup_gap: false,
             needs_fresh_entry: false,
             has_lost_data,
             planned_confirmer_count,
@@ -184,6 +187,11 @@ impl ConfirmationDriver {
     /// Whether this new confirmer withholds its votes, because it has lost history since it was a candidate.
     pub fn is_awaiting_history(&self) -> bool {
         self.is_awaiting_history
+    }
+
+    /// Such a confirmer remembers its votes and keeps voting, but an operator must not count it as a copy.
+    pub fn has_startup_gap(&self) -> bool {
+        self.has_startup_gap
     }
 
     /// A saved promotion may be confirmed days later, when its candidate has pruned or must fast-forward.
@@ -247,6 +255,9 @@ impl ConfirmationDriver {
     ) {
         self.advance_own_approval(storage, peers, env);
         self.update_history_wait(storage, peers, history_repair, env);
+        self.has_startup_gap = self.has_startup_gap
+            && storage.is_confirmer(&env.key())
+            && !history_repair.has_complete_history(storage, peers, env);
         let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
             || !storage.is_confirmer(&env.key())
             || history_repair.has_complete_history(storage, peers, env);
@@ -394,6 +405,7 @@ impl ConfirmationDriver {
             let checkpoint = HashedCheckpoint::from(checkpoint);
             self.bodies.insert(checkpoint.hash(), (checkpoint, pack));
         }
+        self.has_startup_gap = storage.history().find_missing_range(0).is_some();
         let record = storage.get_record(&RecordKind::Vote.build_key(&[]));
         let startup = Startup {
             key: env.key(),
@@ -732,13 +744,13 @@ impl ConfirmationDriver {
         }
     }
 
-    /// On a hub of a database that has outgrown its plan, records the confirmed length outside the data, once
+    /// On a hub of a database that has grown, records the confirmed length outside the data, once
     /// that is durable. An older disk is then behind its marker even after a reboot, and resumes no early epoch.
+    /// No plan is exempt, since that disk may have had a lower one in its settings.
     pub fn record_growth(&mut self, storage: &ChainStorage, env: &mut Environment) {
         let chain = storage.chain();
         let (genesis, confirmers) = (chain.genesis(), chain.confirmers());
-        let planned_count = usize::from(genesis.get_planned_confirmer_count());
-        if confirmers.keys.len() > planned_count.max(genesis.count_confirmers())
+        if confirmers.keys.len() > genesis.count_confirmers()
             && confirmers.find_index(&env.key()).is_some()
             && self.marker.growth_epoch.replace(confirmers.epoch) != Some(confirmers.epoch)
         {

@@ -50,6 +50,11 @@ impl Cluster {
     /// Kills the process of `node` and deletes a random file whose path starts with `prefix`.
     pub fn delete_file(&mut self, node: NodeId, prefix: &str) {
         self.stop_node(node, false);
+        self.unlink_file(node, prefix);
+    }
+
+    /// Like [`Self::delete_file`], but the process keeps running, with its open files.
+    pub fn unlink_file(&mut self, node: NodeId, prefix: &str) {
         if let Some((path, _)) = self.choose_damage(node, prefix) {
             self.nodes[node].disk.truncate_file(&path, None);
         }

@@ -232,6 +232,15 @@ fn a_device_builds_its_snapshot_at_once_when_its_view_needs_one() -> TestResult 
 
 #[test]
 fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResult {
+    check_pruning_of_former_confirmer(true)
+}
+
+#[test]
+fn a_former_confirmer_does_not_prune_while_only_one_hub_has_all_history() -> TestResult {
+    check_pruning_of_former_confirmer(false)
+}
+
+fn check_pruning_of_former_confirmer(has_only_copy: bool) -> TestResult {
     let mut config = ClusterConfig {
         confirmer_count: 2,
         ..create_snapshot_config(4, 0)
@@ -252,21 +261,27 @@ fn a_former_confirmer_prunes_only_once_a_majority_has_all_history() -> TestResul
             .get_first_index()
     };
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
-    // `HUB` reports all history, and neither it nor `former` can send it to the new confirmers.
+    let (stalled, admin) = if has_only_copy {
+        (0..20).for_each(|_| cluster.truncate_file(HUB, FIRST_SEGMENT));
+        (former, HUB)
+    } else {
+        (HUB, former)
+    };
+    // No node with an intact copy can send it to the new confirmers.
     (2..4).for_each(|hub| cluster.block_direction(hub, former));
-    cluster.stall_bulk_lane(HUB);
+    cluster.stall_bulk_lane(stalled);
     let roles = [
         (former, ADMIN_ROLES),
         (2, CONFIRMER_ROLES),
         (3, CONFIRMER_ROLES),
     ];
     // The new confirmers are ready only once the operator has waived the history.
-    let change = cluster.change_membership(former, build_changes(&cluster, &roles))?;
+    let change = cluster.change_membership(admin, build_changes(&cluster, &roles))?;
     let state = wait_for_reply(&mut cluster, change)?;
     assert!(matches!(state, WriteState::Refused(_)), "{state:?}");
     run_seconds(&mut cluster, 30)?;
     (2..4).try_for_each(|hub| cluster.trust_disk(hub))?;
-    confirm_roles(&mut cluster, former, &roles)?;
+    confirm_roles(&mut cluster, admin, &roles)?;
     run_seconds(&mut cluster, 30)?;
     assert!((2..4).all(|hub| get_first_index(&cluster, hub) > 0));
     assert_eq!(get_first_index(&cluster, former), 0);

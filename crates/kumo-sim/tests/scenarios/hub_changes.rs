@@ -87,7 +87,7 @@ fn only_the_operator_waives_history_that_its_holder_cannot_read() -> TestResult 
     );
     cluster.trust_disk(1)?;
     confirm_roles(&mut cluster, FOUNDER, &[(1, CONFIRMER_ROLES)])?;
-    // The founder still has the only copy of the first checkpoints.
+    // The waiver has ended with its epoch.
     let error = expect_refusal(&mut cluster, &[(FOUNDER, &[])])?;
     assert!(
         matches!(error, RequestError::HistoryNotReplicated { .. }),
@@ -299,4 +299,79 @@ fn a_false_report_of_checkpoints_does_not_block_rebooted_hubs() -> TestResult {
     };
     assert_eq!([report_for(30)?, report_for(40)?], [false, true]);
     confirm_write(&mut cluster, FOUNDER).map(drop)
+}
+
+#[test]
+fn a_hub_restored_from_an_image_is_current_only_with_all_history() -> TestResult {
+    let mut cluster = start_cluster_with(create_snapshot_config(3, 0))?;
+    let image = cluster.back_up_disk(2);
+    write_history(&mut cluster, 40)?;
+    cluster.restore_disk(2, &image);
+    cluster.stop_node(2, true);
+    run_seconds(&mut cluster, 10)?;
+    let backup = cluster.back_up_disk(1);
+    // Neither holder can read the checkpoints that follow the image.
+    for index in 0..10 {
+        let prefix = format!("history/{index:016x}-");
+        (0..40).for_each(|attempt| cluster.truncate_file(attempt % 2, &prefix));
+    }
+    cluster.start_node(2)?;
+    confirm_write(&mut cluster, FOUNDER)?;
+    run_seconds(&mut cluster, 100)?;
+    assert!(count_fast_forwards(&cluster, 2) > 0);
+    assert!(!is_current(&cluster, 2));
+    cluster.restore_disk(1, &backup);
+    cluster.start_node(1)?;
+    cluster.run_until(TIMEOUT, |cluster| is_current(cluster, 2))?;
+    assert!(has_all_history(&cluster, 2));
+    Ok(())
+}
+
+#[test]
+fn a_hub_that_starts_without_a_history_file_is_not_current() -> TestResult {
+    let mut cluster = start_cluster_with(create_snapshot_config(3, 0))?;
+    write_history(&mut cluster, 40)?;
+    run_seconds(&mut cluster, 310)?;
+    cluster.delete_file(2, FIRST_SEGMENT);
+    cluster.start_node(2)?;
+    cluster.run_until(TIMEOUT, |cluster| is_current(cluster, 2))?;
+    assert!(has_all_history(&cluster, 2));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_wiped_hub_fetches_the_history_before_a_gap_that_every_hub_has() -> TestResult {
+    let mut cluster = start_cluster_with(create_snapshot_config(3, 0))?;
+    write_history(&mut cluster, 40)?;
+    run_seconds(&mut cluster, 310)?;
+    for index in 6..12 {
+        (0..3).for_each(|hub| cluster.delete_file(hub, &format!("history/{index:016x}-")));
+    }
+    cluster.wipe_disk(2);
+    (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+    run_seconds(&mut cluster, 100)?;
+    let history = cluster.get_storage(2).unwrap().history();
+    assert!((0..6).all(|index| history.read_record(index).is_ok()));
+    assert!((0..3).all(|hub| is_current(&cluster, hub) && !has_all_history(&cluster, hub)));
+    Ok(())
+}
+
+#[test]
+fn a_running_hub_refetches_a_deleted_history_file_that_it_has_open() -> TestResult {
+    // So few segments that all stay open.
+    let mut config = ClusterConfig::new(3, 0);
+    config.storage.history_segment_checkpoints = 8;
+    let mut cluster = start_cluster_with(config)?;
+    write_checkpoints(&mut cluster)?;
+    for hub in 0..3 {
+        cluster.unlink_file(hub, FIRST_SEGMENT);
+        run_seconds(&mut cluster, 20)?;
+    }
+    (0..3).for_each(|hub| cluster.stop_node(hub, false));
+    for hub in 0..3 {
+        cluster.start_node(hub)?;
+        let history = cluster.get_storage(hub).unwrap().history();
+        assert!(history.read_record(0).is_ok());
+    }
+    finish_scenario(&mut cluster)
 }

@@ -94,6 +94,11 @@ impl HistoryReader {
         catalog.first_visible_index = catalog.first_visible_index.max(first_index);
     }
 
+    /// Closes the sealed segments, so that later reads notice a file that was deleted or replaced.
+    pub fn close_cached_segments(&self) {
+        self.catalog.lock().cache.clear();
+    }
+
     /// Reads a checkpoint with its pack.
     pub fn read_record(&self, index: u64) -> Result<HistoryRecord, StoreError> {
         self.read_with(index, segment::read_record)

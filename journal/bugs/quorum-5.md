@@ -1,0 +1,10 @@
+# quorum-5: a wipe erases the knowledge of the durable marker
+
+- **Found by** a model tester, on real processes: a wiped hub started without its marker's medium, whose outdated marker
+  later vouched for a restored disk.
+- **Cause.** The flag that requires the marker was in `data/`.
+- **Fix.** A used key with no WAL directory also requires the marker. A flag beside `data/` would not survive a new disk.
+- **Tests.** `lost_disks::a_hub_neither_votes_nor_starts_without_the_medium_of_its_marker`.
+- **Cost.** A wiped hub with a new medium needs the empty file that the error names.
+- **Limit.** A backup from before the marker was enabled, started with the setting and without the medium, looks like its
+  first use.
