@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kumo_log::{DatabaseId, batch::Batch};
 use kumo_replica::{Reply, Request, encode_batch_record};
+use kumo_sync::replication::Message;
 use kumo_transport::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -118,12 +119,22 @@ impl Node {
         let (mut is_chain_imported, mut backfills) = (false, RecordStack::new(self.data_path()));
         while let Some(record) = bundle.read_record().await? {
             let record = Bytes::from(record);
+            let result = self
+                .send_request(Request::ImportRecord(record.clone()))
+                .await;
+            // This node has all that the exporter had confirmed, so the exporter lacked the predecessors too.
+            if is_chain_imported
+                && let Err(NodeError::Request(RequestError::DetachedEntries(_))) = result
+            {
+                tracing::warn!(
+                    "the import skips entries that follow an entry which the bundle's exporter had lost"
+                );
+                continue;
+            }
             let Reply::Imported {
                 has_checkpoints,
                 needs_backfill,
-            } = self
-                .send_request(Request::ImportRecord(record.clone()))
-                .await?
+            } = result?
             else {
                 unreachable!("the reply to ImportRecord is Imported");
             };
@@ -132,14 +143,43 @@ impl Node {
                 backfills.push_record(&record).await?;
             }
         }
+        // Refused history does not leave the import unfinished, since the chain is past it.
+        let mut result = Ok(bundle.record_count);
         while let Some(record) = backfills.pop_record().await? {
-            self.backfill_record(record).await?;
+            match self.backfill_record(record).await {
+                Err(error @ NodeError::Request(RequestError::InvalidRecord(_))) => {
+                    result = result.and(Err(error.into()));
+                }
+                other => other?,
+            }
         }
         self.send_request(Request::FinishImport {
             has_checkpoints: is_chain_imported,
         })
         .await?;
-        Ok(bundle.record_count)
+        result
+    }
+
+    /// Writes the bundle `input` to `output` without its unconfirmed entries.
+    pub async fn copy_bundle_checkpoints(
+        mut input: impl AsyncRead + Unpin,
+        mut output: impl AsyncWrite + Unpin,
+    ) -> Result<(), BundleError> {
+        let header = encode_header(read_header(&mut input).await?);
+        output.write_all(&header).await?;
+        let mut bundle = BundleReader {
+            input,
+            record_count: 0,
+        };
+        let mut record_count = 0;
+        while let Some(record) = bundle.read_record().await? {
+            if !matches!(Message::decode(&record), Ok(Message::Batch(_))) {
+                write_record(&mut output, record_count, &record).await?;
+                record_count += 1;
+            }
+        }
+        write_record(&mut output, record_count, &[]).await?;
+        Ok(output.flush().await?)
     }
 
     /// Stores the missing checkpoints of `record`, once no history from a peer is being stored.

@@ -426,6 +426,9 @@ pub enum RequestError {
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),
+    /// A bundle's record is stored, except for entries that follow a missing entry of their log.
+    #[error("{0}")]
+    DetachedEntries(String),
     /// No report shows that a hub of [`Request::TrustHubs`] is `current`.
     #[error(
         "hub {0:?} has not reported that it trusts its disk; check that it runs and is reachable"

@@ -127,3 +127,17 @@ pub async fn upload_bundle<T: DeserializeOwned>(
         )
         .await
 }
+
+/// Like [`upload_bundle`], but omits the bundle's unconfirmed entries.
+pub async fn upload_checkpoints<T: DeserializeOwned>(
+    client: &Client,
+    route: &str,
+    path: &Path,
+) -> Result<T> {
+    let file = tokio::fs::File::open(path).await?;
+    let (writer, reader) = tokio::io::duplex(BUFFER_BYTES);
+    let body = Body::wrap_stream(ReaderStream::with_capacity(reader, BUFFER_BYTES));
+    let copy = async { Ok(kumo_node::Node::copy_bundle_checkpoints(file, writer).await?) };
+    let upload = client.fetch_json(client.build_request(Method::POST, route).body(body));
+    Ok(tokio::try_join!(copy, upload)?.1)
+}

@@ -11,7 +11,7 @@ use reqwest::Method;
 use serde_json::{Value, json};
 use unicode_normalization::UnicodeNormalization;
 
-use super::bundle::upload_bundle;
+use super::bundle::{upload_bundle, upload_checkpoints};
 use crate::client::{Client, ConnectionArguments};
 use crate::output::print_result;
 
@@ -163,6 +163,15 @@ async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
             .await?;
     }
     let (mut merged_count, mut invalid_count) = (0, 0);
+    // An entry that one bundle has unconfirmed may be in, or depend on, the checkpoints of a later one.
+    if bundles.len() > 1 {
+        for path in bundles {
+            let summary: ChoiceSummary = upload_checkpoints(client, ROUTE, path)
+                .await
+                .with_context(|| format!("cannot merge the bundle {}", path.display()))?;
+            merged_count += summary.merged_count;
+        }
+    }
     for path in bundles {
         let context = || format!("cannot merge the bundle {}", path.display());
         // An empty body would choose the chain, and merge nothing.

@@ -71,7 +71,9 @@ impl From<RequestError> for ApiError {
             }
             RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
             RequestError::HistoryMissing(_) => return Self::pruned(error),
-            RequestError::InvalidRecord(_) => (StatusCode::BAD_REQUEST, "invalid_bundle"),
+            RequestError::InvalidRecord(_) | RequestError::DetachedEntries(_) => {
+                (StatusCode::BAD_REQUEST, "invalid_bundle")
+            }
             RequestError::HubNotCurrent(_) => (StatusCode::SERVICE_UNAVAILABLE, "hub_unreachable"),
             RequestError::NotConfirmer(_) => (StatusCode::FORBIDDEN, "not_confirmer"),
             RequestError::HubLostData(_) => (StatusCode::CONFLICT, "hub_lost_data"),

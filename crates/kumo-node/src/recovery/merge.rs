@@ -56,12 +56,14 @@ impl Node {
                             continue;
                         }
                         let Checkpoint { index, parent, .. } = item.checkpoint;
-                        if reader.shared_count().is_none()
-                            && let Ok((own, _)) = self.shared().history.read_header(index)
+                        if let Ok((own, _)) = self.shared().history.read_header(index)
                             && own.parent == parent
                             && own != item.checkpoint
                         {
-                            reader.set_shared_count(index);
+                            match reader.shared_count() {
+                                None => reader.set_shared_count(index),
+                                Some(_) => reader.raise_shared_count(index),
+                            }
                         }
                         let certificate = item.certificate.as_ref();
                         reader.add_checkpoint(&chain, item.checkpoint, &item.pack, certificate)?;
@@ -119,7 +121,8 @@ impl Node {
             let shared_count = reader.shared_count().unwrap_or(0);
             let read_checkpoint = |index| {
                 let header = self.shared().history.read_header(index);
-                Ok::<_, NodeError>(header.map_err(RequestError::from)?.0)
+                (header.map(|(checkpoint, _)| checkpoint))
+                    .map_err(|_| LostChainError::UnknownRevocation(index))
             };
             entries.restrict_readmissions(&chain, shared_count, read_checkpoint)?;
             entries.preserve_demotions(&chain, shared_count, read_checkpoint)?;

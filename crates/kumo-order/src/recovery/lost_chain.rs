@@ -73,6 +73,11 @@ impl LostChainReader {
         (self.shared_count, self.members) = (Some(shared_count), None);
     }
 
+    /// Reports that the chains share at least `shared_count` checkpoints, although some of them were added.
+    pub fn raise_shared_count(&mut self, shared_count: u64) {
+        self.shared_count = self.shared_count.map(|count| count.max(shared_count));
+    }
+
     /// The length of the chains' common prefix, if it is known.
     pub fn shared_count(&self) -> Option<u64> {
         self.shared_count

@@ -47,6 +47,16 @@ pub enum LostChainError {
         "entry {0} changes members, and the bundle lacks the earlier changes of its chain; first use the bundle of a node with older history, on this hub"
     )]
     UnknownMembers(EntryId),
+    /// The hub cannot read the checkpoint that decides whether a removal or a demotion stays.
+    #[error(
+        "the bundle gives roles to a member that checkpoint {0} removed or demoted, and this hub lacks that checkpoint; import a backup that has it, or give the member those roles with `kumo member add`, and repeat the command"
+    )]
+    UnknownRevocation(u64),
+    /// The chosen chain cannot apply a readmission, since a key never changes its name.
+    #[error(
+        "entry {0} readmits {1:?}, and the chosen chain has given that name to another key; let that member upload its writes, remove it, enrol its device with a new key and name, and repeat the command"
+    )]
+    NameTaken(EntryId, String),
     /// The chosen chain cannot apply a removal.
     #[error(
         "entry {0} removes the only admin of the chosen chain; give another member the role admin, and repeat the command"
@@ -125,7 +135,8 @@ impl LostEntries {
 
     /// Restricts `readmitted_keys` to the removals that the lost chain has seen: those among the first
     /// `shared_count` checkpoints of `chosen`, and those that a merge confirmed. `read_checkpoint` reads the
-    /// checkpoint of `chosen` at an index.
+    /// checkpoint of `chosen` at an index. Discards the changes of entries that `chosen` has, so that they need
+    /// no checkpoint.
     pub fn restrict_readmissions<E>(
         &mut self,
         chosen: &ChainState,
@@ -133,7 +144,18 @@ impl LostEntries {
         read_checkpoint: impl Fn(u64) -> Result<Checkpoint, E>,
     ) -> Result<(), E> {
         let membership = chosen.membership();
+        (self.changes).retain(|(id, _)| id.index >= chosen.get_log_length(&id.log));
         for key in std::mem::take(&mut self.readmitted_keys) {
+            let mut changes = self.changes.iter().flat_map(|(_, changes)| changes);
+            if !changes.any(|change| matches!(change, Change::Put(member) if member.key == key)) {
+                continue;
+            }
+            if !membership.get_roles(&key).is_empty() {
+                // Only a removal in `changes` can precede the readmission.
+                self.readmitted_keys
+                    .extend(membership.is_removed_after(&key, 0).then_some(key));
+                continue;
+            }
             let mut indexes = (0..chosen.checkpoint_count()).rev();
             if membership.is_removed_after(&key, 0)
                 && let Some(index) = indexes.find(|index| membership.is_removed_after(&key, *index))
@@ -159,17 +181,22 @@ impl LostEntries {
             let Change::Put(Member { key, roles, .. }) = change else {
                 continue;
             };
-            if roles.is_empty() || membership.count_changes(key) < 2 {
+            if roles.is_empty()
+                || *roles == membership.get_roles(key)
+                || membership.count_changes(key) < 2
+            {
                 continue;
             }
             let (mut is_demoted, mut assigned_roles) = (false, Roles::default());
             for index in shared_count..chosen.checkpoint_count() {
                 let [before, after] =
                     [index, index + 1].map(|count| membership.get_roles_at(key, count));
-                if before != after && !is_merge(membership, &read_checkpoint(index)?) {
-                    let is_revoked = |role| before.contains(role) && !after.contains(role);
-                    is_demoted |= is_revoked(Role::Admin) || is_revoked(Role::Writer);
-                    assigned_roles = after;
+                let is_revoked = |role| before.contains(role) && !after.contains(role);
+                if before != after
+                    && (is_demoted || is_revoked(Role::Admin) || is_revoked(Role::Writer))
+                    && !is_merge(membership, &read_checkpoint(index)?)
+                {
+                    (is_demoted, assigned_roles) = (true, after);
                 }
             }
             if is_demoted {
@@ -236,10 +263,19 @@ impl LostEntries {
             };
             // An entry may remove the last admin before it adds the next one.
             let mut pending = Vec::from_iter(lost_changes);
+            let mut taken_name = None;
             for _ in 0..2 {
-                pending.retain(|change| {
-                    apply_change(change) == Err(ChangeError::LastOfRole(Role::Admin))
+                taken_name = None;
+                pending.retain(|change| match apply_change(change) {
+                    Err(ChangeError::NameTaken(name)) => {
+                        taken_name = Some(name);
+                        true
+                    }
+                    result => result == Err(ChangeError::LastOfRole(Role::Admin)),
                 });
+            }
+            if let Some(name) = taken_name {
+                return Err(LostChainError::NameTaken(*id, name));
             }
             if pending
                 .iter()

@@ -432,3 +432,60 @@ fn a_pruned_bundle_is_verified_with_the_confirmers_of_the_merged_prefix() {
     assert_eq!(chosen.merge_chain(&lost.proposals[..2], &[], 9), Ok((2, 0)));
     assert_eq!(chosen.merge_chain(&lost.proposals[1..], &[], 9), Ok((1, 0)));
 }
+
+#[test]
+fn a_readmission_is_refused_while_another_key_has_the_name() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let removal = [Change::Remove("first".into())];
+    lost.confirm_changes(1, &removal);
+    lost.confirm_changes(2, &[build_enrolment("first", 1)]);
+    assert_eq!(chosen.merge_chain(&lost.proposals[..1], &[], 9), Ok((1, 0)));
+    chosen.confirm_changes(3, &[build_enrolment("first", 3)]);
+    let expected = LostChainError::NameTaken(lost.order[1], "first".into());
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Err(expected));
+    chosen.confirm_changes(4, &removal);
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    assert!(is_member(&chosen, 1));
+}
+
+#[test]
+#[should_panic(expected = "the confirmed enrolment has no effect")]
+fn known_issue_an_earlier_merge_of_an_unconfirmed_enrolment_voids_it() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
+    let body = codec::encode(&vec![build_enrolment("tablet", 3)]);
+    let runs = append_entries(&mut lost.open_log(HUB, 1), 1, 1, Payload::Membership(&body));
+    lost.confirm_runs(runs.clone());
+    assert!(is_member(&lost, 3));
+    assert_eq!(
+        chosen.merge_chain(&lost.proposals[..1], &runs, 9),
+        Ok((2, 0))
+    );
+    chosen.merge_chain(&lost.proposals, &[], 9).unwrap();
+    assert!(
+        is_member(&chosen, 3),
+        "the confirmed enrolment has no effect"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the write precedes an entry that it had seen")]
+fn known_issue_an_earlier_merge_orders_a_write_before_the_checkpoint_that_its_bundle_lacks() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let mut log = lost.open_log(1, 0);
+    for count in 0..2 {
+        lost.confirm_runs(append_operations(&mut log, 1, count));
+    }
+    let runs = append_operations(&mut lost.open_log(2, 0), 1, 2);
+    assert_eq!(
+        chosen.merge_chain(&lost.proposals[..1], &runs, 9),
+        Ok((2, 0))
+    );
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    let positions = [lost.order[1], runs[0].slice.get_id(0)]
+        .map(|id| chosen.order.iter().position(|other| *other == id).unwrap());
+    assert!(
+        positions.is_sorted(),
+        "the write precedes an entry that it had seen"
+    );
+}

@@ -22,7 +22,7 @@ use std::{collections::BTreeSet, time::Duration};
 use bytes::Bytes;
 use kumo_log::{
     LogId,
-    batch::{Batch, read_directory},
+    batch::{Batch, RunInfo, read_directory},
 };
 use kumo_order::Graph;
 use kumo_sync::{
@@ -482,14 +482,20 @@ impl Replicator {
                 BatchError::Store(error) => convert_store_error(error),
                 error => to_invalid_record(error),
             })?;
-        match directory.iter().find(|run| !is_stored(storage, run)) {
-            None => Ok(()),
-            Some(run) => Err(to_invalid_record(format!(
-                "entries {} to {} of log {} do not follow what this node stores; \
-                         export the bundle from an earlier checkpoint",
-                run.start, run.end, run.log
-            ))),
-        }
+        let is_detached = |run: &RunInfo| run.start > storage.graph().get_stored_length(&run.log);
+        let omitted_runs = directory.iter().filter(|run| !is_stored(storage, run));
+        let Some(run) = omitted_runs.min_by_key(|run| is_detached(run)) else {
+            return Ok(());
+        };
+        let cause = format!(
+            "entries {} to {} of log {} do not follow what this node stores; \
+             export the bundle from an earlier checkpoint",
+            run.start, run.end, run.log
+        );
+        Err(match is_detached(run) {
+            true => RequestError::DetachedEntries(cause),
+            false => RequestError::InvalidRecord(cause),
+        })
     }
 
     fn handle_batch(

@@ -33,7 +33,9 @@ fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one()
     );
     assert!(fs::read(&path).unwrap() == backup);
     // The older backup ends within the gap.
-    for path in [&old_path, &path] {
+    hub.assert_command_fails(&["bundle", "import", &old_path], b"", "was not stored");
+    hub.run_json(&["confirmer", "trust-disk"]);
+    for path in [&path, &old_path] {
         hub.run_json(&["bundle", "import", path]);
     }
     export_bundle(&hub);
@@ -178,4 +180,56 @@ fn an_offline_device_that_is_killed_right_after_its_first_import_has_a_view() {
     tablet.run_json(&["bundle", "import", &bundle]);
     restart_node(&mut tablet, "tablet", &[]);
     tablet.write(build_issue("site-9-19", "item-999", 1));
+}
+
+#[test]
+fn a_backup_of_an_abandoned_chain_does_not_become_the_history_of_a_hub() {
+    let mut hub = TestNode::start_founder();
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let old_path = export_bundle(&hub) + ".old";
+    hub.run_json(&["bundle", "export", &old_path]);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    let path = export_bundle(&hub);
+    start_second_chain(&mut hub);
+    run_recovery(&hub, &["choose-chain", &path]);
+    hub.write_until_snapshot();
+    let _tablet = hub.start_member("tablet", &["writer"]);
+    let path = export_bundle(&hub);
+    restart_wiped(&mut hub);
+    hub.wait_until_ready();
+    hub.assert_command_fails(&["bundle", "import", &old_path], b"", "invalid_bundle");
+    hub.run_json(&["bundle", "import", &path]);
+    assert_eq!(hub.get("/v1/bundle?from_checkpoint=0").status, 200);
+}
+
+#[test]
+fn a_bundle_with_entries_after_a_lost_one_restores_a_hub() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    let items = ["rice", "salt", "q7Zx3Kv9", "soap", "tea"];
+    for item in items {
+        tablet.write(build_receive("north", item, 1));
+    }
+    tablet.kill();
+    for entry in fs::read_dir(tablet.data_directory().join("data/wal")).unwrap() {
+        let path = entry.unwrap().path();
+        let (mut bytes, item) = (fs::read(&path).unwrap(), items[2].as_bytes());
+        if let Some(offset) = bytes.windows(item.len()).position(|window| window == item) {
+            bytes[offset] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+    }
+    hub.kill();
+    restart_node(&mut tablet, "tablet", &[]);
+    let path = export_bundle(&tablet);
+    tablet.kill();
+    restart_wiped(&mut hub);
+    hub.run_json(&["bundle", "import", &path]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    wait_until("the writes before the lost one are applied", || {
+        hub.get_quantities("") == json!({"north/rice/": 1, "north/salt/": 1})
+    });
 }

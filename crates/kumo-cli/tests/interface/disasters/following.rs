@@ -349,3 +349,31 @@ fn a_download_ends_with_an_error_if_the_disk_refuses_writes() {
         assert!(message.contains("the disk refuses writes"), "{message}");
     }
 }
+
+#[test]
+fn a_write_is_merged_after_the_checkpoints_of_a_later_bundle() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "soap", 1));
+    back_up(&tablet, "node/data/history");
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    let receipt = tablet.write(build_issue("north", "rice", 1));
+    assert!(tablet.terminate());
+    restore_backup(&tablet, "node/data/history");
+    let intact_path = hub.get_path("intact.kumo");
+    fs::rename(export_bundle(&hub), &intact_path).unwrap();
+    start_second_chain(&mut hub);
+    restart_node(&mut tablet, "tablet", &[]);
+    run_recovery(
+        &hub,
+        &[
+            "choose-chain",
+            &export_bundle(&tablet),
+            intact_path.to_str().unwrap(),
+        ],
+    );
+    assert_applied_once(&hub, &[("tablet", receipt)]);
+}

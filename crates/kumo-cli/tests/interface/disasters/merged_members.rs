@@ -90,3 +90,27 @@ fn a_merge_keeps_the_demotions_of_the_chosen_chain() {
         assert_eq!(member.unwrap()["roles"], json!([role]));
     }
 }
+
+#[test]
+fn a_hub_without_the_checkpoint_of_a_shared_removal_merges_its_former_chain() {
+    let mut hub = TestNode::start_founder();
+    enrol_writer(&hub, &hub.initialize_peer(), "retired");
+    hub.run_json(&["member", "remove", "retired"]);
+    back_up_hub(&mut hub);
+    hub.write_until_snapshot();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    hub.kill();
+    restart_node(&mut tablet, "tablet", &[]);
+    start_second_chain(&mut hub);
+    hub.kill();
+    let summary = run_recovery(
+        &hub,
+        &["follow", "--peer", &tablet.listen_address, "--merge-later"],
+    );
+    start_trusted_hub(&mut hub);
+    run_recovery(
+        &hub,
+        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    );
+    assert_eq!(hub.get_quantities("")["south/salt/"], 1);
+}

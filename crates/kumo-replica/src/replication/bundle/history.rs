@@ -1,6 +1,7 @@
 //! The checkpoints of a bundle that the chain has passed: comparing them, and storing the missing ones.
 
 use kumo_chain::{ChainState, Checkpoint};
+use kumo_log::Hash;
 use kumo_store::HistoryRecord;
 use kumo_sync::replication::CheckpointItem;
 
@@ -46,12 +47,16 @@ pub(crate) fn compare_checkpoints(
     )))
 }
 
+fn find_confirmed_hash(storage: &ChainStorage, index: u64) -> Option<Hash> {
+    let next = || storage.history().read_header(index + 1).ok();
+    (storage.find_checkpoint_hash(index)).or_else(|| Some(next()?.0.parent))
+}
+
 fn contradicts_chain(storage: &ChainStorage, checkpoint: &Checkpoint) -> bool {
     if checkpoint.index >= storage.checkpoint_count() {
         return false;
     }
-    let next = || storage.history().read_header(checkpoint.index + 1).ok();
-    match (storage.find_checkpoint_hash(checkpoint.index)).or_else(|| Some(next()?.0.parent)) {
+    match find_confirmed_hash(storage, checkpoint.index) {
         Some(hash) => hash != checkpoint.compute_hash(),
         None => {
             let parent = (checkpoint.index.checked_sub(1))
@@ -90,7 +95,8 @@ pub(crate) fn lacks_checkpoint(
     is_retained && history.read_record(checkpoint.index).is_err()
 }
 
-/// Stores those of `items` that this node lacks, the newest first.
+/// Stores those of `items` that this node lacks and that hashes link to its chain, the newest first. A certificate
+/// is no such link, since the same hubs may have signed an abandoned chain. Fails on a hub if some have no link.
 pub(crate) fn backfill_checkpoints(
     storage: &mut ChainStorage,
     env: &mut Environment,
@@ -117,9 +123,21 @@ pub(crate) fn backfill_checkpoints(
             audit_signatures: Vec::new(),
         });
     }
-    records
+    let mut result = Ok(());
+    for records in records
         .chunk_by(|first, second| first.checkpoint.index + 1 == second.checkpoint.index)
         .rev()
-        .try_for_each(|records| storage.backfill_certified_history(records))
-        .map_err(convert_store_error)
+    {
+        let index = records[records.len() - 1].checkpoint.index;
+        if find_confirmed_hash(storage, index).is_some() {
+            (storage.backfill_history(records)).map_err(convert_store_error)?;
+        } else if storage.is_confirmer(&env.key()) {
+            result = result.and(Err(to_invalid_record(format!(
+                "the history up to checkpoint {index} was not stored: this hub lacks checkpoint {}, so it cannot \
+                 tell that history from an abandoned chain's; first import a bundle that has the later checkpoints",
+                index + 1
+            ))));
+        }
+    }
+    result
 }
