@@ -4,4 +4,4 @@
 - **Cause.** A hub consults only its own fleet table, and no third hub forwards announcements. In 3 of 15 runs with no such fault, the
   hub that was promoted last lacked the announcement too, which is unexplained.
 - **Fix.** None tried. A waiver could require the answer of every hub.
-- **Test.** `known_issues/bounds/waiver_of_announced_upload.py`.
+- **Test.** `known_issues/cluster/waiver_of_announced_upload.py`.
