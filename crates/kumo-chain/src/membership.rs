@@ -187,6 +187,17 @@ impl Membership {
         })
     }
 
+    /// Whether `key` has been a member without interruption since `checkpoint_count`.
+    pub fn is_member_since(&self, key: &PublicKey, checkpoint_count: u64) -> bool {
+        let mut history = self
+            .records
+            .get(key)
+            .into_iter()
+            .flat_map(|record| &record.history);
+        !self.get_roles_at(key, checkpoint_count).is_empty()
+            && history.all(|(count, roles)| *count <= checkpoint_count || !roles.is_empty())
+    }
+
     /// The number of changes that have named `key`, including those that kept its roles.
     pub fn count_changes(&self, key: &PublicKey) -> usize {
         self.records

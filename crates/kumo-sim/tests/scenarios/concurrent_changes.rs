@@ -157,3 +157,44 @@ fn a_confirmer_accepts_the_effects_that_a_leader_of_an_earlier_release_derives()
         );
     }
 }
+
+#[test]
+fn a_removal_prevails_over_an_unseen_role_change_but_not_over_a_readmission() {
+    let admin = create_member(99, "admin".into(), &Role::ALL);
+    let [writer, reader] =
+        [Role::Writer, Role::Reader].map(|role| create_member(0, "tablet".into(), &[role]));
+    let members = vec![admin.clone(), writer.clone()];
+    let chain = ChainState::new(Genesis {
+        nonce: [0; 16],
+        application: "test".into(),
+        rules_version: 3,
+        members,
+    })
+    .unwrap();
+    let (change, removal) = (
+        vec![Change::Put(reader)],
+        vec![Change::Put(writer), Change::Remove("tablet".into())],
+    );
+    for bodies in [vec![&change, &removal], vec![&removal, &change, &removal]] {
+        let mut builder = EntriesBuilder::default();
+        for body in &bodies {
+            let is_readmission = **body == change && bodies.len() == 3;
+            builder.push(&EntryFields {
+                timestamp_ms: 0,
+                checkpoint_count: is_readmission.into(),
+                heads: &[],
+                payload: Payload::Membership(&codec::encode(body)),
+            });
+        }
+        let (entries, log) = (builder.finish(), LogId::default());
+        let effects = chain.derive_effects(
+            (0..)
+                .zip(entries.iter())
+                .map(|(index, entry)| (EntryId { log, index }, admin.key, entry)),
+        );
+        assert_eq!(
+            Vec::from_iter(effects.iter().map(|effect| effect.entry.index)),
+            [0, 1]
+        );
+    }
+}
