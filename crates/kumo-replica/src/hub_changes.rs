@@ -76,6 +76,14 @@ pub(crate) fn read_condition(probe: &Probe) -> Option<u64> {
     Some(u64::from_le_bytes(bytes))
 }
 
+/// Whether the database must not grow to `count` confirmers. Earlier releases outgrew the plan of the genesis
+/// record, so removed hubs may be replaced beyond that, but not beyond a configured `planned_count`.
+pub(crate) fn exceeds_plan(storage: &ChainStorage, planned_count: Option<u8>, count: u64) -> bool {
+    let chain = storage.chain();
+    count > chain.genesis().get_max_confirmer_count(planned_count) as u64
+        && (planned_count.is_some() || count > chain.compute_full_confirmer_count() as u64)
+}
+
 /// Whether the checkpoints that `probe` requires of its candidate are durable here. Without a condition,
 /// those are all that the peers report.
 pub(crate) fn has_required_checkpoints(

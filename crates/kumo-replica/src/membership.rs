@@ -24,7 +24,7 @@ use crate::{
     environment::Environment,
     event::Event,
     group_commit::Waiter,
-    hub_changes::{HistoryHolders, ProbeAnswer, build_probe, read_condition},
+    hub_changes::{HistoryHolders, ProbeAnswer, build_probe, exceeds_plan, read_condition},
     local_writer::{LocalWriter, OwnLog},
     own_changes::OwnChanges,
     readiness::Readiness,
@@ -437,13 +437,17 @@ impl MembershipChanges {
         env: &mut Environment,
         probe: Probe,
     ) {
-        let max_count = storage
-            .chain()
-            .genesis()
-            .get_max_confirmer_count(self.planned_count);
+        let is_excessive = |count| exceeds_plan(storage, self.planned_count, count);
+        let grown_count = storage.chain().confirmers().keys.len() as u64 + 1;
         let answer = match (probe.candidate, read_condition(&probe)) {
             (Some(key), Some(_)) if key == env.key() => ProbeAnswer::HistoryStored,
-            (None, Some(count)) if count > max_count as u64 => ProbeAnswer::PlanExceeded,
+            (None, Some(count)) if is_excessive(count) => ProbeAnswer::PlanExceeded,
+            // An admin on an earlier release checks no plan and knows no refusal, but needs this answer.
+            (Some(key), None) if !storage.is_confirmer(&key) && is_excessive(grown_count) => {
+                return tracing::warn!(
+                    "refusing a promotion: {grown_count} hubs would exceed `planned_hubs`"
+                );
+            }
             _ => ProbeAnswer::Plain,
         };
         self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
@@ -613,7 +617,7 @@ fn find_new_confirmers(
         .apply(changes, chain.checkpoint_count() + 1)?;
     options.check_changes(chain.membership(), changes)?;
     if get_grown_count(storage, &next)
-        > Some(chain.genesis().get_max_confirmer_count(planned_count))
+        .is_some_and(|count| exceeds_plan(storage, planned_count, count as u64))
     {
         return Err(build_plan_error(storage, &env.key()));
     }

@@ -277,6 +277,27 @@ fn no_admin_promotes_past_the_plan_of_a_hub() {
     assert_eq!(get_status(&laptop)["confirmer_state"], Value::Null);
 }
 
+#[test]
+fn a_database_that_has_outgrown_its_plan_replaces_a_hub_and_adds_none() {
+    let mut founder = TestNode::initialize(&["--name", "hub", "--planned-hubs", "2"]);
+    let settings_path = founder.data_directory().join("kumo.toml");
+    fs::write(settings_path, "planned_hubs = 3").unwrap();
+    founder.start(&["--site", "hub"]);
+    founder.wait_until_ready();
+    let _hubs = add_hubs(&founder, ["hub-1", "hub-2"], Some(3));
+    // Earlier releases grew without the setting.
+    assert!(founder.terminate());
+    fs::write(founder.data_directory().join("kumo.toml"), "").unwrap();
+    founder.start(&["--site", "hub"]);
+    founder.wait_until_ready();
+    receive_rice(&founder);
+    founder.run_json(&["member", "remove", "hub-2"]);
+    let _replacement = add_hubs(&founder, ["hub-3"], None);
+    let extra = founder.start_member("hub-4", &["writer"]);
+    let member = json!({"name": "hub-4", "public_key": extra.identity["public_key"], "roles": ["confirmer"]});
+    (founder.post("/v1/members", &member)).assert_error(409, "plan_exceeded", "planned_hubs");
+}
+
 /// Copies the files of `source` whose size or modification time differs in `target`, as `rsync -a` does.
 fn copy_changed_files(source: &Path, target: &Path) {
     let describe_file = |path: &Path| {

@@ -97,3 +97,22 @@ fn a_refused_change_is_not_appended_after_a_late_answer() {
     admin.answer_probe(HUB, probe);
     assert_eq!(admin.advance_request(), 0);
 }
+
+#[test]
+fn a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan() {
+    for (planned_count, expected_reply_count) in [(1, 0), (2, 1)] {
+        let (mut node, mut membership) = (Fixture::new(DEVICE), MembershipChanges::default());
+        membership.set_planned_count(Some(planned_count));
+        let link = node.add_peer(HUB, Access::Member);
+        let probe = Probe {
+            nonce: [0; 16],
+            candidate: Some(node.env.key()),
+        };
+        membership.handle_probe(&mut node.peers, &mut node.env, Some(link), probe);
+        let storage = get_running(&mut node.storage);
+        membership.answer_probe(storage, &mut node.peers, &mut node.env, probe);
+        let mut replies = node.take_messages();
+        replies.retain(|message| matches!(message, Message::ProbeReply(_)));
+        assert_eq!(replies.len(), expected_reply_count);
+    }
+}

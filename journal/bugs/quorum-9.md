@@ -1,0 +1,9 @@
+# quorum-9: an admin on an earlier release promotes past the plan
+
+- **Found by** a model tester, on real processes: a laptop on 0dcaae3 added a fourth hub to upgraded hubs with a plan of 3.
+- **Cause.** Its probes state no hub count, so no node checked the plan.
+- **Fix.** A candidate does not answer such a probe if one more hub exceeds its plan.
+- **Tests.** `membership::a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan` in kumo-replica.
+- **Cost.** Such an admin gets a timeout, and must remove a hub of a full plan before it adds another.
+- **Limit.** Nothing refuses it if the candidate also runs an earlier release or lacks the setting, or if one request adds
+  several hubs.
