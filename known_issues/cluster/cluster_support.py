@@ -1,15 +1,14 @@
 """Runs unchanged `kumo serve` processes on loopback, linked through one TCP proxy per ordered pair of nodes."""
 
 import asyncio
+import base64
 import contextlib
 import http.client
 import json
 import os
-import selectors
 import shutil
 import signal
 import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -47,7 +46,7 @@ def poll_until(predicate, timeout, interval=0.05):
     return None
 
 
-def wait_until(predicate, description, timeout=60, interval=0.05):
+def wait_until(predicate, description="the predicate", timeout=60, interval=0.05):
     if result := poll_until(predicate, timeout, interval):
         return result
     raise TimeoutError(f"timeout of {timeout} s expired while waiting for: {description}")
@@ -346,7 +345,7 @@ class Cluster:
 
 def run_scenario(scenario, uses_proxies=True):
     """Runs `scenario(cluster)`, which returns a list of violations. Exits with 1 if there is one, and 2 on a setup error."""
-    cluster = Cluster(Path(tempfile.mkdtemp(prefix="kumo-bounds-")), uses_proxies)
+    cluster = Cluster(Path(tempfile.mkdtemp(prefix="kumo-clones-")), uses_proxies)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         violations = scenario(cluster)
@@ -363,90 +362,30 @@ def run_scenario(scenario, uses_proxies=True):
     os._exit(exit_code)
 
 
-CLOCK_LIBRARY_SOURCE = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <fcntl.h>
-#include <stdlib.h>
-#include <sys/mman.h>
-#include <time.h>
-static volatile long *offset_seconds;
-static int (*next_clock_gettime)(clockid_t, struct timespec *);
-int clock_gettime(clockid_t clock_id, struct timespec *result) {
-    if (!next_clock_gettime) {
-        offset_seconds = mmap(0, 16, PROT_READ, MAP_SHARED, open(getenv("CLOCK_OFFSET_PATH"), O_RDONLY), 0);
-        next_clock_gettime = dlsym(RTLD_NEXT, "clock_gettime");
-    }
-    int status = next_clock_gettime(clock_id, result);
-    if (clock_id == CLOCK_REALTIME || clock_id == CLOCK_MONOTONIC) result->tv_sec += offset_seconds[clock_id];
-    return status;
-}
-"""
-CONNECTION_COUNT, PIPELINE_LENGTH = 500, 20
-SWEEP_INTERVAL_SECONDS = 3600
-RECEIVE = {"type": "stock.receive", "site": "north", "item": "rice", "quantity": 1}
+def write_random_values(node, count, key_count=None):
+    """Confirms `count` incompressible values of 30 KB, under `key_count` fixed keys or else under new ones."""
+    build_key = lambda index: f"key-{index % key_count}" if key_count else os.urandom(8).hex()
+    operations = [
+        {
+            "type": "kv.put",
+            "key": build_key(index),
+            "value": base64.b64encode(os.urandom(30_000)).decode(),
+        }
+        for index in range(count)
+    ]
+    status_code, body = node.write_operations(operations, "?wait=confirmed")
+    if status_code != 200:
+        raise RuntimeError(f"the write got {status_code}: {body}")
 
 
-def send_keyed_writes(node, write_count):
-    """Sends `write_count` requests, each with its own Idempotency-Key, and checks that each gets a 200."""
-    body = json.dumps(RECEIVE)
-    template = (
-        f"POST /v1/operations HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {node.token}\r\n"
-        f"Idempotency-Key: key-%d\r\nContent-Length: {len(body)}\r\n\r\n{body}"
-    ).encode()
-    selector, first_indexes = (
-        selectors.DefaultSelector(),
-        iter(range(0, write_count, PIPELINE_LENGTH)),
-    )
-
-    def send_pipeline(connection):
-        if (first_index := next(first_indexes, None)) is None:
-            selector.unregister(connection)
-            connection.close()
-        else:
-            connection.sendall(
-                b"".join(
-                    template % index for index in range(first_index, first_index + PIPELINE_LENGTH)
-                )
-            )
-
-    for _ in range(CONNECTION_COUNT):
-        connection = socket.create_connection(("127.0.0.1", node.api_port))
-        selector.register(connection, selectors.EVENT_READ, bytearray())
-        send_pipeline(connection)
-    while selector.get_map():
-        if not (ready := selector.select(60)):
-            raise TimeoutError("no response within 60 s")
-        for key, _ in ready:
-            if not (chunk := key.fileobj.recv(1 << 16)):
-                raise ConnectionError("the node closed a connection")
-            key.data.extend(chunk)
-            if key.data.endswith(b"}") and key.data.count(b"HTTP/1.1 ") == PIPELINE_LENGTH:
-                if key.data.count(b"HTTP/1.1 200") != PIPELINE_LENGTH:
-                    raise RuntimeError(f"a write failed: {key.data[-500:]}")
-                key.data.clear()
-                send_pipeline(key.fileobj)
+def create_backup(node):
+    node.stop_process(signal.SIGTERM)
+    shutil.copytree(node.directory, f"{node.directory}-backup")
 
 
-def preload_clock_library(node):
-    """Returns a function that sets the offsets which `clock_gettime` adds in `node`. Compiling the library needs `cc`."""
-    library_path, offset_path = node.cluster.root / "clock.so", node.cluster.root / "clock-offset"
-    subprocess.run(
-        ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", library_path, "-ldl"],
-        input=CLOCK_LIBRARY_SOURCE,
-        text=True,
-        check=True,
-    )
-    offset_path.write_bytes(bytes(16))
-    environment = {
-        **node.build_environment(),
-        "LD_PRELOAD": str(library_path),
-        "CLOCK_OFFSET_PATH": str(offset_path),
-    }
-    node.build_environment = lambda: environment
-
-    def set_clock_offsets(wall_seconds, monotonic_seconds):
-        with open(offset_path, "r+b") as file:
-            file.write(struct.pack("qq", wall_seconds, monotonic_seconds))
-
-    return set_clock_offsets
+def restore_backup(node, is_rebooted=True):
+    node.stop_process(signal.SIGTERM)
+    shutil.rmtree(node.directory)
+    shutil.copytree(f"{node.directory}-backup", node.directory)
+    if is_rebooted:
+        shutil.rmtree(node.runtime_directory, ignore_errors=True)
