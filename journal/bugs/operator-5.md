@@ -10,3 +10,4 @@
 - **Cost:** Two syncs and one file per record, on the core thread.
 - **Rejected:** Storing each record as it arrives. The bundle of an abandoned chain could then leave wrong history
   before its first visible contradiction.
+- **Later:** Trusting the certificate of a backup that ends within the gap was wrong; see backups-1.

@@ -14,7 +14,7 @@ use reqwest::header::HeaderValue;
 use reqwest::{Method, RequestBuilder, Response, StatusCode, header, redirect};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::{Value, value::RawValue};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a refused connection is retried, so that a command can directly follow `kumo serve &`.
@@ -293,6 +293,18 @@ impl Client {
             let message = anyhow!("cannot parse the node's response: {error}");
             mark_unknown_result(message, is_write && error.is_eof())
         })
+    }
+
+    /// Like [`Self::fetch_json`], but fails unless the response has all `fields`, which a gateway's own does not.
+    pub async fn fetch_object(&self, request: RequestBuilder, fields: &[&str]) -> Result<Value> {
+        let response: Value = self.fetch_json(request).await?;
+        for field in fields {
+            ensure!(
+                response.get(field).is_some(),
+                "the response lacks the field `{field}`, so it is not from a kumo node; check --api-url and any gateway"
+            );
+        }
+        Ok(response)
     }
 
     /// Sends the write `request` with `key`, or else a random idempotency key, and repeats it while its result is

@@ -325,17 +325,8 @@ impl Storage {
         self.history.is_backfilling()
     }
 
-    /// Like [`backfill_history`](Self::backfill_history), but `records` may end within a gap if the last one has
+    /// Like [`begin_backfill`](Self::begin_backfill), but `records` may end within a gap if the last one has
     /// a certificate. The caller has verified it, and has compared the records with the chain.
-    pub fn backfill_certified_history(
-        &mut self,
-        records: &[HistoryRecord],
-    ) -> Result<(), StoreError> {
-        let job = self.begin_certified_backfill(records)?;
-        self.finish_backfill(job.run())
-    }
-
-    /// Like [`backfill_certified_history`](Self::backfill_certified_history), but returns a job.
     pub fn begin_certified_backfill(
         &mut self,
         records: &[HistoryRecord],

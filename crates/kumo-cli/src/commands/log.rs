@@ -3,7 +3,7 @@
 use anyhow::Result;
 use kumo_log::LogId;
 use reqwest::Method;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::member::describe_change;
 use crate::client::Client;
@@ -28,7 +28,8 @@ pub async fn run_log_command(
     is_json: bool,
 ) -> Result<()> {
     let request = client.build_request(Method::POST, "/v1/waivers");
-    let response: Value = (client.fetch_json(request.json(&json!({"logs": logs})))).await?;
+    let request = request.json(&json!({"logs": logs}));
+    let response = client.fetch_object(request, &["id", "status"]).await?;
     let text = describe_change("The waiver", &response);
     Ok(print_result(is_json, &response, &text)?)
 }

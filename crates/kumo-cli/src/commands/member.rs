@@ -99,7 +99,7 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
     let deadline = Instant::now() + CATCH_UP_TIMEOUT;
     loop {
         let attempt = request.try_clone().expect("the body is not a stream");
-        match client.fetch_json::<Value>(attempt).await {
+        match client.fetch_object(attempt, &["id", "status"]).await {
             Err(error)
                 if Instant::now() < deadline
                     && error

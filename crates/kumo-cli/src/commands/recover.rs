@@ -231,7 +231,10 @@ async fn follow_chain(directory: &DataDirectory, peer: &str, merges_later: bool)
 async fn approve_admin(client: &Client, name: &str) -> Result<Report> {
     let request = client.build_request(Method::POST, "/v1/recovery/admin?confirm=true");
     let response: Value = client
-        .fetch_json(request.json(&json!({"name": name})))
+        .fetch_object(
+            request.json(&json!({"name": name})),
+            &["missing_approval_count"],
+        )
         .await?;
     let text = match &response["missing_approval_count"] {
         count if count == 0 => format!("{name:?} is an admin."),

@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use reqwest::Method;
-use serde_json::Value;
 
 use crate::client::Client;
 use crate::output::print_result;
@@ -19,7 +18,7 @@ pub async fn run_storage_command(
     is_json: bool,
 ) -> Result<()> {
     let request = client.build_request(Method::POST, "/v1/storage/acknowledge-loss");
-    let response: Value = client.fetch_json(request).await?;
+    let response = client.fetch_object(request, &["acknowledged"]).await?;
     Ok(print_result(
         is_json,
         &response,

@@ -202,7 +202,7 @@ impl HistoryReader {
     }
 
     /// Returns the hash that the chain has after `checkpoint_count` checkpoints, from what follows.
-    pub(super) fn read_parent_hash(&self, checkpoint_count: u64) -> Result<Hash, StoreError> {
+    pub fn read_parent_hash(&self, checkpoint_count: u64) -> Result<Hash, StoreError> {
         self.read_header(checkpoint_count)
             .map(|(checkpoint, _)| checkpoint.parent)
             .or_else(|error| match self.read_stored_state(checkpoint_count) {

@@ -1,5 +1,7 @@
 //! Bundles as backups: an export is complete or fails, and an import stores everything or fails.
 
+use std::time::{Duration, Instant};
+
 use super::*;
 
 fn restart_wiped(hub: &mut TestNode) {
@@ -11,7 +13,7 @@ fn restart_wiped(hub: &mut TestNode) {
 #[test]
 fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one() {
     let mut hub = TestNode::start_founder();
-    confirm_write(&hub, build_receive("north", "rice", 1));
+    let receipt = confirm_write(&hub, build_receive("north", "rice", 1));
     let old_count = get_status(&hub)["checkpoint_count"].to_string();
     let old_path = export_bundle(&hub) + ".old";
     hub.run_json(&["bundle", "export", &old_path]);
@@ -41,6 +43,14 @@ fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one()
     export_bundle(&hub);
     tablet.run_json(&["bundle", "import", &path]);
     assert_eq!(tablet.get("/v1/bundle?from_checkpoint=1").status, 200);
+    // The hub asks its peers for the outcomes for 60 s before it recomputes them.
+    let replay_at = Instant::now() + Duration::from_secs(60);
+    let history_path = format!("/v1/history?from={}&limit=1", receipt["position"]);
+    let is_served = || hub.get(&history_path).body["items"][0]["id"] == receipt["id"];
+    wait_until("the replay is due", || {
+        is_served() || Instant::now() >= replay_at
+    });
+    wait_until("the history is served", is_served);
 }
 
 #[test]

@@ -38,6 +38,11 @@ fn a_replaced_or_truncated_response_fails_and_keeps_the_backup() {
             &["bundle", "export", &path][..],
             &["bundle", "import", &path],
             &["import", "stock", csv_path.to_str().unwrap(), "--repeat"],
+            &["member", "remove", "stolen"],
+            &["log", "waive", &"0".repeat(32)],
+            &["storage", "acknowledge-loss"],
+            &["confirmer", "trust-disk"],
+            &["recover", "admin", "hub", "--yes"],
             &["recover", "choose-chain", "--yes"],
             &["recover", "choose-chain", &path, "--yes"],
         ] {

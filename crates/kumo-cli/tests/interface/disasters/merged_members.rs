@@ -92,10 +92,15 @@ fn a_merge_keeps_the_demotions_of_the_chosen_chain() {
 }
 
 #[test]
-fn a_hub_without_the_checkpoint_of_a_shared_removal_merges_its_former_chain() {
+fn a_hub_without_the_checkpoints_of_shared_role_changes_merges_its_former_chain() {
     let mut hub = TestNode::start_founder();
     enrol_writer(&hub, &hub.initialize_peer(), "retired");
     hub.run_json(&["member", "remove", "retired"]);
+    enrol_writer(&hub, &hub.initialize_peer(), "changed");
+    for role in ["admin", "reader"] {
+        hub.post("/v1/members", &json!({"name": "changed", "roles": [role]}))
+            .expect_ok();
+    }
     back_up_hub(&mut hub);
     hub.write_until_snapshot();
     let mut tablet = hub.start_member("tablet", &["writer"]);

@@ -48,8 +48,8 @@ pub(crate) fn compare_checkpoints(
 }
 
 fn find_confirmed_hash(storage: &ChainStorage, index: u64) -> Option<Hash> {
-    let next = || storage.history().read_header(index + 1).ok();
-    (storage.find_checkpoint_hash(index)).or_else(|| Some(next()?.0.parent))
+    (storage.find_checkpoint_hash(index))
+        .or_else(|| storage.history().read_parent_hash(index + 1).ok())
 }
 
 fn contradicts_chain(storage: &ChainStorage, checkpoint: &Checkpoint) -> bool {
