@@ -7,4 +7,4 @@
 - **Test:** kumo-node: `only_one_call_that_spans_many_checks_is_blocked`. kumo-transport `loopback`:
   `suspended_transport_closes_its_links_until_it_resumes`. Only the tester's script, which needs root, covers the two
   together.
-- **Cost:** One wake-up every 2 s. A node with a sync of over 14 s loses its links meanwhile.
+- **Cost:** One wake-up every 2 s. A node with a sync of over 14 s lost its links, until [links-2](links-2.md).

@@ -231,6 +231,7 @@ impl Node {
                 (status.problems).extend(
                     paths.filter_map(|path| crate::recovery::describe_unmerged_bundle(path)),
                 );
+                self.shared().disk_state.add_problem(&mut status);
                 Ok(*status)
             }
             _ => unreachable!("the reply to GetStatus is a status"),

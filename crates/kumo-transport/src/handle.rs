@@ -183,6 +183,11 @@ impl Transport {
         self.submit(Input::SetSuspended(is_suspended));
     }
 
+    /// While `is_blocked` is set, peers prefer other routes, as if the disk were full. The links stay open.
+    pub fn set_disk_blocked(&self, is_blocked: bool) {
+        self.submit(Input::SetDiskBlocked(is_blocked));
+    }
+
     /// Writes the address file now. Returns whether the address of every confirmer is known.
     pub async fn save_addresses(&self) -> bool {
         let (sender, receiver) = oneshot::channel();

@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use self::clock::Clock;
-use self::disk_watchdog::CallCounter;
+use self::disk_watchdog::{CallCounter, DiskState};
 use self::inbox::Inbox;
 pub(crate) use self::inbox::LocalWork;
 use self::priority::Priority;
@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     pub clock: Clock,
     pub core_calls: CallCounter,
     pub sync_calls: CallCounter,
+    pub disk_state: DiskState,
     pub view: ViewHandle,
     pub history: HistoryReader,
     /// Whether the replica allows reads of the published view.

@@ -171,6 +171,7 @@ fn open_shared_state(
         inbox: Inbox::default(),
         core_calls: Default::default(),
         sync_calls: Default::default(),
+        disk_state: Default::default(),
         clock: Clock::new(clock_offset_ms),
         view,
         history: storage.history().clone(),

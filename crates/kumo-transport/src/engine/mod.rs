@@ -56,6 +56,7 @@ pub(crate) enum Input {
     SetMembers(MemberSet),
     SetLinkStalled(LinkId, bool),
     SetSuspended(bool),
+    SetDiskBlocked(bool),
     SaveAddresses(oneshot::Sender<bool>),
     Shutdown,
     /// A connection that is not the result of a dial, with its address if it is outbound.
@@ -110,6 +111,9 @@ pub(crate) struct Engine {
     quic_backoff: QuicBackoff,
     non_member_messages: NonMemberMessages,
     is_suspended: bool,
+    /// The topology's `is_disk_full` is set while this or `is_disk_blocked` is.
+    is_disk_full: bool,
+    is_disk_blocked: bool,
     is_listening: bool,
     resources: Resources,
     links: BTreeMap<LinkId, Link>,
@@ -147,6 +151,8 @@ impl Engine {
             site,
             started_at: Instant::now(),
             gossip: Gossip::open(&config, &mut topology),
+            is_disk_full: topology.members().is_disk_full,
+            is_disk_blocked: false,
             topology,
             dials: Dials::default(),
             quic_backoff: QuicBackoff::default(),
@@ -231,6 +237,19 @@ impl Engine {
         self.topology.members().confirmers.contains(&own_key)
     }
 
+    fn apply_members(&mut self, mut members: MemberSet) {
+        members.is_disk_full = self.is_disk_full || self.is_disk_blocked;
+        if members == *self.topology.members() {
+            return;
+        }
+        self.topology.set_members(members);
+        self.gossip
+            .update_members(self.get_time(), &mut self.topology);
+        for link in self.links.keys().copied().collect::<Vec<_>>() {
+            self.refresh_link(link);
+        }
+    }
+
     fn handle_input(&mut self, input: Input) {
         match input {
             Input::Send {
@@ -248,13 +267,13 @@ impl Engine {
                 self.send_command(link, Command::Close);
                 self.remove_link(link);
             }
-            Input::SetMembers(members) if members != *self.topology.members() => {
-                self.topology.set_members(members);
-                self.gossip
-                    .update_members(self.get_time(), &mut self.topology);
-                for link in self.links.keys().copied().collect::<Vec<_>>() {
-                    self.refresh_link(link);
-                }
+            Input::SetMembers(members) => {
+                self.is_disk_full = members.is_disk_full;
+                self.apply_members(members);
+            }
+            Input::SetDiskBlocked(is_blocked) => {
+                self.is_disk_blocked = is_blocked;
+                self.apply_members(self.topology.members().clone());
             }
             Input::SetLinkStalled(link, is_stalled) => {
                 self.topology.set_link_stalled(link, is_stalled)
@@ -275,7 +294,7 @@ impl Engine {
             }
             Input::Connected(session, dialed) => self.add_link(session, dialed),
             Input::Report(link, report) => self.handle_report(link, report),
-            Input::SetMembers(_) | Input::InterfaceChanged(_) | Input::Shutdown => {}
+            Input::InterfaceChanged(_) | Input::Shutdown => {}
         }
     }
 }

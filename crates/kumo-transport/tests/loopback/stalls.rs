@@ -156,3 +156,25 @@ async fn device_of_a_large_fleet_learns_the_address_of_any_other_site() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn device_leaves_a_hub_whose_disk_is_blocked() {
+    let start_node = |index, site: &str, peers: &[SocketAddr]| {
+        Node::start(create_config(index, site, peers), create_members(2, 3))
+    };
+    let first = start_node(0, "first", &[]);
+    let second = start_node(1, "second", &[first.address()]);
+    let hubs = [first, second];
+    let device = start_node(2, "camp", &hubs.each_ref().map(Node::address));
+    for (blocked_index, expected_index) in [(0, 1), (1, 0)] {
+        hubs[blocked_index].transport.set_disk_blocked(true);
+        hubs[blocked_index]
+            .transport
+            .set_members(create_members(2, 3));
+        wait_until(|| {
+            device.list_peers(kumo_transport::LinkKind::Upstream) == [get_key(expected_index)]
+        })
+        .await;
+        hubs[blocked_index].transport.set_disk_blocked(false);
+    }
+}
