@@ -8,3 +8,6 @@
 - **Test:** kumo-sim `scenarios`: `a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_records`.
 - **Cost:** After that double damage, the node cannot distinguish a hub from the stolen key of one that was removed in
   the lost checkpoints. Such a key can obtain the node's own unconfirmed entries. The alternative loses them.
+  No check on the device can prevent that: the damage removed all evidence of the removal, and a removed device may
+  receive no later checkpoint. Signatures of a majority of the hubs would narrow it, but need a new exchange. kumo-sim
+  `scenarios` shows it in `known_issue_a_device_without_receiver_records_uploads_to_the_stolen_key_of_a_removed_hub`.

@@ -167,6 +167,7 @@ impl MemberUpdates {
         env: &mut Environment,
     ) {
         self.proofs.request_proofs(storage, peers);
+        self.proofs.send_proofs(storage, peers, env);
         if !storage.is_confirmer(&env.key()) {
             return;
         }

@@ -17,14 +17,15 @@ use crate::{environment::Environment, event::Event, storage::ChainStorage};
 pub(crate) struct MembershipProofs {
     /// The tag that the answer on each link must have.
     expected_tags: BTreeMap<LinkId, Vec<u8>>,
-    answered_links: BTreeSet<LinkId>,
+    /// The first request on each link, or `None` once it is answered.
+    requests: BTreeMap<LinkId, Option<Probe>>,
     proven_keys: BTreeSet<PublicKey>,
 }
 
 impl MembershipProofs {
     pub fn remove_link(&mut self, link: LinkId) {
         self.expected_tags.remove(&link);
-        self.answered_links.remove(&link);
+        self.requests.remove(&link);
     }
 
     /// The keys that count as members until the chain or a member update has them.
@@ -58,26 +59,30 @@ impl MembershipProofs {
         }
     }
 
-    /// Answers the first request of a removed member on `link`.
-    pub fn handle_request(
-        &mut self,
-        storage: &ChainStorage,
-        peers: &mut Peers,
-        env: &Environment,
-        link: LinkId,
-        probe: Probe,
-    ) {
-        if peers
-            .get(link)
-            .is_some_and(|peer| peer.access == Access::Removed)
-            && let Ok(index) = u64::try_from(u128::from_le_bytes(probe.nonce))
-            && index < storage.checkpoint_count()
-            && self.answered_links.insert(link)
-            && let Ok((checkpoint, _)) = storage.history().read_header(index)
-        {
-            let tag = build_tag(checkpoint.compute_hash());
-            let reply = ProbeReply::sign(env.keypair(), &env.database(), probe, &tag);
-            peers.send(link, &Message::ProbeReply(reply));
+    /// Stores the first request on `link`.
+    pub fn handle_request(&mut self, link: LinkId, probe: Probe) {
+        self.requests.entry(link).or_insert(Some(probe));
+    }
+
+    /// Answers the requests of removed members.
+    pub fn send_proofs(&mut self, storage: &ChainStorage, peers: &mut Peers, env: &Environment) {
+        // A node without a route to a quorum may itself have been removed.
+        if peers.local_status().quorum_distance.is_none() {
+            return;
+        }
+        for (&link, request) in &mut self.requests {
+            if peers
+                .get(link)
+                .is_some_and(|peer| peer.access == Access::Removed)
+                && let Some(probe) = request.take()
+                && let Ok(index) = u64::try_from(u128::from_le_bytes(probe.nonce))
+                && index < storage.checkpoint_count()
+                && let Ok((checkpoint, _)) = storage.history().read_header(index)
+            {
+                let tag = build_tag(checkpoint.compute_hash());
+                let reply = ProbeReply::sign(env.keypair(), &env.database(), probe, &tag);
+                peers.send(link, &Message::ProbeReply(reply));
+            }
         }
     }
 

@@ -668,6 +668,7 @@ impl Replica {
         let Some((key, access)) = peers.get(link).map(|peer| (peer.key, peer.access)) else {
             return;
         };
+        peers.record_message(link, message.lane());
         let is_member = access == Access::Member;
         let is_diverged = peers.get(link).is_some_and(|peer| peer.is_diverged());
         match (message, self.storage.phase_mut()) {
@@ -771,10 +772,7 @@ impl Replica {
             (Message::ProbeReply(reply), Running(storage)) if is_member => self
                 .membership
                 .handle_probe_reply(storage, peers, env, reply),
-            (Message::Probe(probe), Running(storage)) => self
-                .member_updates
-                .proofs
-                .handle_request(storage, peers, env, link, probe),
+            (Message::Probe(probe), _) => self.member_updates.proofs.handle_request(link, probe),
             (Message::ProbeReply(reply), _) => self
                 .member_updates
                 .proofs

@@ -99,3 +99,54 @@ fn a_membership_proof_needs_the_hash_of_the_last_checkpoint() {
         assert_eq!(proofs.get_proven_keys().len(), expected_count);
     }
 }
+
+#[test]
+fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
+    use kumo_sync::topology::Lane;
+    const MESSAGE_SECONDS: u64 = 600;
+    for is_upload in [true, false] {
+        let (mut node, mut watchdog) = (Fixture::new(DEVICE), UpstreamWatchdog::default());
+        let readiness = Readiness::new(Duration::ZERO, Origin::NoView, 0);
+        let (link, key) = (LinkId(0), get_keypair(HUB).public_key());
+        (node.peers).insert(
+            Duration::ZERO,
+            link,
+            key,
+            LinkKind::Upstream,
+            Access::Member,
+            1,
+        );
+        node.peers.handle_status(link, Status::default());
+        // Each message is followed by another one, so the link is never idle.
+        let report_seconds = (0..2 * MESSAGE_SECONDS).find(|seconds| {
+            let is_message_start = seconds % MESSAGE_SECONDS == 0;
+            if is_upload && is_message_start {
+                node.peers
+                    .send_encoded(link, Lane::Bulk, vec![0; 100].into());
+                if *seconds > 0 {
+                    node.peers.handle_drained(link, 100);
+                }
+            } else if !is_upload {
+                if is_message_start {
+                    node.peers.record_message(link, Lane::Bulk);
+                }
+                node.peers.record_bulk_progress(node.env.now(), link);
+            }
+            let storage = get_running(&mut node.storage);
+            watchdog.check_upstream(storage, &node.peers, &readiness, &mut node.env);
+            node.advance_clock(Duration::from_secs(1));
+            matches!(
+                node.take_outputs()[..],
+                [Output::LinkStallChanged {
+                    is_stalled: true,
+                    ..
+                }]
+            )
+        });
+        assert_eq!(
+            report_seconds,
+            Some(MESSAGE_SECONDS + 30),
+            "is_upload: {is_upload}"
+        );
+    }
+}

@@ -244,3 +244,33 @@ fn a_removed_device_uploads_writes_after_it_loses_checkpoints_and_receiver_recor
     }
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "goes to a key that has been no member since then")]
+fn known_issue_a_device_without_receiver_records_uploads_to_the_stolen_key_of_a_removed_hub() {
+    use kumo_sync::replication::{Message, Status};
+
+    let (removed_hub, device) = (2, 3);
+    let prepare_cluster = || -> Result<Cluster, Violation> {
+        let mut cluster = start_cluster_with(create_config(3, 1))?;
+        confirm_writes(&mut cluster, 5)?;
+        confirm_writes(&mut cluster, 5)?;
+        cluster.stop_node(removed_hub, false);
+        confirm_roles(&mut cluster, 0, &[(removed_hub, &[])])?;
+        confirm_writes(&mut cluster, 5)?;
+        cluster.isolate_nodes(&[device, removed_hub]);
+        save_operations(&mut cluster, device, &[PUT])?;
+        cluster.delete_record(device, b"e");
+        restart_without_history(&mut cluster, device)?;
+        cluster.start_node(removed_hub)?;
+        run_seconds(&mut cluster, 30)?;
+        Ok(cluster)
+    };
+    let mut cluster = prepare_cluster().map_err(|error| error.property).unwrap();
+    let false_report = Status {
+        is_receiver_removed: true,
+        ..Status::default()
+    };
+    cluster.inject_message(removed_hub, &Message::Status(false_report));
+    run_seconds(&mut cluster, 5).unwrap();
+}

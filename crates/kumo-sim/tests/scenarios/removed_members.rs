@@ -120,3 +120,28 @@ fn a_removed_device_uploads_to_a_hub_that_was_added_while_it_was_offline() -> Te
     }
     Ok(())
 }
+
+#[test]
+fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> TestResult {
+    let (device, removed_hub) = (3, 4);
+    let mut cluster = start_cluster_with(ClusterConfig {
+        spare_count: 1,
+        ..ClusterConfig::new(3, 1)
+    })?;
+    write_history(&mut cluster, 1)?;
+    cluster.isolate_nodes(&[device]);
+    confirm_roles(&mut cluster, 0, &[(removed_hub, ADMIN_ROLES)])?;
+    confirm_roles(&mut cluster, 0, &[(removed_hub, CONFIRMER_ROLES)])?;
+    confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+    run_seconds(&mut cluster, 30)?;
+    cluster.stop_node(removed_hub, false);
+    confirm_roles(&mut cluster, 0, &[(removed_hub, &[])])?;
+    let write = save_operations(&mut cluster, device, &[PUT])?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[device, removed_hub]);
+    cluster.start_node(removed_hub)?;
+    run_seconds(&mut cluster, 60)?;
+    assert!(find_receipt(&cluster, removed_hub, write).is_none());
+    cluster.heal_network();
+    wait_until_confirmed(&mut cluster, write)
+}

@@ -68,6 +68,10 @@ pub struct Peer {
     pub opened_at: Duration,
     /// When a part of an incomplete bulk message last arrived.
     pub bulk_progress_at: Duration,
+    /// Whether that message is still incomplete.
+    pub has_partial_bulk_message: bool,
+    /// The number of complete bulk messages that have arrived.
+    pub received_bulk_count: u64,
     /// Its reported distance to a majority, and since when that is unchanged.
     stable_distance: (Option<u8>, Duration),
     /// The checkpoint count that the peer believes this node to have reached.
@@ -235,6 +239,8 @@ impl Peers {
             status: None,
             opened_at: now,
             bulk_progress_at: Duration::ZERO,
+            has_partial_bulk_message: false,
+            received_bulk_count: 0,
             stable_distance: (None, now),
             reported_count: 0,
             is_subscribed: false,
@@ -398,6 +404,15 @@ impl Peers {
     pub fn record_bulk_progress(&mut self, now: Duration, link: LinkId) {
         if let Some(peer) = self.peers.get_mut(&link) {
             peer.bulk_progress_at = now;
+            peer.has_partial_bulk_message = true;
+        }
+    }
+
+    /// Records that a complete message has arrived on `lane` of `link`.
+    pub fn record_message(&mut self, link: LinkId, lane: Lane) {
+        if let Some(peer) = self.peers.get_mut(&link).filter(|_| lane == Lane::Bulk) {
+            peer.received_bulk_count += 1;
+            peer.has_partial_bulk_message = false;
         }
     }
 
