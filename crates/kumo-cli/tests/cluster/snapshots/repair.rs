@@ -69,7 +69,17 @@ fn assert_divergence_is_repaired(is_row_read: bool) {
         receipt.is_ok_and(|receipt| receipt["outcome"] == "applied")
     });
     for hub in [0, 1] {
-        assert_eq!(test.get_status(hub)["problems"], json!([]));
+        // A hub reports the other's differing view until it receives the repaired digest.
+        wait_until("an intact hub lists no problem", || {
+            let problems: Vec<String> =
+                serde_json::from_value(test.get_status(hub)["problems"].take()).unwrap();
+            let prefix = r#"the view differs from that of the hubs ["hub-02"]"#;
+            assert!(
+                problems.iter().all(|text| text.starts_with(prefix)),
+                "{problems:?}"
+            );
+            problems.is_empty()
+        });
     }
 
     // With another hub down, the next snapshot needs the repaired one's signature.
