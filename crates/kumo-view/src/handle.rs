@@ -93,6 +93,7 @@ pub(crate) struct Shared {
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
     is_disputed: AtomicBool,
+    has_downstream_mismatch: AtomicBool,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -114,6 +115,7 @@ impl Shared {
             observer: OnceLock::new(),
             are_guarantees_suspended: AtomicBool::new(false),
             is_disputed: AtomicBool::new(false),
+            has_downstream_mismatch: AtomicBool::new(false),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -381,6 +383,18 @@ impl ViewHandle {
     /// See [`set_disputed`](Self::set_disputed).
     pub fn is_disputed(&self) -> bool {
         self.shared.is_disputed.load(Ordering::SeqCst)
+    }
+
+    /// Says whether a node that follows this one has other rows for the same confirmed entries.
+    pub fn set_downstream_mismatch(&self, has_mismatch: bool) {
+        self.shared
+            .has_downstream_mismatch
+            .store(has_mismatch, Ordering::SeqCst);
+    }
+
+    /// See [`set_downstream_mismatch`](Self::set_downstream_mismatch).
+    pub fn has_downstream_mismatch(&self) -> bool {
+        self.shared.has_downstream_mismatch.load(Ordering::SeqCst)
     }
 
     /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.

@@ -206,3 +206,68 @@ fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
         hub.get("/v1/history?limit=38").body["items"] == expected
     });
 }
+
+#[test]
+fn a_view_with_tombstones_is_certified_under_steady_writes() {
+    let mut hub = copy_fixture(&get_fixture_path("../tombstones/unsnapshotted"));
+    // The view is idle until the disk is trusted. A dangling link makes the build of that capture fail.
+    let snapshot_directory = hub.data_directory().join("data/snapshot");
+    std::os::unix::fs::symlink(hub.get_path("missing"), &snapshot_directory).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    hub.run_json(&["confirmer", "trust-disk"]);
+    let operation = json!({"type": "kv.put", "key": "key", "value": 1});
+    for _ in 0..30 {
+        hub.write_confirmed(std::slice::from_ref(&operation));
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    std::fs::remove_file(snapshot_directory).unwrap();
+    wait_until("the view is certified", || {
+        hub.post("/v1/operations", &operation).expect_ok();
+        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
+    });
+}
+
+#[test]
+fn certified_tombstones_reach_a_new_device_behind_a_relay() {
+    let mut hub = start_with_tombstones("unsnapshotted", &[]);
+    wait_until("the view is certified", || {
+        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
+    });
+    hub.identity = hub.run_json(&["status"]);
+    hub.run_json(&["confirmer", "trust-disk"]);
+    let relay = start_with_tombstones("tablet", &["--site", "camp", "--peer", &hub.listen_address]);
+    relay.wait_for_same_view(&hub);
+
+    let mut device = hub.initialize_peer();
+    let settings_path = device.data_directory().join("kumo.toml");
+    std::fs::write(settings_path, "configured_peers_only = true").unwrap();
+    let public_key = &device.identity["public_key"];
+    let member = json!({"name": "auditor", "public_key": public_key, "roles": ["reader"]});
+    hub.post("/v1/members", &member).expect_ok();
+    device.start(&["--site", "camp", "--peer", &relay.listen_address]);
+    device.wait_for_same_view(&hub);
+}
+
+/// A killed hub replays the checkpoints after its stored view. Here, that view is empty.
+#[test]
+#[should_panic(expected = "the upgrade changed confirmed outcomes")]
+fn known_issue_an_upgrade_after_a_crash_changes_an_outcome_that_a_tombstone_decided() {
+    let stopped_hub = start_with_tombstones("counted", &[]);
+    let path = "/v1/history?view=confirmed&limit=38";
+    let expected = stopped_hub.get_items(path);
+    let mut killed_hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
+    restart_without_view(&mut killed_hub);
+    wait_until("the history is replayed", || {
+        let items = killed_hub.get(path).body["items"].take();
+        items.as_array().map(Vec::len) == expected.as_array().map(Vec::len)
+    });
+    let extract_outcomes = |items: &Value| {
+        Vec::from_iter((items.as_array().unwrap().iter()).map(|item| item["outcome"].clone()))
+    };
+    assert_eq!(
+        extract_outcomes(&killed_hub.get_items(path)),
+        extract_outcomes(&expected),
+        "the upgrade changed confirmed outcomes"
+    );
+}

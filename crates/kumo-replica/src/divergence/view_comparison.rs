@@ -26,6 +26,8 @@ const MAX_DIGEST_COUNT: usize = 4096;
 struct LinkState {
     sent: Option<Digest>,
     next_send_at: Duration,
+    /// Whether the last comparison showed a difference, also if this node does not follow the peer.
+    is_different: bool,
     received: Option<Digest>,
     /// The peer and the confirmed length, if the last comparison found different rows.
     mismatch: Option<(PublicKey, u64)>,
@@ -70,6 +72,7 @@ impl ViewComparison {
         let Some(digest) = self.record_digest(view) else {
             return outgoing;
         };
+        let mut has_downstream_mismatch = false;
         for (link, peer) in peers.iter() {
             let is_mesh = is_confirmer && storage.is_confirmer(&peer.key);
             let is_source = is_mesh || (!is_confirmer && peer.kind == LinkKind::Upstream);
@@ -84,20 +87,27 @@ impl ViewComparison {
             let state = self.links.entry(link).or_default();
             if !is_source {
                 state.mismatch = None;
-            } else if let Some(received) = state.received
+            }
+            if let Some(received) = state.received
                 && let Ok(index) = self
                     .digests
                     .binary_search_by_key(&received.length, |own| own.length)
             {
                 let own = self.digests[index];
-                let is_different =
+                state.is_different =
                     own.order_hash == received.order_hash && own.view_hash != received.view_hash;
-                state.mismatch = is_different.then_some((peer.key, own.length));
+                state.mismatch =
+                    (is_source && state.is_different).then_some((peer.key, own.length));
             }
+            has_downstream_mismatch |= state.is_different && peer.kind == LinkKind::Downstream;
             if state.sent != Some(digest) && env.is_due(state.next_send_at) {
                 (state.sent, state.next_send_at) = (Some(digest), env.now() + SEND_INTERVAL);
                 outgoing.push((link, digest));
             }
+        }
+        if has_downstream_mismatch != view.has_downstream_mismatch() {
+            view.set_downstream_mismatch(has_downstream_mismatch);
+            env.wake_now();
         }
         let keys = BTreeSet::from_iter(
             self.links

@@ -57,6 +57,8 @@ struct Observed {
     previous_length: AtomicU64,
     /// The checkpoint count of the copy target, or else of the committed snapshot.
     target_count: AtomicU64,
+    /// See [`Candidates::set_checkpoint_interval`].
+    checkpoint_interval: AtomicU64,
     captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
 }
 
@@ -70,6 +72,8 @@ impl CheckpointObserver for Observer {
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
             || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
+            || (checkpoint.index + 1)
+                .is_multiple_of(self.0.checkpoint_interval.load(Ordering::Relaxed))
     }
 
     fn handle_capture(&self, capture: ConfirmedCapture) {
@@ -115,6 +119,7 @@ impl Candidates {
             interval: interval.into(),
             previous_length: AtomicU64::new(0),
             target_count: AtomicU64::new(0),
+            checkpoint_interval: AtomicU64::new(0),
             captures: Mutex::default(),
         });
         view.set_observer(Observer(observed.clone()));
@@ -132,6 +137,13 @@ impl Candidates {
         self.observed
             .interval
             .store(interval.max(1), Ordering::Relaxed);
+    }
+
+    /// Also makes a candidate of each checkpoint count that is a multiple of `interval`, unless that is 0.
+    pub fn set_checkpoint_interval(&self, interval: u64) {
+        self.observed
+            .checkpoint_interval
+            .store(interval, Ordering::Relaxed);
     }
 
     /// Whether the view has captured a candidate that is not in `list` yet.

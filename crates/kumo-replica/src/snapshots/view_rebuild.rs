@@ -16,6 +16,9 @@ use crate::{environment::Environment, records::RecordKind, storage::ChainStorage
 const CHECK_RETRY_DELAY: Duration = Duration::from_secs(60);
 /// A confirmer captures a view that has not advanced for this long, so the others capture the same one.
 const CAPTURE_DELAY: Duration = Duration::from_secs(1);
+/// A view that keeps advancing is captured once in one to two times this long, which exceeds the default
+/// `debounce_delay` of a build.
+const CAPTURE_PERIOD: Duration = Duration::from_secs(2);
 
 /// Whether an earlier release may have computed this database's views differently.
 pub(crate) fn may_have_split_views(storage: &ChainStorage) -> bool {
@@ -41,6 +44,8 @@ pub(crate) struct ViewRebuild {
     required_snapshot_count: Option<u64>,
     /// The view's checkpoint count, and when to capture it.
     next_capture: (u64, Option<Duration>),
+    /// The view's checkpoint count at the start of the current [`CAPTURE_PERIOD`], and when that ends.
+    capture_period: Option<(u64, Duration)>,
     /// The count of the newest certified snapshot at the last repair. Repeating that would change nothing.
     repaired_count: Option<u64>,
     is_replay_due: bool,
@@ -80,7 +85,9 @@ impl ViewRebuild {
                 false => self.start_replay_check(storage, view, checkpoint_count, env),
             }
         } else if storage.is_confirmer(&env.key()) && !RecordKind::ViewChecked.is_present(storage) {
-            self.certify_view(storage, view, newest_count, env);
+            self.certify_view(storage, view, candidates, newest_count, env);
+        } else if self.capture_period.take().is_some() {
+            candidates.set_checkpoint_interval(0);
         }
     }
 
@@ -88,6 +95,7 @@ impl ViewRebuild {
         &mut self,
         storage: &mut ChainStorage,
         view: &ViewHandle,
+        candidates: &Candidates,
         newest_count: u64,
         env: &mut Environment,
     ) {
@@ -110,6 +118,7 @@ impl ViewRebuild {
                 }
             }
             Some(_) => {
+                self.update_checkpoint_interval(candidates, checkpoint_count, env);
                 if self.next_capture.0 != checkpoint_count {
                     self.next_capture = (checkpoint_count, Some(env.now() + CAPTURE_DELAY));
                 }
@@ -123,6 +132,27 @@ impl ViewRebuild {
                 }
             }
         }
+    }
+
+    /// The interval is a power of two, so confirmers that measure different rates still share candidates.
+    fn update_checkpoint_interval(
+        &mut self,
+        candidates: &Candidates,
+        checkpoint_count: u64,
+        env: &mut Environment,
+    ) {
+        if let Some((start_count, ends_at)) = self.capture_period {
+            if !env.is_due(ends_at) {
+                return;
+            }
+            candidates.set_checkpoint_interval(
+                match checkpoint_count.saturating_sub(start_count) {
+                    0 => 0,
+                    applied_count => applied_count.next_power_of_two(),
+                },
+            );
+        }
+        self.capture_period = Some((checkpoint_count, env.now() + CAPTURE_PERIOD));
     }
 
     fn start_replay_check(

@@ -1,0 +1,8 @@
+# upgrades-1: a device behind a relay keeps a split view
+
+- **Found by** a model tester, in the repair of [record-1](record-1.md). A new or killed device showed confirmed stock 10 instead of 4, and "is being replaced" 240 s later.
+- **Cause.** The hubs certify at an unscheduled checkpoint. The relay has no capture there, and only hubs downloaded a snapshot that they had missed.
+- **Fix.** A relay compares the digests of its downstream peers too. While one differs, it downloads the newest snapshot unless it can build it.
+- **Test.** `certified_tombstones_reach_a_new_device_behind_a_relay`.
+- **Cost.** A snapshot download on the relay's uplink.
+- **Limit.** Behind a relay of an earlier release, the device stays split, with no problem in its status, until the relay is upgraded.
