@@ -123,11 +123,13 @@ fn read_table(
 ) -> Result<Sheet> {
     let header = get_column_names(&records[header_index].1);
     let is_row = |line: &str| has_row_form(split_line(line, delimiter.into()), &header, schema);
+    let quantity_index = header.iter().position(|name| name == "quantity");
     for (number, record, source) in &records {
         check_quotes(
             source,
             delimiter.into(),
             record.len() < header.len(),
+            quantity_index,
             is_row,
         )
         .with_context(|| format!("row {number}"))?;
@@ -445,6 +447,76 @@ mod tests {
                 "{body:?}: {error:#}"
             );
         }
+    }
+
+    #[test]
+    fn stray_quotes_in_incomplete_rows_are_errors() {
+        for table in [
+            "note,quantity\nnorth,rice,\"torn bags,5\n,pipe,size 2\",60\n",
+            "note,quantity\nnorth,rice,\"not counted,\nsouth,pipe,size 2\",60\n",
+            "note,quantity\nnorth,rice,\"not counted\nnorth,pipe,size 2\",60\n",
+            "note,quantity\nnorth,rice,\"torn bags,5 kg\nnorth,pipe,size 2\",60\n",
+            "note,quantity\nnorth,rice,\"torn bags,5\n,tea,,7\n,pipe,size 2\",60\n",
+            "quantity,note\nnorth,rice,5,\"torn bags\n,pipe,60,size 2\"\n",
+            "quantity,note\nnorth,rice,5,\"torn bags\nnorth,pipe,60 m,size 2\"\n",
+        ] {
+            let error = count_stock_rows(&format!("site,item,{table}")).unwrap_err();
+            assert!(
+                format!("{error:#}").starts_with("row 2: a quote joins"),
+                "{table:?}: {error:#}"
+            );
+        }
+    }
+
+    #[test]
+    fn punctuation_in_a_multiline_note_joins_no_rows() {
+        for table in [
+            "quantity,note\nnorth,rice,5,\"signed by\nAli, Omar, Sara,\"\n",
+            "quantity,note\nnorth,rice,5,\"lots\nA1,A2,A3,A4\"\n",
+            "note,quantity\nnorth,rice,\"signed by\nAli, Omar,\",5\n",
+            "note,quantity\nnorth,rice,\"signed by\nAli,Omar,Sara\",5\n",
+            "note,quantity\nnorth,rice,\"torn, wet\nAli, Omar, Sara\",5\n",
+        ] {
+            let file = format!("site,item,{table}");
+            assert_eq!(count_stock_rows(&file).unwrap(), 1, "{file:?}");
+        }
+    }
+
+    #[test]
+    fn a_note_that_starts_with_a_number_is_no_split_quantity() {
+        let count_rows = |column, cells| {
+            count_stock_rows(&format!(
+                "site,item,quantity,{column}\nnorth,rice,5\nnorth,salt,{cells}\n"
+            ))
+        };
+        for cells in ["70,2 bags are torn", "70,12 boxes wet"] {
+            assert_eq!(count_rows("note", cells).unwrap(), 2);
+        }
+        for (column, cells) in [
+            ("note", "1,200 bags of salt"),
+            ("note", "12,5 bags"),
+            ("note", "12,5kg net"),
+            ("note", "12,5 metric tons"),
+            ("lot", "12,5 large bags"),
+        ] {
+            let message = count_rows(column, cells).unwrap_err().to_string();
+            assert!(message.contains("may be one quantity"), "{message}");
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "a row with an unquoted comma in its item was accepted")]
+    fn known_issue_an_unquoted_comma_in_a_name_shifts_cells() {
+        let count_rows = |item| {
+            count_stock_rows(&format!(
+                "site,quantity,item,lot\nnorth,7,salt\nnorth,5,{item}\n"
+            ))
+        };
+        assert_eq!(count_rows("\"rice, red\"").unwrap(), 2);
+        assert!(
+            count_rows("rice, red").is_err(),
+            "a row with an unquoted comma in its item was accepted"
+        );
     }
 
     #[test]

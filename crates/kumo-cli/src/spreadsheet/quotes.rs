@@ -4,14 +4,16 @@ use anyhow::{Result, bail};
 
 /// Checks the quoted cells of the record at the start of `source`. `is_row` says whether a line has the form
 /// of a row of the table, and `is_short` whether the record has fewer cells than the header.
+/// `quantity_index` is the column of the quantity, if the table has one.
 pub fn check_quotes(
     source: &str,
     delimiter: char,
     is_short: bool,
+    quantity_index: Option<usize>,
     is_row: impl Fn(&str) -> bool,
 ) -> Result<()> {
     let (mut text, mut column_index) = (source, 0);
-    let (mut may_join_rows, mut has_ditto_mark) = (false, false);
+    let (mut may_join_rows, mut has_ditto_mark, mut has_aligned_quotes) = (false, false, false);
     let record_end = loop {
         if let Some(quoted) = text.strip_prefix('"') {
             let Some((content, remainder)) = split_at_closing_quote(quoted) else {
@@ -34,8 +36,9 @@ pub fn check_quotes(
                 // The last line of joined rows has the cells that precede the closing quote.
                 let closing_index = last_line.matches(delimiter).count();
                 may_join_rows |= is_short || column_index == 0 || closing_index > 0;
-                has_ditto_mark |=
-                    is_bounded_by_ditto_mark(content, delimiter, closing_index == column_index);
+                let is_aligned = closing_index == column_index && !is_prose(content, delimiter);
+                has_aligned_quotes |= is_aligned;
+                has_ditto_mark |= is_bounded_by_ditto_mark(content, delimiter, is_aligned);
             }
             text = remainder;
         }
@@ -48,15 +51,38 @@ pub fn check_quotes(
         }
     };
     let record = &source[..record_end];
+    let is_joined = has_ditto_mark
+        || (has_aligned_quotes
+            && quantity_index.is_some_and(|index| has_partial_rows(record, delimiter, index)));
     let rows = record
         .lines()
-        .filter(|line| has_ditto_mark || (may_join_rows && is_row(line)));
+        .filter(|line| is_joined || (may_join_rows && is_row(line)));
     if let row_count @ 2.. = rows.count() {
         bail!(
             "a quote joins {row_count} rows of the table; is it a ditto mark, or is its closing quote missing?"
         );
     }
     Ok(())
+}
+
+/// Whether the delimiters in `content` are punctuation: each ends a word, and one precedes a space.
+fn is_prose(content: &str, delimiter: char) -> bool {
+    content.contains(&format!("{delimiter} "))
+        && content.split([' ', '\n']).all(|word| {
+            (word.split_once(delimiter))
+                .is_none_or(|(prefix, suffix)| !prefix.is_empty() && suffix.is_empty())
+        })
+}
+
+/// Whether the first and last lines of `record` are rows that may lack cells: the last has a number at
+/// `quantity_index`, and either the first reaches that column or the last repeats or omits its first cell.
+fn has_partial_rows(record: &str, delimiter: char, quantity_index: usize) -> bool {
+    let mut lines = (record.lines()).map(|line| Vec::from_iter(split_line(line, delimiter)));
+    let (Some(first), Some(last)) = (lines.next(), lines.next_back()) else {
+        return false;
+    };
+    (last.get(quantity_index)).is_some_and(|cell| cell.starts_with(char::is_numeric))
+        && (first.len() > quantity_index || last[0].is_empty() || last[0] == first[0])
 }
 
 /// Whether the quotes around the multi-line `content` are cells of their own. With `is_aligned`, both are

@@ -5,6 +5,9 @@ use csv::StringRecord;
 
 use super::Schema;
 
+/// The units of measure that can follow a decimal fraction, in the singular.
+const UNIT_NAMES: &str = "mg g kg kilo gram kilogram lb oz t mt ton tonne ml cl l litre liter gallon mm cm m metre meter";
+
 /// Checks the `records` below `header`, each with its row number.
 ///
 /// Hand-written rows omit or add trailing delimiters, so a cell count alone shows no shift.
@@ -34,8 +37,9 @@ pub fn check_shifts(
             && let Some(digit_count) = count_integer_digits(next)
         {
             let is_digit_group = digit_count == 3 && quantity.chars().count() <= 3;
+            let is_note = digit_count < 3 && header[index + 1] != "lot" && is_phrase(next);
             if exceeds_header
-                || (exceeds_other_row && digit_count <= 3)
+                || (exceeds_other_row && digit_count <= 3 && !is_note)
                 || (is_digit_group && header[index + 1].is_empty())
             {
                 bail!(
@@ -56,6 +60,15 @@ pub fn check_shifts(
         }
     }
     Ok(())
+}
+
+/// Whether `cell` has several words, none of which is in `UNIT_NAMES`.
+fn is_phrase(cell: &str) -> bool {
+    let text = cell.to_lowercase();
+    let mut words = (text.trim_start_matches(|character: char| !character.is_alphabetic()))
+        .split_whitespace()
+        .map(|word| word.trim_end_matches('s'));
+    words.clone().count() > 1 && words.all(|word| UNIT_NAMES.split(' ').all(|name| name != word))
 }
 
 /// Counts the digits before the decimal point, if `cell` is a plain number with an optional unit.
