@@ -1,7 +1,6 @@
 //! Refetching confirmed history that is damaged, or that a confirmer skipped with a snapshot.
 //!
-//! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it. If a hub
-//! lacks that end, another hub asks it for the prefix of the range, which a certificate authenticates.
+//! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it.
 
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
@@ -47,8 +46,6 @@ pub(crate) struct HistoryRepair {
     attempt_count: usize,
     /// The end of the indexes of the last request.
     requested_end: u64,
-    /// Whether the last request was for a prefix. It has its bounds swapped, so `requested_end` is the first index.
-    is_prefix_requested: bool,
     /// The link and the requested end of each reply with no checkpoint since the last useful reply.
     empty_replies: BTreeSet<(LinkId, u64)>,
     /// The epoch in which the operator waived the missing checkpoints, and their end.
@@ -113,7 +110,8 @@ impl HistoryRepair {
         catalog: &Catalog,
         env: &Environment,
     ) -> Option<String> {
-        (needs_all_history(storage, catalog, env) && !self.has_complete_history(storage, peers, env)).then(|| {
+        let needs_history = storage.is_confirmer(&env.key()) || catalog.is_candidate(env);
+        (needs_history && !self.has_complete_history(storage, peers, env)).then(|| {
             "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
              and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
                 .to_owned()
@@ -154,15 +152,11 @@ impl HistoryRepair {
                 self.attempt_count + 1
             };
             self.request.start_request(env.now(), link);
-            let allows_prefix = needs_all_history(storage, catalog, env)
-                && (peers.get(link)).is_some_and(|peer| storage.is_confirmer(&peer.key));
-            self.requested_end = self.select_request_end(link, &indexes, allows_prefix);
-            self.is_prefix_requested = self.requested_end == indexes.start;
-            let start = match self.is_prefix_requested {
-                true => indexes.end,
-                false => indexes.start,
-            };
-            peers.send(link, &Message::HistoryRequest(start..self.requested_end));
+            self.requested_end = self.select_request_end(link, &indexes);
+            peers.send(
+                link,
+                &Message::HistoryRequest(indexes.start..self.requested_end),
+            );
         } else {
             (self.request, self.attempt_count) = (RequestTracker::default(), 0);
             self.check_at = env.now() + CHECK_INTERVAL;
@@ -177,11 +171,10 @@ impl HistoryRepair {
     }
 
     /// The end of the next request for `indexes` to `link`. A peer that lacks the last checkpoint is asked
-    /// for a prefix, and then for the first, since it may store a part that this node cannot authenticate yet.
-    fn select_request_end(&self, link: LinkId, indexes: &Range<u64>, allows_prefix: bool) -> u64 {
+    /// for the first, since it may store a part of `indexes` that this node cannot authenticate yet.
+    fn select_request_end(&self, link: LinkId, indexes: &Range<u64>) -> u64 {
         let is_empty = |end| self.empty_replies.contains(&(link, end));
         match is_empty(indexes.end) && !is_empty(indexes.start + 1) {
-            true if allows_prefix && !is_empty(indexes.start) => indexes.start,
             true => indexes.start + 1,
             false => indexes.end,
         }
@@ -279,13 +272,10 @@ impl HistoryRepair {
             return;
         };
         self.empty_replies.retain(|&(source, _)| source != link);
-        let is_prefix = self.is_prefix_requested
-            && self.request.source() == Some(link)
-            && items[0].checkpoint.index == missing.start;
         let is_requested = !self.is_storing
-            && (is_prefix || last.checkpoint.index.checked_add(1) == Some(missing.end))
+            && last.checkpoint.index.checked_add(1) == Some(missing.end)
             && items.len() as u64 <= missing.end - missing.start;
-        match is_requested.then(|| prepare_backfill(storage, env, items, is_prefix)) {
+        match is_requested.then(|| prepare_backfill(storage, env, items)) {
             Some(Ok(job)) => {
                 self.is_storing = true;
                 return env.start_job(move || JobOutput::Backfill(link, job.run()));
@@ -305,7 +295,6 @@ impl HistoryRepair {
     ) {
         assert!(self.is_storing, "a backfill finished twice");
         self.is_storing = false;
-        let previous_range = storage.history().find_missing_range(0);
         let result = storage.finish_backfill(result);
         storage
             .download_backoff_mut()
@@ -313,10 +302,7 @@ impl HistoryRepair {
         if let Err(error) = &result {
             tracing::warn!("cannot store refetched checkpoints: {error}");
         }
-        // A prefix of hidden checkpoints stays hidden.
-        let is_redundant =
-            self.is_prefix_requested && storage.history().find_missing_range(0) == previous_range;
-        self.finish_history_request(env, link, result.is_ok() && !is_redundant);
+        self.finish_history_request(env, link, result.is_ok());
     }
 
     fn finish_history_request(&mut self, env: &Environment, link: LinkId, is_useful: bool) {
@@ -332,10 +318,6 @@ impl HistoryRepair {
             self.check_at = env.now() + CHECK_INTERVAL;
         }
     }
-}
-
-fn needs_all_history(storage: &ChainStorage, catalog: &Catalog, env: &Environment) -> bool {
-    storage.is_confirmer(&env.key()) || catalog.is_candidate(env)
 }
 
 /// Reads outwards from `indexes` up to an intact checkpoint. Damage usually spans many checkpoints, and a
@@ -384,8 +366,7 @@ fn rank_sources(
     SourceSelector::with_priorities(peers, candidates)
 }
 
-/// Replies with the readable end of `indexes`, or with their prefix if the bounds are swapped.
-/// A link with a full queue gets no reply.
+/// Replies with the readable end of `indexes`. A link with a full queue gets no reply.
 pub(crate) fn handle_history_request(
     storage: &ChainStorage,
     peers: &mut Peers,
@@ -395,14 +376,9 @@ pub(crate) fn handle_history_request(
     if !peers.get(link).is_some_and(Peer::has_reply_capacity) {
         return;
     }
-    let is_prefix = indexes.start > indexes.end;
-    let indexes = match is_prefix {
-        true => find_certified_prefix(storage, indexes.end..indexes.start),
-        false => indexes,
-    };
     let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
     for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
-        if byte_count >= REPLY_BYTES && !is_prefix {
+        if byte_count >= REPLY_BYTES {
             break;
         }
         let Ok(record) = storage.history().read_record(index) else {
@@ -410,7 +386,9 @@ pub(crate) fn handle_history_request(
         };
         let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
         has_certificate |= record.certificate.is_some();
-        byte_count += estimate_item_bytes(&record);
+        byte_count += record.pack.len()
+            + size_of::<CheckpointItem>()
+            + record.checkpoint.estimate_memory_bytes();
         items.push(CheckpointItem {
             checkpoint: record.checkpoint,
             pack: record.pack,
@@ -422,33 +400,10 @@ pub(crate) fn handle_history_request(
     peers.send(link, &Message::History(items));
 }
 
-fn estimate_item_bytes(record: &HistoryRecord) -> usize {
-    record.pack.len() + size_of::<CheckpointItem>() + record.checkpoint.estimate_memory_bytes()
-}
-
-/// The longest readable prefix of `indexes` that fits in one reply and ends with a certificate.
-fn find_certified_prefix(storage: &ChainStorage, indexes: Range<u64>) -> Range<u64> {
-    let (mut prefix, mut byte_count) = (indexes.start..indexes.start, 0);
-    for index in indexes.take(MAX_REPLY_CHECKPOINTS) {
-        let Ok(record) = storage.history().read_record(index) else {
-            break;
-        };
-        if record.certificate.is_some() {
-            prefix.end = index + 1;
-        }
-        byte_count += estimate_item_bytes(&record);
-        if byte_count >= REPLY_BYTES {
-            break;
-        }
-    }
-    prefix
-}
-
 fn prepare_backfill(
     storage: &mut ChainStorage,
     env: &Environment,
     items: Vec<CheckpointItem>,
-    is_prefix: bool,
 ) -> Result<BackfillJob, IntakeError> {
     let chain = storage.chain();
     items
@@ -461,10 +416,7 @@ fn prepare_backfill(
         audit_signatures: Vec::new(),
     };
     let records: Vec<_> = items.into_iter().map(to_record).collect();
-    let result = match is_prefix {
-        true => storage.begin_certified_backfill(&records),
-        false => storage.begin_backfill(&records),
-    };
+    let result = storage.begin_backfill(&records);
     if result.is_err() {
         storage
             .download_backoff_mut()

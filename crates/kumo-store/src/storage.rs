@@ -325,17 +325,6 @@ impl Storage {
         self.history.is_backfilling()
     }
 
-    /// Like [`begin_backfill`](Self::begin_backfill), but `records` may end within a gap if the last one has
-    /// a certificate. The caller has verified it, and has compared the records with the chain.
-    pub fn begin_certified_backfill(
-        &mut self,
-        records: &[HistoryRecord],
-    ) -> Result<BackfillJob, StoreError> {
-        let certificate = records.last().and_then(|last| last.certificate.as_ref());
-        let hash = certificate.map(|certificate| certificate.vote.hash);
-        self.run_write(|storage| storage.history.prepare_backfill(records, hash))
-    }
-
     /// Makes the checkpoints that a job has stored readable.
     pub fn finish_backfill(&mut self, result: BackfillResult) -> Result<(), StoreError> {
         self.run_write(|storage| storage.history.finish_backfill(result))

@@ -10,7 +10,7 @@ mod segment;
 use std::sync::Arc;
 
 use kumo_chain::ChainState;
-use kumo_log::{Hash, codec, pack};
+use kumo_log::{codec, pack};
 use parking_lot::RwLock;
 
 use crate::blob::write_frames_atomically;
@@ -125,20 +125,6 @@ impl History {
 
     /// Verifies consecutive `records` that end where a stored checkpoint begins.
     pub fn begin_backfill(&mut self, records: &[HistoryRecord]) -> Result<BackfillJob, StoreError> {
-        self.prepare_backfill(records, None)
-    }
-
-    /// Whether a [`BackfillJob`] is outstanding.
-    pub fn is_backfilling(&self) -> bool {
-        self.is_backfilling
-    }
-
-    /// `certified_hash` authenticates the last of `records` if the next checkpoint is not stored.
-    pub fn prepare_backfill(
-        &mut self,
-        records: &[HistoryRecord],
-        certified_hash: Option<Hash>,
-    ) -> Result<BackfillJob, StoreError> {
         assert!(!self.is_backfilling, "two backfills are outstanding");
         let (Some(first), Some(last)) = (records.first(), records.last()) else {
             return Err(StoreError::new_invalid_checkpoint(
@@ -148,7 +134,7 @@ impl History {
         };
         self.reader
             .probe_damage(last.checkpoint.index.saturating_add(1));
-        self.verify_backfill(records, certified_hash)?;
+        self.verify_backfill(records)?;
         let slices = pack::decode(&first.pack)
             .map_err(|error| StoreError::new_invalid_checkpoint(first.checkpoint.index, error))?;
         let entry_count: usize = slices.iter().map(|slice| slice.entries.len()).sum();
@@ -174,6 +160,11 @@ impl History {
             info,
             frames,
         })
+    }
+
+    /// Whether a [`BackfillJob`] is outstanding.
+    pub fn is_backfilling(&self) -> bool {
+        self.is_backfilling
     }
 
     pub fn finish_backfill(&mut self, result: BackfillResult) -> Result<(), StoreError> {
@@ -257,18 +248,14 @@ impl History {
         self.reader.catalog.lock().durable_checkpoint_count = point.checkpoint_count;
     }
 
-    fn verify_backfill(
-        &self,
-        records: &[HistoryRecord],
-        certified_hash: Option<Hash>,
-    ) -> Result<(), StoreError> {
+    fn verify_backfill(&self, records: &[HistoryRecord]) -> Result<(), StoreError> {
         let chain = self.chain.as_ref().ok_or(StoreError::NoGenesis)?;
         let last_index = records.last().map_or(0, |record| record.checkpoint.index);
         let end = last_index.saturating_add(1);
         let mut expected_hash = if end == chain.checkpoint_count() {
             chain.last_hash()
         } else {
-            (self.reader.read_parent_hash(end)).or_else(|error| certified_hash.ok_or(error))?
+            self.reader.read_parent_hash(end)?
         };
         for record in records.iter().rev() {
             let checkpoint = &record.checkpoint;

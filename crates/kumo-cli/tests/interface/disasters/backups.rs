@@ -243,3 +243,53 @@ fn a_bundle_with_entries_after_a_lost_one_restores_a_hub() {
         hub.get_quantities("") == json!({"north/rice/": 1, "north/salt/": 1})
     });
 }
+
+#[test]
+fn a_wiped_hub_stores_no_history_from_a_hub_of_an_abandoned_chain() {
+    let founder = TestNode::start_founder();
+    let [second, third] = add_two_hubs(&founder);
+    let mut hubs = [founder, second, third];
+    let restore_hubs = |hubs: &mut [TestNode; 3]| {
+        hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+        start_hubs(hubs);
+        for hub in hubs.iter() {
+            hub.run_json(&["confirmer", "trust-disk"]);
+        }
+        hubs.iter().for_each(|hub| hub.wait_until_ready());
+    };
+    hubs.iter_mut().for_each(power_off);
+    hubs.iter().for_each(|hub| back_up(hub, "node"));
+    restore_hubs(&mut hubs);
+    confirm_write(&hubs[0], build_receive("north", "abandoned", 1));
+    hubs[1].wait_for_same_view(&hubs[0]);
+    assert!(hubs[1].terminate());
+    let data_path = hubs[1].data_directory().join("data");
+    let abandoned_path = hubs[1].get_path("abandoned");
+    fs::rename(&data_path, &abandoned_path).unwrap();
+    hubs.iter_mut().for_each(power_off);
+    restore_hubs(&mut hubs);
+    hubs[0].write_until_snapshot();
+    let tablet = hubs[0].start_member("tablet", &["writer"]);
+
+    // Only the tablet keeps the second chain, and it has no history before its snapshot.
+    hubs.iter_mut().for_each(power_off);
+    let [wiped_hub, restored_hub, _] = &mut hubs;
+    fs::remove_dir_all(wiped_hub.data_directory().join("data")).unwrap();
+    start_node(wiped_hub, "hub-0", &[&tablet.listen_address]);
+    let expected_problem = "checkpoints 0 to ";
+    wait_for_problem(wiped_hub, expected_problem);
+    fs::remove_dir_all(&data_path).unwrap();
+    fs::rename(&abandoned_path, &data_path).unwrap();
+    start_node(restored_hub, "hub-1", &[&wiped_hub.listen_address]);
+    wait_for_problem(wiped_hub, "another confirmed chain");
+    // History repair asks the next peer at least every 2 s.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while Instant::now() < deadline {
+        let problems = get_status(wiped_hub)["problems"].to_string();
+        assert!(
+            problems.contains(expected_problem),
+            "the hub stored abandoned checkpoints: {problems}"
+        );
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
