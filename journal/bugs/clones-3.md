@@ -8,4 +8,5 @@
 - **Test:** `a_lagging_device_does_not_end_the_peer_search_of_a_restored_node`.
 - **Cost:** a damaged or restored node that is linked only to devices answers `catching_up` for at least 5 s.
 - **Not covered:** a hub that takes more than 5 s to link, or that lags itself. A device must work offline, and cannot
-  tell a slow hub from an absent one. See [K15](k15.md).
+  tell a slow hub from an absent one. See [K15](k15.md), and
+  `known_issue_a_restored_device_that_reaches_no_hub_writes_on_its_old_data`.

@@ -11,6 +11,7 @@
   `a_merged_fork_proof_closes_its_log` and `a_pruned_bundle_is_verified_with_the_confirmers_of_the_merged_prefix`.
 - **Cost:** A returning 0.1.0 device downloads one window of checkpoints that its snapshot replaces.
 - **No fix:** A chain whose start every node has pruned cannot be merged: its entries exist nowhere. `choose-chain` and
-  `follow` refuse, and the hubs can move to that chain. A 0.1.0 device still takes the snapshot of a relay that has
+  `follow` refuse, and the hubs can move to that chain
+  (`known_issue_a_chain_whose_start_every_node_has_pruned_is_not_merged`). A 0.1.0 device still takes the snapshot of a relay that has
   pruned its next checkpoint, or that runs an earlier release: the relay has no checkpoint to send, and the device
   checks nothing.

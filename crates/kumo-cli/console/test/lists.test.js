@@ -125,3 +125,21 @@ test("a handoff, reservation or task that was opened and closed stays listed unt
   await hub.start();
   await findRow("Unload").waitFor({ state: "detached" });
 });
+
+test("known_issue_a_closed_handoff_vanishes_if_its_waybill_is_reused", async () => {
+  await openConsole([buildReceive("north", "rice", 100), buildReceive("north", "oil", 100)]);
+  await hub.stop();
+  device.writeTentative([
+    ...["WB-1", "WB-2"].flatMap((handoff) => [
+      { type: "handoff.offer", handoff, from: "north", to: "south", item: "rice", quantity: 10 },
+      { type: "handoff.accept", handoff },
+    ]),
+    { type: "handoff.offer", handoff: "WB-1", from: "north", to: "east", item: "oil", quantity: 7 },
+  ]);
+  await openTab("Handoffs");
+  await findRow("WB-1", "oil").waitFor();
+  await findRow("WB-2", "rice", "0 tentative").waitFor();
+  const rowCount = await findRow("WB-1", "rice").count();
+  // An expected failure: remove `assert.throws` with the fix.
+  assert.throws(() => assert.ok(rowCount > 0, "the closed handoff is not listed"), /the closed handoff is not listed/);
+});

@@ -172,7 +172,108 @@ pub fn describe_old_rules(version: u32) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
+    use std::path::Path;
+    use std::process::Command;
+
+    use kumo_node::{DataDirectory, NodeOptions};
+
     use super::*;
+    use crate::commands::serve::serve_api;
+
+    const TIMEOUT: Duration = Duration::from_secs(90);
+
+    /// Starts a copy in `root` of the node `name` of a database with rules version 1.
+    fn start_fixture(root: &Path, name: &str, peers: Vec<String>) -> (Node, DataDirectory) {
+        let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/rules-1");
+        for command in [
+            Command::new("cp").arg("-a").arg(source.join(name)),
+            Command::new("chmod").args(["-R", "go="]),
+        ] {
+            assert!(command.arg(root).status().unwrap().success());
+        }
+        let directory =
+            DataDirectory::new(root.join(name)).with_runtime_directory(root.join("runtime"));
+        let mut options = NodeOptions::default();
+        options.settings.listen = "127.0.0.1:0".parse().ok();
+        options.settings.api = options.settings.listen;
+        options.settings.configured_peers_only = Some(true);
+        options.settings.peers = peers;
+        (Node::start(&directory, Ledger, options).unwrap(), directory)
+    }
+
+    /// Runs `future` on a runtime whose clock skips to the next timer. The nodes keep the real clock.
+    async fn run_with_paused_clock(future: impl Future<Output = ()> + Send + 'static) {
+        let task = tokio::task::spawn_blocking(|| {
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            let runtime = builder.enable_all().start_paused(true).build().unwrap();
+            runtime.block_on(future);
+        });
+        task.await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_server_raises_the_rules_only_once_every_member_reports_a_new_release() {
+        let root = tempfile::tempdir().unwrap();
+        let (hub, directory) = start_fixture(root.path(), "hub", Vec::new());
+        hub.wait_for_view(ViewKind::Confirmed, TIMEOUT, |_| true)
+            .await
+            .unwrap();
+        hub.trust_disk().await.unwrap();
+        let read_settled_version = async || {
+            let put =
+                kumo_ledger::parse_operation(br#"{"type": "kv.put", "key": "k", "value": "v"}"#);
+            let entries = hub
+                .write_operations(vec![put.unwrap()], Default::default())
+                .await
+                .unwrap();
+            hub.wait_for_confirmation(entries.last(), TIMEOUT)
+                .await
+                .unwrap();
+            hub.read_view(ViewKind::Latest)
+                .unwrap()
+                .chain()
+                .rules_version()
+        };
+        assert_eq!(read_settled_version().await, 1);
+
+        // The loop has the only timer, so the clock advances only between complete checks.
+        let mut checks = Box::pin(upgrade_rules_when_supported(hub.clone()));
+        run_with_paused_clock(async move {
+            let started_at = tokio::time::Instant::now();
+            std::future::poll_fn(|context| {
+                match started_at.elapsed() < 3 * UPGRADE_CHECK_INTERVAL {
+                    true => checks.as_mut().poll(context),
+                    false => std::task::Poll::Ready(()),
+                }
+            })
+            .await;
+        })
+        .await;
+        assert_eq!(
+            read_settled_version().await,
+            1,
+            "the tablet has reported no new release"
+        );
+
+        let peers = vec![hub.listen_address().to_string()];
+        let (tablet, _) = start_fixture(root.path(), "tablet", peers);
+        let observer = tablet.clone();
+        let upgrade = tokio::spawn(async move {
+            let view = observer.wait_for_view(ViewKind::Confirmed, TIMEOUT, |reader| {
+                reader.chain().rules_version() == Ledger.rules_version()
+            });
+            view.await.expect("the rules version was not raised");
+        });
+        let node = hub.clone();
+        run_with_paused_clock(async move {
+            tokio::spawn(serve_api(&node, &directory).unwrap().1);
+            upgrade.await.unwrap();
+        })
+        .await;
+        for node in [tablet, hub] {
+            node.shutdown().await.unwrap();
+        }
+    }
 
     #[test]
     fn a_new_rules_version_comes_with_a_new_release() {

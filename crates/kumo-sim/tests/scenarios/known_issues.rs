@@ -2,9 +2,10 @@
 
 use kumo_chain::Role;
 use kumo_log::{Hash, LogWriter};
-use kumo_replica::{Idempotency, Reply, Request};
+use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, Violation, WriteState};
 
+use crate::history_repair::{FIRST_SEGMENT, create_snapshot_config, write_checkpoints};
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
@@ -210,6 +211,86 @@ fn known_issue_the_chain_state_grows_with_each_restart_of_a_writer() {
         assert!(
             cluster.chain().logs().len() < RESTART_COUNT,
             "the chain keeps a log for each restart"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the deleted history file was not fetched again")]
+fn known_issue_a_running_hub_does_not_notice_a_deleted_active_history_file() {
+    run_scenario(start_cluster(3, 0), |cluster| {
+        write_checkpoints(cluster)?;
+        let file_system = cluster.get_storage(2).unwrap().file_system().clone();
+        let count_files = || file_system.list_directory("history").unwrap().len();
+        assert_eq!(count_files(), 1);
+        cluster.unlink_file(2, FIRST_SEGMENT);
+        assert_eq!(count_files(), 0);
+        run_seconds(cluster, 600)?;
+        assert!(
+            count_files() > 0,
+            "the deleted history file was not fetched again"
+        );
+        Ok(())
+    });
+}
+
+#[test]
+#[should_panic(expected = "the history between the gaps was not copied")]
+fn known_issue_a_wiped_hub_lacks_the_history_between_two_gaps_of_every_hub() {
+    run_scenario(
+        start_cluster_with(create_snapshot_config(3, 0)),
+        |cluster| {
+            write_history(cluster, 40)?;
+            run_seconds(cluster, 310)?;
+            for index in (6..12).chain(18..24) {
+                (0..3).for_each(|hub| cluster.delete_file(hub, &format!("history/{index:016x}-")));
+            }
+            cluster.wipe_disk(2);
+            (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+            run_seconds(cluster, 600)?;
+            let has_checkpoint = |hub, index| {
+                let history = cluster.get_storage(hub).unwrap().history();
+                history.read_record(index).is_ok()
+            };
+            assert_eq!(
+                [9, 15, 21].map(|index| has_checkpoint(0, index)),
+                [false, true, false]
+            );
+            assert!(has_checkpoint(2, 0));
+            assert!(
+                has_checkpoint(2, 15),
+                "the history between the gaps was not copied"
+            );
+            Ok(())
+        },
+    );
+}
+
+#[test]
+#[should_panic(expected = "the restored device issued the same unit again")]
+fn known_issue_a_restored_device_that_reaches_no_hub_writes_on_its_old_data() {
+    run_scenario(start_cluster(1, 1), |cluster| {
+        let issue = [format_stock_operation("issue", 1)];
+        save_operations(cluster, 0, &[format_stock_operation("receive", 1)])?;
+        cluster.converge()?;
+        run_seconds(cluster, 3)?;
+        let backup = cluster.back_up_disk(1);
+        let first_write = save_operations(cluster, 1, &issue)?;
+        wait_until_confirmed(cluster, first_write)?;
+        cluster.isolate_nodes(&[1]);
+        cluster.restore_disk(1, &backup);
+        cluster.start_node(1)?;
+        let early_write = cluster.write_operations(1, &issue, true)?;
+        assert_eq!(
+            wait_for_reply(cluster, early_write)?,
+            WriteState::Refused(RequestError::CatchingUp)
+        );
+        run_seconds(cluster, 6)?;
+        let late_write = cluster.write_operations(1, &issue, true)?;
+        assert!(
+            !matches!(wait_for_reply(cluster, late_write)?, WriteState::Saved(_)),
+            "the restored device issued the same unit again"
         );
         Ok(())
     });

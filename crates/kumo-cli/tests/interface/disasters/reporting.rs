@@ -139,3 +139,27 @@ fn a_stored_snapshot_of_another_chain_is_ignored() {
     hub.wait_until_ready();
     assert_eq!(get_status(&hub)["snapshot_length"], 0);
 }
+
+#[test]
+#[should_panic(expected = "the pruned chain cannot be merged")]
+fn known_issue_a_chain_whose_start_every_node_has_pruned_is_not_merged() {
+    let mut hub = TestNode::start_founder();
+    let mut pruned = hub.start_member("pruned", &["writer"]);
+    pruned.kill();
+    back_up_hub(&mut hub);
+    hub.write_until_snapshot();
+    restart_node(&mut pruned, "pruned", &[&hub.listen_address]);
+    pruned.wait_for_same_view(&hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    pruned.wait_for_same_view(&hub);
+    let path = export_bundle(&pruned);
+    pruned.kill();
+    start_second_chain(&mut hub);
+    let output = hub.run_command(&["recover", "choose-chain", &path, "--yes"], b"");
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.success() || message.contains("older history"),
+        "{message}"
+    );
+    assert!(output.status.success(), "the pruned chain cannot be merged");
+}
