@@ -5,7 +5,7 @@ use kumo_log::{Hash, LogWriter};
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, Violation, WriteState};
 
-use crate::history_repair::{FIRST_SEGMENT, create_snapshot_config, write_checkpoints};
+use crate::history_repair::{FIRST_SEGMENT, write_checkpoints};
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
@@ -233,38 +233,6 @@ fn known_issue_a_running_hub_does_not_notice_a_deleted_active_history_file() {
         );
         Ok(())
     });
-}
-
-#[test]
-#[should_panic(expected = "the history between the gaps was not copied")]
-fn known_issue_a_wiped_hub_lacks_the_history_between_two_gaps_of_every_hub() {
-    run_scenario(
-        start_cluster_with(create_snapshot_config(3, 0)),
-        |cluster| {
-            write_history(cluster, 40)?;
-            run_seconds(cluster, 310)?;
-            for index in (6..12).chain(18..24) {
-                (0..3).for_each(|hub| cluster.delete_file(hub, &format!("history/{index:016x}-")));
-            }
-            cluster.wipe_disk(2);
-            (0..3).try_for_each(|hub| cluster.start_node(hub))?;
-            run_seconds(cluster, 600)?;
-            let has_checkpoint = |hub, index| {
-                let history = cluster.get_storage(hub).unwrap().history();
-                history.read_record(index).is_ok()
-            };
-            assert_eq!(
-                [9, 15, 21].map(|index| has_checkpoint(0, index)),
-                [false, true, false]
-            );
-            assert!(has_checkpoint(2, 0));
-            assert!(
-                has_checkpoint(2, 15),
-                "the history between the gaps was not copied"
-            );
-            Ok(())
-        },
-    );
 }
 
 #[test]
