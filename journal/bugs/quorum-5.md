@@ -7,4 +7,4 @@
 - **Tests.** `lost_disks::a_hub_neither_votes_nor_starts_without_the_medium_of_its_marker`.
 - **Cost.** A wiped hub with a new medium needs the empty file that the error names.
 - **Limit.** A backup from before the marker was enabled, started with the setting and without the medium, looks like its
-  first use.
+  first use (`known_issue_a_backup_from_before_the_durable_marker_starts_without_its_medium`).

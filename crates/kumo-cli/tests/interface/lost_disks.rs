@@ -1,6 +1,7 @@
 //! Hubs that return with an empty or old disk, a leftover marker, or a copy of their marker.
 
-use std::{fs, path::Path, time::Duration};
+use std::io::{BufRead, BufReader};
+use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use serde_json::{Value, json};
 
@@ -617,5 +618,39 @@ fn a_durable_marker_tells_a_reboot_from_a_restore() {
         get_status(&hub)["problems"]
             .to_string()
             .contains("cannot write the boot marker")
+    );
+}
+
+#[test]
+#[should_panic(expected = "the hub started without the medium of its marker")]
+fn known_issue_a_backup_from_before_the_durable_marker_starts_without_its_medium() {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let mount_path = root.path().join("mount");
+    fs::create_dir(&mount_path).unwrap();
+    let mut hub = TestNode::start_founder();
+    assert!(hub.terminate());
+    back_up(&hub, "node/data");
+    let setting = format!("durable_marker_directory = {mount_path:?}");
+    fs::write(hub.data_directory().join("kumo.toml"), setting).unwrap();
+    hub.start(&[]);
+    hub.wait_until_ready();
+    receive_rice(&hub);
+    power_off(&mut hub);
+    restore_backup(&hub, "node/data");
+    fs::rename(&mount_path, root.path().join("medium")).unwrap();
+    fs::create_dir(&mount_path).unwrap();
+
+    let mut command = hub.build_command(&["serve", "--json", "--no-discovery"]);
+    command.args(["--api=127.0.0.1:0", "--listen=127.0.0.1:0"]);
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(process.stdout.as_mut().unwrap())
+        .lines()
+        .next();
+    process.kill().unwrap();
+    process.wait().unwrap();
+    let output: Value = serde_json::from_str(&line.unwrap().unwrap()).unwrap();
+    assert!(
+        output["api_url"].is_null(),
+        "the hub started without the medium of its marker"
     );
 }

@@ -286,3 +286,18 @@ fn known_issue_a_restart_drops_a_pending_promotion() {
         "a restart dropped a pending promotion"
     );
 }
+
+#[test]
+#[should_panic(expected = "the revoked invitation enrolled its holder")]
+fn known_issue_a_pending_enrolment_survives_the_revocation_of_its_invitation() {
+    let mut cluster = start_with_laptop().unwrap();
+    save_delayed_change(&mut cluster, Change::Put(build_guest(2))).unwrap();
+    // Another key with the invited name revokes the invitation.
+    confirm_change(&mut cluster, Change::Put(build_guest(1))).unwrap();
+    confirm_change(&mut cluster, Change::Remove("guest".to_owned())).unwrap();
+    finish_scenario(&mut cluster).unwrap();
+    assert!(
+        cluster.chain().membership().find_member("guest").is_none(),
+        "the revoked invitation enrolled its holder"
+    );
+}
