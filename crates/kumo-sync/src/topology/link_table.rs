@@ -253,6 +253,9 @@ impl Topology {
             *count <= MAX_BRIDGE_LINKS
         });
         let is_enrolled = self.members.members.contains(&self.node.key);
+        // Two devices that only repeated each other's need could alternate forever.
+        let awaits_proof = (state.sent.as_ref())
+            .is_some_and(|sent| sent.need == Need::Other && sent.route.is_none());
         let need = match &state.received {
             _ if self.upstream == Some(link) => Need::Upstream,
             None => Need::Undecided,
@@ -264,7 +267,7 @@ impl Topology {
                 if !is_member
                     && is_enrolled
                     && status.is_enrolled
-                    && (self.is_confirmer() || status.need == Need::Other) =>
+                    && (self.is_confirmer() || status.need == Need::Other || awaits_proof) =>
             {
                 Need::Other
             }
