@@ -262,7 +262,12 @@ mod tests {
             let view = observer.wait_for_view(ViewKind::Confirmed, TIMEOUT, |reader| {
                 reader.chain().rules_version() == Ledger.rules_version()
             });
-            view.await.expect("the rules version was not raised");
+            let rules_version = view.await.unwrap().chain().rules_version();
+            assert_eq!(
+                rules_version,
+                Ledger.rules_version(),
+                "the rules version was not raised"
+            );
         });
         let node = hub.clone();
         run_with_paused_clock(async move {
