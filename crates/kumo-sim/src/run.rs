@@ -34,24 +34,42 @@ pub fn run_seed(seed: u64) -> Result<Statistics, Violation> {
 
 /// Like [`run_seed`], with a deliberate bug.
 pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, defect, None, true))
+    catch_panic(|| simulate(seed, defect, None, true, false))
 }
 
 /// Like [`run_seed`], for a database that grows from one founder with no planned count, as by default.
 pub fn run_seed_without_plan(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| simulate(seed, None, None, false))
+    catch_panic(|| simulate(seed, None, None, false, false))
 }
 
 /// Like [`run_seed`], with one or two camps: see [`ClusterConfig::camp_count`].
 pub fn run_seed_with_camps(seed: u64) -> Result<Statistics, Violation> {
-    catch_panic(|| {
-        simulate(
-            seed,
-            None,
-            NonZeroUsize::new(1 + seed.count_ones() as usize % 2),
-            true,
-        )
-    })
+    catch_panic(|| simulate(seed, None, select_camp_count(seed), true, false))
+}
+
+/// Like [`run_seed`], but a database that grows from one founder refuses promotions past its plan, as in
+/// production. `has_camps` and `has_plan` select [`run_seed_with_camps`] and [`run_seed_without_plan`].
+pub fn run_seed_with_enforced_plan(
+    seed: u64,
+    has_camps: bool,
+    has_plan: bool,
+) -> Result<Statistics, Violation> {
+    let camp_count = select_camp_count(seed).filter(|_| has_camps);
+    catch_panic(|| simulate(seed, None, camp_count, has_plan, true))
+}
+
+/// Whether the database of [`run_seed`] grows from one founder.
+pub fn has_single_founder(seed: u64) -> bool {
+    let (config, ..) = draw_config(seed, true);
+    config.has_single_founder
+}
+
+fn select_camp_count(seed: u64) -> Option<NonZeroUsize> {
+    NonZeroUsize::new(1 + seed.count_ones() as usize % 2)
+}
+
+fn is_fork_seed(seed: u64) -> bool {
+    seed >= FIRST_FORK_SEED && (seed < FIRST_DAMAGE_SEED || seed % 2 == 1)
 }
 
 fn catch_panic(
@@ -69,21 +87,12 @@ fn catch_panic(
     })
 }
 
-fn simulate(
-    seed: u64,
-    defect: Option<Defect>,
-    camp_count: Option<NonZeroUsize>,
-    has_plan: bool,
-) -> Result<Statistics, Violation> {
-    let random = &mut ChaCha8Rng::seed_from_u64(seed);
+/// Returns the configuration, whether the faults target the hubs, and the generator for the rest of the run.
+fn draw_config(seed: u64, has_plan: bool) -> (ClusterConfig, bool, ChaCha8Rng) {
+    let mut random = ChaCha8Rng::seed_from_u64(seed);
     random.set_stream(1);
-    let mut config = ClusterConfig {
-        defect,
-        camp_count,
-        ..ClusterConfig::draw(seed, random)
-    };
-    let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
-    let is_aimed_at_forks = seed >= FIRST_FORK_SEED && (!is_aimed_at_damage || seed % 2 == 1);
+    let mut config = ClusterConfig::draw(seed, &mut random);
+    let is_aimed_at_forks = is_fork_seed(seed);
     let is_aimed_at_hubs =
         !is_aimed_at_forks && config.confirmer_count >= 3 && random.random_bool(0.4);
     if is_aimed_at_hubs {
@@ -97,6 +106,24 @@ fn simulate(
             UNPLANNED_CONFIRMER_COUNT
         });
     }
+    (config, is_aimed_at_hubs, random)
+}
+
+fn simulate(
+    seed: u64,
+    defect: Option<Defect>,
+    camp_count: Option<NonZeroUsize>,
+    has_plan: bool,
+    is_plan_enforced: bool,
+) -> Result<Statistics, Violation> {
+    let (mut config, is_aimed_at_hubs, mut random) = draw_config(seed, has_plan);
+    let random = &mut random;
+    (config.defect, config.camp_count) = (defect, camp_count);
+    if is_plan_enforced && config.has_single_founder {
+        config.allows_growth_past_plan = false;
+    }
+    let is_aimed_at_damage = seed >= FIRST_DAMAGE_SEED;
+    let is_aimed_at_forks = is_fork_seed(seed);
     tracing::info!("{config:?}, is_aimed_at_hubs: {is_aimed_at_hubs}");
     let mut cluster = Cluster::start(config)?;
     let mut injector = FaultInjector::new(random, is_aimed_at_hubs);

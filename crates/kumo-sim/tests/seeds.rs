@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use kumo_sim::{
-    Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property, run_seed,
-    run_seed_with_camps, run_seed_with_defect, run_seed_without_plan,
+    Cluster, ClusterConfig, Defect, FIRST_DAMAGE_SEED, FIRST_FORK_SEED, Property,
+    has_single_founder, run_seed, run_seed_with_camps, run_seed_with_defect,
+    run_seed_with_enforced_plan, run_seed_without_plan,
 };
 
 /// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
@@ -61,6 +62,29 @@ fn check_seeds(seeds: impl IntoIterator<Item = u64>) {
     );
 }
 
+fn list_camp_seeds() -> impl Iterator<Item = u64> {
+    (0..SEEDS_PER_TEST / 4).chain([1_000_050_306])
+}
+
+/// Skips the `seeds` with several founders, whose runs do not depend on the enforcement.
+fn check_seeds_with_enforced_plan(
+    seeds: impl Iterator<Item = u64>,
+    has_camps: bool,
+    has_plan: bool,
+) {
+    let seeds: Vec<_> = seeds
+        .filter(|&seed| !has_plan || has_single_founder(seed))
+        .collect();
+    assert!(!seeds.is_empty());
+    for seed in seeds {
+        assert_eq!(
+            run_seed_with_enforced_plan(seed, has_camps, has_plan).err(),
+            None,
+            "seed {seed}, has_camps {has_camps}, has_plan {has_plan}"
+        );
+    }
+}
+
 fn check_defect_is_caught(defect: Defect, property: Property) {
     let is_caught =
         |seed| run_seed_with_defect(seed, Some(defect)).is_err_and(|v| v.property == property);
@@ -92,7 +116,7 @@ fn fixed_seeds_with_damaged_writers_keep_every_promise() {
 
 #[test]
 fn fixed_seeds_with_the_production_topology_keep_every_promise() {
-    for seed in (0..SEEDS_PER_TEST / 4).chain([1_000_050_306]) {
+    for seed in list_camp_seeds() {
         assert_eq!(
             run_seed_with_camps(seed).err(),
             None,
@@ -116,6 +140,28 @@ fn fixed_seeds_without_a_planned_hub_count_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     check_seeds(REGRESSION_SEEDS.iter().copied());
+}
+
+#[test]
+fn fixed_seeds_with_an_enforced_plan_keep_every_promise() {
+    check_seeds_with_enforced_plan(0..2 * SEEDS_PER_TEST, false, true);
+}
+
+#[test]
+fn damage_and_regression_seeds_with_an_enforced_plan_keep_every_promise() {
+    let seeds = (FIRST_DAMAGE_SEED..FIRST_DAMAGE_SEED + SEEDS_PER_TEST / 5)
+        .chain(REGRESSION_SEEDS.iter().copied());
+    check_seeds_with_enforced_plan(seeds, false, true);
+}
+
+#[test]
+fn camp_seeds_with_an_enforced_plan_keep_every_promise() {
+    check_seeds_with_enforced_plan(list_camp_seeds(), true, true);
+}
+
+#[test]
+fn unplanned_seeds_with_the_promotion_check_keep_every_promise() {
+    check_seeds_with_enforced_plan(0..SEEDS_PER_TEST / 4, false, false);
 }
 
 #[test]

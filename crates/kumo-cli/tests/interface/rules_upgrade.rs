@@ -106,6 +106,10 @@ fn restart_without_view(node: &mut TestNode) {
     node.wait_until_ready();
 }
 
+fn get_problems(node: &TestNode) -> Value {
+    node.get("/v1/status").expect_ok()["problems"].take()
+}
+
 #[track_caller]
 fn wait_for_view_hash(node: &TestNode, expected: &str) {
     wait_until("the confirmed view has the expected view_hash", || {
@@ -134,12 +138,22 @@ fn tombstones_that_the_hubs_agree_on_reach_a_new_device_and_survive_a_replay() {
             hub.get("/v1/status").body["snapshot_length"].as_u64() >= Some(length)
         });
         assert_eq!(get_hashes(&hub, "confirmed")[1], expected);
+        assert_eq!(get_problems(&hub), json!([]));
         hub.identity = hub.run_json(&["status"]);
         hub.run_json(&["confirmer", "trust-disk"]);
         wait_for_view_hash(&hub.start_member("auditor", &["reader"]), expected);
         hub.terminate();
         restart_without_view(&mut hub);
         wait_for_view_hash(&hub, expected);
+        // A replay writes no tombstones, so the snapshot replaces its view.
+        wait_until("`problems` lists only the view's replacement", || {
+            let problems = get_problems(&hub);
+            problems.as_array().unwrap().iter().all(|problem| {
+                let text = problem.as_str().unwrap();
+                text.starts_with("the view differed from the certified snapshot")
+                    && text.contains("and was replaced;")
+            })
+        });
     }
 }
 

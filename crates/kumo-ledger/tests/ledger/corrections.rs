@@ -227,7 +227,15 @@ fn concurrent_resolutions_of_a_cause_and_its_consequence_add_no_stock() {
         tablet.write(build_resolution(issue_id, &issue, "south", 60));
         hub.rules_version = super::RULES_VERSION;
         hub.pull_entries(&tablet);
-        assert_eq!(hub.list_stock().last().unwrap().quantity, 40);
+        let version_2_row = if clock < 0 {
+            "south rice 40"
+        } else {
+            "south rice 40?"
+        };
+        assert_eq!(
+            hub.format_stock(),
+            select_by_version(vec![version_2_row], vec!["north rice 0?", "south rice 40?"])
+        );
         assert_eq!(hub.compute_card_balance("south", "rice"), 40);
     }
 }
@@ -324,6 +332,20 @@ fn revoked_writer_changes_no_row_until_a_member_corrects_its_conflict() {
         view.get_balance("north"),
         Some((select_by_version(70, 100), 0))
     );
+    // Under version 3, the revoked writer's count turns the correction into a recount request.
+    let stock = query::list_stock(&view.replay, None, None, ALL).unwrap();
+    assert_eq!(stock.items[0].needs_recount, select_by_version(false, true));
+}
+
+#[test]
+fn correction_applies_the_issue_of_a_revoked_writer_without_a_count() {
+    let mut view = View::with_stock(100);
+    let issue = view.sign("revoked", build_issue(30));
+    assert_eq!(view.merge(&issue), "writer_revoked");
+    assert_eq!(view.get_balance("north"), Some((100, 0)));
+    let correction = json!({"type": "conflict.correct", "id": issue.id.to_string()});
+    assert_eq!(view.write("ana", correction), APPLIED);
+    assert_eq!(view.get_balance("north"), Some((70, 0)));
 }
 
 #[test]

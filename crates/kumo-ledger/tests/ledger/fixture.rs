@@ -1,5 +1,7 @@
 //! A view that applies JSON operations in the order in which a test gives them.
 
+use std::collections::BTreeMap;
+
 use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
@@ -85,15 +87,39 @@ impl View {
     }
 
     /// Signs and applies an operation. A rejection is no conflict, and must change no row.
+    /// Under version 3, it may change the stock rows that it counts, but not their quantities.
     pub fn write(&mut self, writer: &str, operation: impl ToString) -> &'static str {
-        let (signed, rows) = (self.sign(writer, operation), self.replay.rows().clone());
+        let signed = self.sign(writer, operation);
+        let rows = self.read_invariant_rows(&signed);
         let outcome = self.apply(&signed, false);
-        let may_request_recount = self.rules_version >= 3
-            && kumo_ledger::format_operation(&signed.bytes)
-                .get()
-                .contains("stock.count");
-        assert!(outcome == APPLIED || may_request_recount || *self.replay.rows() == rows);
+        assert!(outcome == APPLIED || self.read_invariant_rows(&signed) == rows);
         outcome
+    }
+
+    /// Returns every row. Under version 3, one that `signed` counts is reduced to `quantity` and `reserved`.
+    fn read_invariant_rows(&self, signed: &Signed) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        let mut rows = self.replay.rows().clone();
+        let text = kumo_ledger::format_operation(&signed.bytes);
+        if self.rules_version < 3 || !text.get().contains("stock.count") {
+            return rows;
+        }
+        let entry: Value = serde_json::from_str(text.get()).unwrap();
+        let operations = entry["operations"].as_array().into_iter().flatten();
+        for count in operations
+            .chain([&entry])
+            .filter(|operation| operation["type"] == "stock.count")
+        {
+            let names @ [site, item, lot] =
+                ["site", "item", "lot"].map(|field| count[field].as_str().unwrap_or_default());
+            let stock = query::list_stock(&self.replay, Some(site), Some(item), ALL).unwrap();
+            let row = stock.items.iter().find(|row| row.lot == lot);
+            let quantities = row.map_or([0, 0], |row| [row.quantity, row.reserved]);
+            rows.insert(
+                encode_stock_key(names),
+                quantities.map(u64::to_le_bytes).concat(),
+            );
+        }
+        rows
     }
 
     fn apply(&mut self, signed: &Signed, writer_applied: bool) -> &'static str {
@@ -110,6 +136,11 @@ impl View {
         let page = query::list_stock(&self.replay, Some(site), Some("rice"), ALL).unwrap();
         page.items.first().map(|row| (row.quantity, row.reserved))
     }
+}
+
+fn encode_stock_key(names: [&str; 3]) -> Vec<u8> {
+    let names = names.map(|name| Vec::from_iter(name.bytes().map(|byte| byte + 1)));
+    [vec![b's'], names.join(&0)].concat()
 }
 
 pub fn merge_objects(mut object: Value, fields: Value) -> Value {
