@@ -82,11 +82,21 @@ console and the command line give every write a key. The model's histories, whic
 2. Raise the constant and the package version together, because the upgrade guard goes by release. Pin version 3 in `frozen.rs`.
 3. With the constant raised, these tests failed:
    - Eight of the HTTP interface, which compare operations without `observed_state`, or expect version 2 or no flag.
-   - `a_role_change_does_not_revert_a_concurrent_removal`: the member stays. The membership rules of version 3 probably reject the removal.
-   - `a_device_whose_view_stays_behind_the_newest_snapshot_prunes`, which was not examined.
+   - `a_device_whose_view_stays_behind_the_newest_snapshot_prunes`, at its assertion on `snapshot_length`. The cause was not examined.
    - The expected failures that version 3 fixes.
+
+   `a_role_change_does_not_revert_a_concurrent_removal` passes with the constant raised, now that a removal prevails over an unseen role change.
 4. Document version 3: `docs/ledger.md`, `docs/formats/ledger.md`, the reason `duplicate` (code 6), and the conditions of `guaranteed`. A key with the same body then never expires.
    Check that the console and the command line do not show a `duplicate` as a failed write.
+5. Remove the goods model's exemptions before the freeze, by changing the rules, or else state each as a limit of the invariant.
+   The 400 default seeds run without the first two (`World::has_exemptions`). Later seeds, including the 104,000 above, run with them.
+   - `may_seem_ended` skips the source of a truck under way whose reused waybill has a false cancellation. Without it, seed 4430 ends with
+     an unflagged 4 for a shelf of 3, which breaks the invariant.
+   - `end_trip` omits a second report of a reused waybill on a device that has seen only the first one's retry. Without it, two runs of 75 s,
+     from seeds 0 and 2,000,000, found no violation, so it may be unnecessary.
+   - On every seed, `has_near_match` lets a flag depend on the order of the corrections, after an early acceptance of a similar truck.
+     Without it, seeds 5883 and 2,002,422 fail, and so does seed 177 with `Removal` alone.
+   - On every seed, `has_guesses` skips the comparison of correction orders, and `has_duplicate_end` that of a flagged row's quantity.
 
 ## What no rules can decide
 

@@ -161,7 +161,7 @@ impl World {
         }
         let conflicts = hub.list_conflicts();
         for truck in &self.trucks {
-            if self.trucks.iter().any(|other| truck.may_seem_ended(other)) {
+            if self.has_exemptions && self.trucks.iter().any(|other| truck.may_seem_ended(other)) {
                 keys.insert(truck.source);
             }
             let has_conflict = conflicts

@@ -153,10 +153,10 @@ impl World {
         } else {
             &truck.cancellation_ids
         };
-        if !ids
-            .iter()
-            .any(|&id| self.device().has_entry(id) || (is_reused && self.has_seen_write(id)))
-        {
+        if !ids.iter().any(|&id| {
+            self.device().has_entry(id)
+                || (self.has_exemptions && is_reused && self.has_seen_write(id))
+        }) {
             match is_acceptance {
                 true => self.accept_truck(index),
                 false => self.cancel_truck(index),

@@ -57,6 +57,9 @@ pub struct World {
     retry_ids: BTreeMap<EntryId, EntryId>,
     /// The shelves with a movement that a crew was told the ledger has not recorded.
     pub unverifiable_keys: BTreeSet<ShelfKey>,
+    /// Whether the two ambiguous cases of a reused waybill are exempt: see `journal/ledger-rules-3.md`.
+    /// The default seeds run without these exemptions.
+    pub has_exemptions: bool,
     pub trace: Vec<String>,
 }
 
@@ -91,6 +94,7 @@ impl World {
             guaranteed_ids: Vec::new(),
             retry_ids: BTreeMap::new(),
             unverifiable_keys: BTreeSet::new(),
+            has_exemptions: seed >= super::SEED_COUNT,
             trace: vec![format!("rules version {rules_version}")],
         }
     }
