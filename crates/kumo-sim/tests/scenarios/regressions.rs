@@ -173,8 +173,3 @@ fn a_relay_that_passed_a_member_update_supplies_later_snapshots() -> TestResult 
         get_status(cluster, device).checkpoint_count == cluster.chain().checkpoint_count()
     })
 }
-
-#[test]
-fn two_devices_that_know_each_other_as_non_members_stop_exchanging_statuses() -> TestResult {
-    kumo_sim::run_seed(880_004_897).map(drop)
-}

@@ -351,3 +351,36 @@ impl Topology {
         linger_end.or(state.unknown_since.map(|time| time + UNKNOWN_LINK_LIFETIME))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::topology::SiteId;
+
+    #[test]
+    fn two_devices_that_know_each_other_as_non_members_stop_exchanging_statuses() {
+        let (now, link, key) = (Duration::ZERO, LinkId(0), PublicKey([1; 32]));
+        let members = MemberSet {
+            members: [key].into_iter().collect(),
+            ..Default::default()
+        };
+        let mut topology = Topology::new(key, SiteId::from_name("camp"), members);
+        topology.handle_connected(now, link, PublicKey([2; 32]), None);
+        let mut sent_needs = Vec::new();
+        for need in [Need::Other, Need::None, Need::Other, Need::None] {
+            let status = Status {
+                need,
+                route: None,
+                is_enrolled: true,
+                delegates_search: false,
+            };
+            topology.handle_status(now, link, status);
+            while let Some(action) = topology.poll_action(now) {
+                if let Action::SendStatus(_, status) = action {
+                    sent_needs.push(status.need);
+                }
+            }
+        }
+        assert_eq!(sent_needs, [Need::Other]);
+    }
+}
