@@ -6,4 +6,4 @@
 - **Fix.** Every recovery waits for complete history.
 - **Tests.** `hub_changes::a_hub_restored_from_an_image_is_current_only_with_all_history`.
 - **Cost.** A rebooted hub that fast-forwards is out for its download. With a gap that all hubs have, it needs a link to
-  every hub, or `trust-disk`.
+  every hub, or `trust-disk`, to show `current`, but [not to vote](upgrades-4.md).

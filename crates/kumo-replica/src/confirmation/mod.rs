@@ -258,7 +258,10 @@ impl ConfirmationDriver {
         self.has_startup_gap = self.has_startup_gap
             && storage.is_confirmer(&env.key())
             && !history_repair.has_complete_history(storage, peers, env);
+        // A gap from before a reboot delays only the status, as after a restart, since it may be permanent.
+        let is_lost = self.machine().map(Confirmer::disk_state) == Some(DiskState::Lost);
         let is_history_stored = self.machine().is_some_and(Confirmer::is_current)
+            || (self.has_startup_gap && !is_lost)
             || !storage.is_confirmer(&env.key())
             || history_repair.has_complete_history(storage, peers, env);
         let (now, has_new_entries) = (env.now(), std::mem::take(&mut self.has_new_entries));

@@ -383,3 +383,24 @@ fn a_running_hub_refetches_a_deleted_history_file_that_it_has_open() -> TestResu
     }
     finish_scenario(&mut cluster)
 }
+
+#[test]
+fn rebooted_hubs_with_a_common_gap_vote_while_one_hub_is_stopped() -> TestResult {
+    let mut cluster = start_cluster_with(create_snapshot_config(5, 0))?;
+    write_history(&mut cluster, 40)?;
+    run_seconds(&mut cluster, 310)?;
+    for index in 6..12 {
+        (0..5).for_each(|hub| cluster.delete_file(hub, &format!("history/{index:016x}-")));
+    }
+    (0..4).try_for_each(|hub| cluster.start_node(hub))?;
+    for hub in [2, 3] {
+        run_seconds(&mut cluster, 30)?;
+        cluster.stop_node(hub, true);
+        cluster.start_node(hub)?;
+    }
+    run_seconds(&mut cluster, 30)?;
+    confirm_write(&mut cluster, FOUNDER)?;
+    // The stopped hub may have the missing checkpoints.
+    assert!(!is_current(&cluster, 2) && !is_current(&cluster, 3));
+    Ok(())
+}
