@@ -46,6 +46,14 @@ pub enum BundleError {
     /// A record does not match its checksum.
     #[error("record {0} of the bundle is damaged; the records before it were imported")]
     Damaged(u64),
+    /// The import is complete, apart from old history that the hub cannot link to its chain.
+    #[error("the bundle's new writes were imported, so do not enter them again; only {cause}")]
+    HistorySkipped {
+        /// The number of records in the bundle.
+        record_count: u64,
+        /// Names the history that was not stored.
+        cause: RequestError,
+    },
     /// Reading or writing failed.
     #[error("bundle transfer failed: {0}")]
     Io(io::Error),
@@ -144,11 +152,14 @@ impl Node {
             }
         }
         // Refused history does not leave the import unfinished, since the chain is past it.
-        let mut result = Ok(bundle.record_count);
+        let (mut result, mut skip_cause) = (Ok::<_, BundleError>(bundle.record_count), None);
         while let Some(record) = backfills.pop_record().await? {
             match self.backfill_record(record).await {
                 Err(error @ NodeError::Request(RequestError::InvalidRecord(_))) => {
                     result = result.and(Err(error.into()));
+                }
+                Err(NodeError::Request(cause @ RequestError::UnlinkedHistory(_))) => {
+                    skip_cause.get_or_insert(cause);
                 }
                 other => other?,
             }
@@ -157,7 +168,14 @@ impl Node {
             has_checkpoints: is_chain_imported,
         })
         .await?;
-        result
+        let record_count = result?;
+        match skip_cause {
+            Some(cause) => Err(BundleError::HistorySkipped {
+                record_count,
+                cause,
+            }),
+            None => Ok(record_count),
+        }
     }
 
     /// Writes the bundle `input` to `output` without its unconfirmed entries.

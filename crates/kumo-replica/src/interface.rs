@@ -426,6 +426,11 @@ pub enum RequestError {
     /// A bundle's record cannot be imported.
     #[error("{0}")]
     InvalidRecord(String),
+    /// No hash links a bundle's history, which ends at this checkpoint index, to the hub's chain.
+    #[error(
+        "the history up to checkpoint {0} was not stored: this hub lacks the next checkpoint, so it cannot tell that history from an abandoned chain's; to restore it, first import a bundle that has the later checkpoints"
+    )]
+    UnlinkedHistory(u64),
     /// A bundle's record is stored, except for entries that follow a missing entry of their log.
     #[error("{0}")]
     DetachedEntries(String),

@@ -57,15 +57,17 @@ pub async fn run_bundle_command(
             #[derive(Deserialize, Serialize)]
             struct ImportSummary {
                 record_count: u64,
+                #[serde(skip_serializing_if = "Option::is_none")]
+                warning: Option<String>,
             }
             let import = upload_bundle::<ImportSummary>(client, "/v1/bundle", &file).await;
-            (
-                json!(
-                    import
-                        .with_context(|| format!("cannot import the bundle {}", file.display()))?
-                ),
-                format!("Verified and imported {}.", file.display()),
-            )
+            let summary =
+                import.with_context(|| format!("cannot import the bundle {}", file.display()))?;
+            let mut text = format!("Verified and imported {}.", file.display());
+            if let Some(warning) = &summary.warning {
+                text += &format!("\nWarning: {warning}.");
+            }
+            (json!(summary), text)
         }
     };
     Ok(print_result(is_json, &result, &text)?)

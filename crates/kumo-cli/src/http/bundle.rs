@@ -31,6 +31,9 @@ pub struct ExportQuery {
 pub struct ImportSummary {
     /// The number of records that were verified, including those that the node already had.
     record_count: u64,
+    /// Present if the bundle's new writes were imported, but some of its old history was not stored.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 /// Exports checkpoints and all unconfirmed entries as a bundle.
@@ -80,7 +83,14 @@ pub async fn import_bundle(
     let result = state.node.import_bundle(&mut reader).await;
     // A client that is still sending would not see the response.
     let _ = tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await;
+    let (record_count, warning) = match result {
+        Err(error @ kumo_node::BundleError::HistorySkipped { record_count, .. }) => {
+            (record_count, Some(error.to_string()))
+        }
+        result => (result?, None),
+    };
     Ok(Json(ImportSummary {
-        record_count: result?,
+        record_count,
+        warning,
     }))
 }

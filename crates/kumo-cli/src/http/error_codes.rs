@@ -70,7 +70,9 @@ impl From<RequestError> for ApiError {
                 return Self::bad_request(error);
             }
             RequestError::Storage(_) => (StatusCode::INSUFFICIENT_STORAGE, "storage_failed"),
-            RequestError::HistoryMissing(_) => return Self::pruned(error),
+            RequestError::HistoryMissing(_) | RequestError::UnlinkedHistory(_) => {
+                return Self::pruned(error);
+            }
             RequestError::InvalidRecord(_) | RequestError::DetachedEntries(_) => {
                 (StatusCode::BAD_REQUEST, "invalid_bundle")
             }

@@ -121,8 +121,7 @@ impl Node {
             let shared_count = reader.shared_count().unwrap_or(0);
             let read_checkpoint = |index| {
                 let header = self.shared().history.read_header(index);
-                (header.map(|(checkpoint, _)| checkpoint))
-                    .map_err(|_| LostChainError::UnknownRevocation(index))
+                header.ok().map(|(checkpoint, _)| checkpoint)
             };
             entries.restrict_readmissions(&chain, shared_count, read_checkpoint)?;
             entries.preserve_demotions(&chain, shared_count, read_checkpoint)?;

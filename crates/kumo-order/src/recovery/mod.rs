@@ -49,9 +49,17 @@ pub enum LostChainError {
     UnknownMembers(EntryId),
     /// The hub cannot read the checkpoint that decides whether a removal or a demotion stays.
     #[error(
-        "the bundle gives roles to a member that checkpoint {0} removed or demoted, and this hub lacks that checkpoint; import a backup that has it, or give the member those roles with `kumo member add`, and repeat the command"
+        "the bundle changes the roles of {name:?}, which checkpoint {index} removed or demoted, and this hub lacks that checkpoint; to accept the change, run `kumo member add {key} --name {name:?} {roles} --readmit` on an admin's node, and repeat the command",
+        name = .member.name,
+        key = .member.key,
+        roles = Vec::from_iter(.member.roles.iter().map(|role| format!("--role {role}"))).join(" ")
     )]
-    UnknownRevocation(u64),
+    UnknownRevocation {
+        /// The index of the missing checkpoint.
+        index: u64,
+        /// The member, with its name on the chosen chain and its roles on the lost chain.
+        member: Member,
+    },
     /// The chosen chain cannot apply a readmission, since a key never changes its name.
     #[error(
         "entry {0} readmits {1:?}, and the chosen chain has given that name to another key; let that member upload its writes, remove it, enrol its device with a new key and name, and repeat the command"
@@ -137,19 +145,24 @@ impl LostEntries {
     /// `shared_count` checkpoints of `chosen`, and those that a merge confirmed. `read_checkpoint` reads the
     /// checkpoint of `chosen` at an index. Discards the changes of entries that `chosen` has, so that they need
     /// no checkpoint.
-    pub fn restrict_readmissions<E>(
+    pub fn restrict_readmissions(
         &mut self,
         chosen: &ChainState,
         shared_count: u64,
-        read_checkpoint: impl Fn(u64) -> Result<Checkpoint, E>,
-    ) -> Result<(), E> {
+        read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
+    ) -> Result<(), LostChainError> {
         let membership = chosen.membership();
         (self.changes).retain(|(id, _)| id.index >= chosen.get_log_length(&id.log));
         for key in std::mem::take(&mut self.readmitted_keys) {
-            let mut changes = self.changes.iter().flat_map(|(_, changes)| changes);
-            if !changes.any(|change| matches!(change, Change::Put(member) if member.key == key)) {
+            let changes = self.changes.iter().flat_map(|(_, changes)| changes);
+            let assignments = changes.filter_map(|change| match change {
+                Change::Put(member) if member.key == key => Some(member),
+                _ => None,
+            });
+            // An error names the roles of a readmission, not the empty ones of a removal.
+            let Some(member) = assignments.max_by_key(|member| !member.roles.is_empty()) else {
                 continue;
-            }
+            };
             if !membership.get_roles(&key).is_empty() {
                 // Only a removal in `changes` can precede the readmission.
                 self.readmitted_keys
@@ -159,7 +172,8 @@ impl LostEntries {
             let mut indexes = (0..chosen.checkpoint_count()).rev();
             if membership.is_removed_after(&key, 0)
                 && let Some(index) = indexes.find(|index| membership.is_removed_after(&key, *index))
-                && (index < shared_count || is_merge(membership, &read_checkpoint(index)?))
+                && (index < shared_count
+                    || is_changed_by_merge(membership, member, index, &read_checkpoint)?)
             {
                 self.readmitted_keys.insert(key);
             }
@@ -170,17 +184,18 @@ impl LostEntries {
     /// Limits the roles of each member that `chosen` has demoted after its first `shared_count` checkpoints,
     /// other than by a merge, to those that it last assigned. `read_checkpoint` reads the checkpoint of
     /// `chosen` at an index.
-    pub fn preserve_demotions<E>(
+    pub fn preserve_demotions(
         &mut self,
         chosen: &ChainState,
         shared_count: u64,
-        read_checkpoint: impl Fn(u64) -> Result<Checkpoint, E>,
-    ) -> Result<(), E> {
+        read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
+    ) -> Result<(), LostChainError> {
         let membership = chosen.membership();
         for change in self.changes.iter_mut().flat_map(|(_, changes)| changes) {
-            let Change::Put(Member { key, roles, .. }) = change else {
+            let Change::Put(member) = change else {
                 continue;
             };
+            let Member { key, roles, .. } = &*member;
             if roles.is_empty()
                 || *roles == membership.get_roles(key)
                 || membership.count_changes(key) < 2
@@ -194,12 +209,13 @@ impl LostEntries {
                 let is_revoked = |role| before.contains(role) && !after.contains(role);
                 if before != after
                     && (is_demoted || is_revoked(Role::Admin) || is_revoked(Role::Writer))
-                    && !is_merge(membership, &read_checkpoint(index)?)
+                    && !is_changed_by_merge(membership, member, index, &read_checkpoint)?
                 {
                     (is_demoted, assigned_roles) = (true, after);
                 }
             }
             if is_demoted {
+                let roles = &mut member.roles;
                 let is_kept =
                     |role: &Role| *role != Role::Confirmer && assigned_roles.contains(*role);
                 *roles = roles.iter().filter(is_kept).collect();
@@ -435,6 +451,25 @@ fn find_closed_log(base: &ChainState, payload: Payload<'_>) -> Option<LogHeader>
     let ForkProof { header, .. } = codec::decode("fork proof", body).ok()?;
     let state = base.logs().get(&header.log_id(base.database()));
     state.is_none_or(|state| !state.is_closed).then_some(header)
+}
+
+/// Whether the checkpoint at `index`, which changed the roles of `member`, is a merge.
+fn is_changed_by_merge(
+    membership: &Membership,
+    member: &Member,
+    index: u64,
+    read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
+) -> Result<bool, LostChainError> {
+    let checkpoint = read_checkpoint(index).ok_or_else(|| {
+        let name = membership
+            .get_member(&member.key)
+            .unwrap_or(member)
+            .name
+            .clone();
+        let member = Member { name, ..*member };
+        LostChainError::UnknownRevocation { index, member }
+    })?;
+    Ok(is_merge(membership, &checkpoint))
 }
 
 /// Whether `checkpoint` confirms a lost chain's entries. Only then does a marker have no effect.

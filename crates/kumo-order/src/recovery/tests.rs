@@ -118,7 +118,7 @@ impl TestChain {
         for _ in 0..2 {
             while let Some(mut entries) = reader.poll_entries() {
                 entries.restrict_readmissions(self.graph.chain(), 0, |index| {
-                    Ok::<_, LostChainError>(self.proposals[index as usize].0.checkpoint.clone())
+                    Some(self.proposals[index as usize].0.checkpoint.clone())
                 })?;
                 let counts = entries.count_entries(self.graph.chain())?;
                 new_count += counts.new_count;

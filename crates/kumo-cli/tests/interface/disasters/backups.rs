@@ -35,7 +35,7 @@ fn a_hub_that_lacks_history_exports_no_backup_and_regains_the_history_from_one()
     );
     assert!(fs::read(&path).unwrap() == backup);
     // The older backup ends within the gap.
-    hub.assert_command_fails(&["bundle", "import", &old_path], b"", "was not stored");
+    assert_import_skips_history(&hub, &old_path);
     hub.run_json(&["confirmer", "trust-disk"]);
     for path in [&path, &old_path] {
         hub.run_json(&["bundle", "import", path]);
@@ -208,7 +208,7 @@ fn a_backup_of_an_abandoned_chain_does_not_become_the_history_of_a_hub() {
     let path = export_bundle(&hub);
     restart_wiped(&mut hub);
     hub.wait_until_ready();
-    hub.assert_command_fails(&["bundle", "import", &old_path], b"", "invalid_bundle");
+    assert_import_skips_history(&hub, &old_path);
     hub.run_json(&["bundle", "import", &path]);
     assert_eq!(hub.get("/v1/bundle?from_checkpoint=0").status, 200);
 }
@@ -292,4 +292,38 @@ fn a_wiped_hub_stores_no_history_from_a_hub_of_an_abandoned_chain() {
         );
         std::thread::sleep(Duration::from_millis(500));
     }
+}
+
+fn assert_import_skips_history(hub: &TestNode, path: &str) {
+    let summary = hub.run_json(&["bundle", "import", path]);
+    for fragment in ["new writes were imported", "was not stored"] {
+        assert!(
+            summary["warning"].to_string().contains(fragment),
+            "{summary}"
+        );
+    }
+}
+
+#[test]
+fn a_hub_that_lacks_history_imports_the_writes_of_an_offline_device() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    confirm_write(&tablet, build_receive("south", "salt", 1));
+    tablet.disconnect();
+    tablet
+        .post("/v1/operations", &build_receive("south", "salt", 100))
+        .expect_ok();
+    let path = export_bundle(&tablet);
+    tablet.kill();
+    hub.write_until_snapshot();
+    let _pruned = hub.start_member("pruned", &["writer"]);
+    restart_wiped(&mut hub);
+    hub.wait_until_ready();
+    hub.run_json(&["confirmer", "trust-disk"]);
+    assert_eq!(hub.get_quantities("")["south/salt/"], 1);
+    for _ in 0..2 {
+        assert_import_skips_history(&hub, &path);
+    }
+    confirm_write(&hub, build_receive("south", "salt", 1));
+    assert_eq!(hub.get_quantities("")["south/salt/"], 102);
 }

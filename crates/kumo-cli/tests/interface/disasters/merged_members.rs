@@ -101,21 +101,97 @@ fn a_hub_without_the_checkpoints_of_shared_role_changes_merges_its_former_chain(
         hub.post("/v1/members", &json!({"name": "changed", "roles": [role]}))
             .expect_ok();
     }
-    back_up_hub(&mut hub);
+    let (_tablet, bundle) = follow_pruned_device(&mut hub, |_| {});
+    run_recovery(&hub, &["choose-chain", &bundle]);
+    assert_eq!(hub.get_quantities("")["south/salt/"], 1);
+}
+
+/// Moves `hub` to the chain of a pruned device. Returns that device, and the bundle of the hub's former chain.
+fn follow_pruned_device(
+    hub: &mut TestNode,
+    extend_former_chain: impl FnOnce(&TestNode),
+) -> (TestNode, String) {
+    back_up_hub(hub);
     hub.write_until_snapshot();
     let mut tablet = hub.start_member("tablet", &["writer"]);
     hub.kill();
     restart_node(&mut tablet, "tablet", &[]);
-    start_second_chain(&mut hub);
+    start_second_chain(hub);
+    extend_former_chain(hub);
     hub.kill();
     let summary = run_recovery(
-        &hub,
+        hub,
         &["follow", "--peer", &tablet.listen_address, "--merge-later"],
     );
-    start_trusted_hub(&mut hub);
-    run_recovery(
-        &hub,
-        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    start_trusted_hub(hub);
+    (
+        tablet,
+        summary["unmerged_bundle"].as_str().unwrap().to_owned(),
+    )
+}
+
+#[test]
+fn a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish() {
+    for is_readmission in [false, true] {
+        let mut hub = TestNode::start_founder();
+        let laptop = hub.initialize_peer();
+        let key = laptop.identity["public_key"].as_str().unwrap();
+        let set_role = |hub: &TestNode, role: &str| {
+            hub.run_json(&[
+                "member",
+                "add",
+                key,
+                "--name",
+                "laptop",
+                "--role",
+                role,
+                "--readmit",
+            ]);
+        };
+        set_role(&hub, "admin");
+        if is_readmission {
+            hub.run_json(&["member", "remove", "laptop"]);
+        } else {
+            set_role(&hub, "writer");
+        }
+        let (_tablet, bundle) = follow_pruned_device(&mut hub, |hub| {
+            set_role(hub, "reader");
+            confirm_write(hub, build_receive("south", "salt", 100));
+        });
+        hub.assert_command_fails(
+            &["recover", "choose-chain", &bundle, "--yes"],
+            b"",
+            &format!("`kumo member add {key} --name \"laptop\" --role reader --readmit`"),
+        );
+        set_role(&hub, "reader");
+        run_recovery(&hub, &["choose-chain", &bundle]);
+        assert_eq!(hub.get_quantities("")["south/salt/"], 101);
+    }
+}
+
+#[test]
+fn the_write_of_a_readmitted_member_is_merged_once_its_name_is_free() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.kill();
+    hub.run_json(&["member", "remove", "tablet"]);
+    back_up_hub(&mut hub);
+    enrol_writer(&hub, &tablet, "tablet");
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    let receipt = confirm_write(&tablet, build_receive("north", "rice", 100));
+    let bundle = export_bundle(&tablet);
+    tablet.kill();
+    start_second_chain(&mut hub);
+    enrol_writer(&hub, &hub.initialize_peer(), "tablet");
+    hub.assert_command_fails(
+        &["recover", "choose-chain", &bundle, "--yes"],
+        b"",
+        "has given that name to another key",
     );
-    assert_eq!(hub.get_quantities("")["south/salt/"], 1);
+    hub.run_json(&["member", "remove", "tablet"]);
+    run_recovery(&hub, &["choose-chain", &bundle]);
+    assert!(has_member(&hub, &tablet));
+    assert_applied_once(&hub, &[("tablet", receipt)]);
+    assert_eq!(hub.get_quantities("")["north/rice/"], 100);
 }

@@ -132,11 +132,7 @@ pub(crate) fn backfill_checkpoints(
         if find_confirmed_hash(storage, index).is_some() {
             (storage.backfill_history(records)).map_err(convert_store_error)?;
         } else if storage.is_confirmer(&env.key()) {
-            result = result.and(Err(to_invalid_record(format!(
-                "the history up to checkpoint {index} was not stored: this hub lacks checkpoint {}, so it cannot \
-                 tell that history from an abandoned chain's; first import a bundle that has the later checkpoints",
-                index + 1
-            ))));
+            result = result.and(Err(RequestError::UnlinkedHistory(index)));
         }
     }
     result
