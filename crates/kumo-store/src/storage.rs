@@ -123,6 +123,11 @@ impl Storage {
         {
             tracing::error!("{problem}");
         }
+        match history.rebuild_damaged_packs(&wal) {
+            Err(error @ StoreError::Stopped { .. }) => return Err(error),
+            Err(error) => tracing::warn!("cannot rebuild a checkpoint from the WAL: {error}"),
+            Ok(()) => {}
+        }
         let tail = history.chain().map(|chain| Tail::restore(chain, &mut wal));
         let mut storage = Self {
             file_system,

@@ -4,6 +4,7 @@
 //! one segment, pruning removes whole files, and a fast-forward is just a new segment.
 
 mod reader;
+mod rebuild;
 mod recovery;
 mod segment;
 

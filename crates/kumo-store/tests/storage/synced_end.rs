@@ -28,6 +28,29 @@ fn a_write_survives_a_power_loss_and_damage_to_the_checkpoints_of_its_own_sync()
 }
 
 #[test]
+fn a_damaged_last_pack_is_rebuilt_if_the_wal_has_all_of_its_entries() {
+    for (is_truncated, missing_count) in [(false, 0), (true, 0), (false, 1)] {
+        let (disk, mut storage) = create_storage();
+        save_entries(&mut storage, 0..2 * CHECKPOINT_LENGTH - missing_count);
+        save_checkpoints(&mut storage, 0..2);
+        let (path, length) = list_paths(&disk, "history/").pop().unwrap();
+        match is_truncated {
+            true => disk.truncate_file(&path, Some(length - 20)),
+            false => assert!(disk.flip_bit(&path, (length - 20) * 8)),
+        }
+        for seed in 0..2 {
+            disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed));
+            let storage = open_storage(&disk);
+            let history = storage.history();
+            let pack = history.read_record(1).ok().map(|record| record.pack);
+            let expected = (missing_count == 0).then(|| FIXTURE.records[1].pack.clone());
+            assert_eq!(pack, expected);
+            assert_eq!(history.find_missing_range(0).is_none(), missing_count == 0);
+        }
+    }
+}
+
+#[test]
 fn a_truncation_at_a_power_loss_is_reported_even_if_the_next_start_crashes() {
     for seed in 0..200 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
