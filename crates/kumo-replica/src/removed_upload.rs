@@ -91,6 +91,12 @@ impl RemovedUpload {
     }
 }
 
+/// The checkpoint count of the [`WrittenChain`], if that is recorded.
+pub(crate) fn read_written_checkpoint_count(storage: &kumo_store::Storage) -> Option<u64> {
+    let written = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
+    written.map(|chain| chain.checkpoint_count)
+}
+
 /// The record changes that say who may receive the entries that this node appends now.
 pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange> {
     let stored = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);

@@ -17,6 +17,7 @@ use crate::{
     marker::MarkerState,
     readiness::{Observation, Origin, PeerReports, Readiness, Transition},
     records::RecordKind,
+    removed_upload::read_written_checkpoint_count,
     storage::ChainStorage,
 };
 
@@ -90,8 +91,14 @@ fn has_usable_view(config: &ReplicaConfig, storage: &Storage) -> io::Result<bool
     // An operation is written only on a view, and only by a writer.
     let has_written = RecordKind::LastLog.is_present(storage);
     let (membership, key) = (chain.membership(), config.keypair.public_key());
+    // A chain that has the role of the last write lacks it now only through a demotion.
+    let covers_last_write = read_written_checkpoint_count(storage).is_some_and(|count| {
+        count <= chain.checkpoint_count() && membership.has_ever_had_role(&key, Role::Writer)
+    });
     let lacks_role = membership.get_member(&key).is_none()
-        || (has_written && !membership.get_roles(&key).contains(Role::Writer));
+        || (has_written
+            && !covers_last_write
+            && !membership.get_roles(&key).contains(Role::Writer));
     Ok(
         (has_written || RecordKind::HasView.is_present(storage) || has_view_flag(storage))
             && !(lacks_role && storage.lacks_lost_checkpoints()),

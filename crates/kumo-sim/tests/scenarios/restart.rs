@@ -225,6 +225,32 @@ fn a_device_whose_history_has_lost_its_writer_role_catches_up_first() -> TestRes
     Ok(())
 }
 
+#[test]
+fn a_demoted_offline_device_keeps_its_view_after_it_loses_later_checkpoints() -> TestResult {
+    let mut config = kumo_sim::ClusterConfig::new(1, 1);
+    config.storage.history_segment_checkpoints = 2;
+    let (mut cluster, device) = (start_cluster_with(config)?, 1);
+    confirm_write(&mut cluster, device)?;
+    confirm_roles(&mut cluster, 0, &[(device, &[kumo_chain::Role::Reader])])?;
+    cluster.converge()?;
+    let intact_count = cluster.chain().checkpoint_count();
+    for _ in 0..20 {
+        confirm_write(&mut cluster, 0)?;
+    }
+    cluster.converge()?;
+    cluster.isolate_nodes(&[device]);
+    let full_count = cluster.chain().checkpoint_count();
+    for index in intact_count..full_count {
+        cluster.delete_file(device, &format!("history/{index:016x}-"));
+    }
+    cluster.start_node(device)?;
+    run_seconds(&mut cluster, 60)?;
+    assert!(cluster.get_view(device).is_some(), "the reader has no view");
+    let view_count = read_view(&cluster, device).chain().checkpoint_count();
+    assert!((intact_count..full_count).contains(&view_count));
+    Ok(())
+}
+
 /// Starts an offline device whose view store is corrupt, after `checkpoint_count` checkpoints and the deletion of the
 /// history segment with `deleted_prefix`. It must serve the same view, and save a write.
 fn check_offline_rebuild(checkpoint_count: u64, deleted_prefix: Option<&str>) -> TestResult {
