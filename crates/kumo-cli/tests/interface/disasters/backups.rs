@@ -142,6 +142,9 @@ fn a_device_whose_last_checkpoint_is_damaged_exports_its_writes_without_it() {
     let mut tablet = hub.start_member("tablet", &["writer"]);
     confirm_write(&tablet, build_receive("north", "rice", 1));
     tablet.disconnect();
+    // An imported checkpoint's entries are not in the WAL, so the device cannot rebuild it.
+    confirm_write(&hub, build_receive("south", "rice", 1));
+    tablet.run_json(&["bundle", "import", &export_bundle(&hub)]);
     let count = get_status(&tablet)["checkpoint_count"].to_string();
     tablet.write(build_receive("north", "rice", 1));
     assert!(tablet.terminate());
