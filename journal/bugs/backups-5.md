@@ -7,3 +7,5 @@
   node rejects a change that renames a key.
 - **Test:** `a_readmission_is_refused_while_another_key_has_the_name`.
 - **Cost:** The operator must enrol the namesake again with a new key and name.
+
+`the_write_of_a_readmitted_member_is_merged_once_its_name_is_free` checks the whole merge on real processes.
