@@ -6,3 +6,6 @@
 - **Test.** `certified_tombstones_reach_a_new_device_behind_a_relay`.
 - **Cost.** A snapshot download on the relay's uplink.
 - **Limit.** Behind a relay of an earlier release, the device stays split, with no problem in its status, until the relay is upgraded.
+
+The test then failed in 10 of 90 runs under load. A new device discarded its relay's only digest if that arrived before the genesis
+record, and so never compared views. A node now sends its digest again when it receives the peer's first.

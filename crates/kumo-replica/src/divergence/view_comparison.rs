@@ -48,7 +48,11 @@ impl ViewComparison {
     }
 
     pub fn handle_digest(&mut self, link: LinkId, digest: Digest) {
-        self.links.entry(link).or_default().received = Some(digest);
+        let state = self.links.entry(link).or_default();
+        // A peer discards the digests that arrive before its genesis record.
+        if state.received.replace(digest).is_none() {
+            state.sent = None;
+        }
     }
 
     /// Compares the received digests, and returns those to send.
