@@ -53,12 +53,19 @@ impl History {
         catalog.durable_checkpoint_count = checkpoint_count;
         catalog.segments.sort_by_key(SegmentInfo::get_sort_key);
         catalog.segments.dedup_by_key(|info| info.get_sort_key());
-        let catalog = Arc::new(Mutex::new(catalog));
+        let damaged_indexes = catalog.damaged_indexes.clone();
+        let reader = HistoryReader {
+            file_system,
+            catalog: Arc::new(Mutex::new(catalog)),
+        };
+        for index in damaged_indexes {
+            // A backfilled segment may have an intact copy.
+            if reader.read_record(index).is_ok() {
+                reader.catalog.lock().damaged_indexes.remove(&index);
+            }
+        }
         Ok(Self {
-            reader: HistoryReader {
-                file_system,
-                catalog,
-            },
+            reader,
             limits,
             chain,
             durable_state_index,

@@ -51,6 +51,19 @@ fn a_damaged_last_pack_is_rebuilt_if_the_wal_has_all_of_its_entries() {
 }
 
 #[test]
+fn a_refetched_last_pack_is_not_missing_after_a_restart() {
+    let (disk, mut storage) = create_storage();
+    save_checkpoints(&mut storage, 0..2);
+    let (path, length) = list_paths(&disk, "history/").pop().unwrap();
+    assert!(disk.flip_bit(&path, (length - 20) * 8));
+    let mut storage = open_storage(&disk);
+    assert_eq!(storage.history().find_missing_range(0), Some(1..2));
+    storage.backfill_history(get_records(1..2)).unwrap();
+    storage.close().unwrap();
+    assert_eq!(open_storage(&disk).history().find_missing_range(0), None);
+}
+
+#[test]
 fn a_truncation_at_a_power_loss_is_reported_even_if_the_next_start_crashes() {
     for seed in 0..200 {
         let random = &mut ChaCha8Rng::seed_from_u64(seed);
