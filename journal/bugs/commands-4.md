@@ -8,5 +8,5 @@
   rule.
 - **Test:** `a_split_quantity_among_shorter_rows_is_an_error`.
 - **Cost:** a lot such as `5` or `12A` directly after the quantity needs rows of equal length. An unquoted comma in a
-  name still passes if the row fits the header, because it equals a valid row
-  (`known_issue_an_unquoted_comma_in_a_name_shifts_cells`).
+  name is refused if it alone precedes a space (`an_unquoted_comma_in_a_name_among_shorter_rows_is_an_error`). With no
+  space, a row that fits the header equals a valid row, so no check can find it.

@@ -1,5 +1,9 @@
-# packs-2: a split quantity with a two-word unit is accepted (open)
+# packs-2: a decimal comma before an unlisted unit is saved
 
-Found by a model tester, on real processes.
-Among shorter rows, `rice,12,5 kilogrammes net` saves 12. The fix for [retries-2](retries-2.md) reads two words as a note.
-No fix was tried, and it has no test.
+- **Found by** a model tester. The fix of [retries-2](retries-2.md) caused it.
+- **Symptom:** among shorter rows, `12,5 kilogrammes net` saved 12 with a note, or 12 of the item `5 kilogrammes net`.
+- **Cause:** a list of units told a fraction from a note, and no such list is complete.
+- **Fix:** the list is gone. The row is refused as ambiguous, unless a space or a quote separates the note from the quantity.
+- **Test:** `a_note_that_starts_with_a_number_needs_rows_of_equal_length_or_a_space`.
+- **Cost:** `70,2 bags are torn` is refused again in a hand-written file with rows of unequal length. Files that a
+  spreadsheet saves have rows of equal length.

@@ -145,8 +145,8 @@ fn read_table(
     }
     let body = Vec::from_iter(
         (records.into_iter().skip(header_index + 1))
-            .map(|(number, record, _)| (number, record))
-            .filter(|(_, record)| get_column_names(record) != header),
+            .map(|(number, record, source)| (number, record, source.lines().next().unwrap_or("")))
+            .filter(|(_, record, _)| get_column_names(record) != header),
     );
     check_shifts(&header, &body, delimiter, schema)?;
     Ok(Sheet {
@@ -229,7 +229,11 @@ fn clean_cell(cell: &str) -> &str {
         .unwrap_or(cell)
 }
 
-fn read_body(header: &[String], records: &[(u64, StringRecord)], schema: &Schema) -> Result<Sheet> {
+fn read_body(
+    header: &[String],
+    records: &[(u64, StringRecord, &str)],
+    schema: &Schema,
+) -> Result<Sheet> {
     let find_column = |name: &String| {
         schema
             .required
@@ -247,7 +251,7 @@ fn read_body(header: &[String], records: &[(u64, StringRecord)], schema: &Schema
         );
     }
     let mut rows = Vec::new();
-    for (number, record) in records {
+    for (number, record, _) in records {
         let cells = columns
             .iter()
             .zip(record)
@@ -283,7 +287,7 @@ fn read_body(header: &[String], records: &[(u64, StringRecord)], schema: &Schema
     ensure!(!rows.is_empty(), "the file has no rows below its header");
     let describe_column = |index: usize| match header[index].as_str() {
         "" => (records.iter())
-            .any(|(_, record)| record.get(index).is_some_and(|cell| !cell.is_empty()))
+            .any(|(_, record, _)| record.get(index).is_some_and(|cell| !cell.is_empty()))
             .then(|| format!("unnamed column {}", index + 1)),
         name => Some(name.to_owned()),
     };
@@ -483,20 +487,27 @@ mod tests {
     }
 
     #[test]
-    fn a_note_that_starts_with_a_number_is_no_split_quantity() {
-        let count_rows = |column, cells| {
+    fn a_note_that_starts_with_a_number_needs_rows_of_equal_length_or_a_space() {
+        let count_rows = |column, cells: &str| {
             count_stock_rows(&format!(
                 "site,item,quantity,{column}\nnorth,rice,5\nnorth,salt,{cells}\n"
             ))
         };
-        for cells in ["70,2 bags are torn", "70,12 boxes wet"] {
-            assert_eq!(count_rows("note", cells).unwrap(), 2);
+        for note in ["2 bags are torn", "12 boxes wet"] {
+            for cells in [format!("70, {note}"), format!("70,\"{note}\"")] {
+                assert_eq!(count_rows("note", &cells).unwrap(), 2);
+            }
+            let file = format!("site,item,quantity,note\nnorth,rice,5,\nnorth,salt,70,{note}\n");
+            assert_eq!(count_stock_rows(&file).unwrap(), 2);
         }
         for (column, cells) in [
             ("note", "1,200 bags of salt"),
             ("note", "12,5 bags"),
             ("note", "12,5kg net"),
             ("note", "12,5 metric tons"),
+            ("note", "12,5 kilogrammes net"),
+            ("note", "12,5 кг нетто"),
+            ("note", "70,2 bags are torn"),
             ("lot", "12,5 large bags"),
         ] {
             let message = count_rows(column, cells).unwrap_err().to_string();
@@ -505,18 +516,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a row with an unquoted comma in its item was accepted")]
-    fn known_issue_an_unquoted_comma_in_a_name_shifts_cells() {
-        let count_rows = |item| {
-            count_stock_rows(&format!(
-                "site,quantity,item,lot\nnorth,7,salt\nnorth,5,{item}\n"
-            ))
-        };
-        assert_eq!(count_rows("\"rice, red\"").unwrap(), 2);
-        assert!(
-            count_rows("rice, red").is_err(),
-            "a row with an unquoted comma in its item was accepted"
-        );
+    fn an_unquoted_comma_in_a_name_among_shorter_rows_is_an_error() {
+        let count_rows =
+            |row| count_stock_rows(&format!("site,quantity,item,lot\nnorth,7,salt\n{row}\n"));
+        for row in [
+            "north,5,\"rice, red\"",
+            "north,5,rice,L1",
+            "north, 5, rice, L1",
+            "north,5, rice,L1",
+        ] {
+            assert_eq!(count_rows(row).unwrap(), 2);
+        }
+        let message = count_rows("north,5,rice, red").unwrap_err().to_string();
+        assert!(message.contains("may be one cell or two"), "{message}");
     }
 
     #[test]

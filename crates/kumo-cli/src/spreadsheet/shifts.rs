@@ -5,25 +5,22 @@ use csv::StringRecord;
 
 use super::Schema;
 
-/// The units of measure that can follow a decimal fraction, in the singular.
-const UNIT_NAMES: &str = "mg g kg kilo gram kilogram lb oz t mt ton tonne ml cl l litre liter gallon mm cm m metre meter";
-
-/// Checks the `records` below `header`, each with its row number.
+/// Checks the `records` below `header`, each with its row number and its first line.
 ///
 /// Hand-written rows omit or add trailing delimiters, so a cell count alone shows no shift.
 pub fn check_shifts(
     header: &[String],
-    records: &[(u64, StringRecord)],
+    records: &[(u64, StringRecord, &str)],
     delimiter: u8,
     schema: &Schema,
 ) -> Result<()> {
     let required_end = (header.iter())
         .rposition(|name| schema.required.contains(&name.as_str()))
         .map_or(0, |index| index + 1);
-    let cell_counts = records.iter().map(|(_, record)| record.len());
+    let cell_counts = records.iter().map(|(_, record, _)| record.len());
     let min_cell_count = cell_counts.filter(|count| *count >= required_end).min();
     let quantity_index = header.iter().position(|name| name == "quantity");
-    for (number, record) in records {
+    for (number, record, line) in records {
         let find_text = |start| record.iter().skip(start).find(|cell| !cell.is_empty());
         if let Some(cell) = find_text(header.len()) {
             bail!(
@@ -37,9 +34,12 @@ pub fn check_shifts(
             && let Some(digit_count) = count_integer_digits(next)
         {
             let is_digit_group = digit_count == 3 && quantity.chars().count() <= 3;
-            let is_note = digit_count < 3 && header[index + 1] != "lot" && is_phrase(next);
+            let is_separated = next.contains(' ')
+                && [' ', '"']
+                    .iter()
+                    .any(|mark| line.contains(&format!("{quantity},{mark}{next}")));
             if exceeds_header
-                || (exceeds_other_row && digit_count <= 3 && !is_note)
+                || (exceeds_other_row && digit_count <= 3 && !is_separated)
                 || (is_digit_group && header[index + 1].is_empty())
             {
                 bail!(
@@ -58,17 +58,28 @@ pub fn check_shifts(
                 header.len()
             );
         }
+        if exceeds_other_row
+            && quantity_index.is_some()
+            && let Some(text) = find_punctuation(header, record, line)
+        {
+            bail!(
+                "row {number}: {text:?} may be one cell or two; quote it if it is one, or else remove the space"
+            );
+        }
     }
     Ok(())
 }
 
-/// Whether `cell` has several words, none of which is in `UNIT_NAMES`.
-fn is_phrase(cell: &str) -> bool {
-    let text = cell.to_lowercase();
-    let mut words = (text.trim_start_matches(|character: char| !character.is_alphabetic()))
-        .split_whitespace()
-        .map(|word| word.trim_end_matches('s'));
-    words.clone().count() > 1 && words.all(|word| UNIT_NAMES.split(' ').all(|name| name != word))
+/// Returns two adjacent text cells that `line` separates with a comma and a space, unlike its other cells.
+fn find_punctuation(header: &[String], record: &StringRecord, line: &str) -> Option<String> {
+    let pairs = || record.iter().zip(record.iter().skip(1));
+    pairs().find(|(left, right)| !right.is_empty() && line.contains(&format!("{left},{right}")))?;
+    (pairs().zip(header.windows(2)))
+        .filter(|((left, right), columns)| {
+            !left.is_empty() && !right.is_empty() && columns.iter().all(|name| name != "quantity")
+        })
+        .map(|((left, right), _)| format!("{left}, {right}"))
+        .find(|text| line.contains(text))
 }
 
 /// Counts the digits before the decimal point, if `cell` is a plain number with an optional unit.
