@@ -17,7 +17,7 @@ use crate::rules::{ExactExecutor, Executor, check_reserved_withdrawal, declare_k
 
 /// The highest version that a node applies, creates a database with, or upgrades one to. Version 3 is
 /// implemented but not frozen yet; `journal/ledger-rules-3.md` says what it gains and when to raise this.
-const NEWEST_RULES_VERSION: u32 = 2;
+const NEWEST_RULES_VERSION: u32 = 3;
 
 /// The rules of stock, reservations, tasks, handoffs and key-value rows.
 #[derive(Clone, Copy, Debug, Default)]

@@ -31,6 +31,8 @@ pub(crate) enum ProbeAnswer {
     HistoryStored,
     /// The condition's confirmer count exceeds the plan of the signer.
     PlanExceeded,
+    /// The candidate implements the probed rules version.
+    RulesSupported,
 }
 
 impl ProbeAnswer {
@@ -39,6 +41,7 @@ impl ProbeAnswer {
             Self::Plain => &[],
             Self::HistoryStored => &[1],
             Self::PlanExceeded => &[2],
+            Self::RulesSupported => &[3],
         }
     }
 
@@ -48,7 +51,12 @@ impl ProbeAnswer {
 
     /// The answer that `reply` is a signature of.
     pub fn verify_reply(reply: &ProbeReply, database: &DatabaseId) -> Option<Self> {
-        let answers = [Self::Plain, Self::HistoryStored, Self::PlanExceeded];
+        let answers = [
+            Self::Plain,
+            Self::HistoryStored,
+            Self::PlanExceeded,
+            Self::RulesSupported,
+        ];
         (answers.into_iter()).find(|answer| reply.verify(database, answer.tag()))
     }
 }

@@ -344,6 +344,17 @@ pub enum RequestError {
         /// The remaining confirmers that have not shown it.
         names: Vec<String>,
     },
+    /// The changes would leave confirmers that have not shown that they implement the rules.
+    #[error(
+        "every hub must support rules version {rules_version}, which is not shown for {}; upgrade and connect each, or remove it",
+        names.join(", ")
+    )]
+    OldConfirmers {
+        /// The version after the changes.
+        rules_version: u32,
+        /// The confirmers that are too old, or did not answer.
+        names: Vec<String>,
+    },
     /// The changes would give the database more confirmers than its plan.
     #[error(
         "the database would have more hubs than {name:?} has planned; remove a hub first, or raise `planned_hubs` in the kumo.toml of this node and of every hub, restart them, and replace their backups"

@@ -42,6 +42,7 @@ mod recovery;
 mod removed_upload;
 mod replica;
 mod replication;
+mod rules_support;
 mod snapshots;
 mod stall_report;
 mod startup;

@@ -28,6 +28,9 @@ use crate::{
     local_writer::{LocalWriter, OwnLog},
     own_changes::OwnChanges,
     readiness::Readiness,
+    rules_support::{
+        RulesSupport, build_old_confirmers_error, build_rules_probe, read_probed_version,
+    },
     storage::ChainStorage,
 };
 
@@ -94,6 +97,7 @@ struct PendingChange {
     /// The new confirmers that are no members, and are linked to one.
     connected_confirmers: BTreeSet<PublicKey>,
     history_holders: HistoryHolders,
+    rules_support: RulesSupport,
     /// A confirmer whose plan the changes exceed.
     refusing_confirmer: Option<PublicKey>,
 }
@@ -161,6 +165,7 @@ impl PendingChange {
         self.has_majority = false;
         self.probes.clear();
         self.history_holders = HistoryHolders::default();
+        self.rules_support = RulesSupport::default();
         (self.required_count, self.barrier) = (None, Barrier::Required);
         self.probe_at = now + PENDING_RETRY_DELAY;
         self.expires_at = self.probe_at + REQUEST_TIMEOUT;
@@ -226,6 +231,7 @@ impl MembershipChanges {
             is_answered: false,
             connected_confirmers: BTreeSet::new(),
             history_holders: HistoryHolders::default(),
+            rules_support: RulesSupport::default(),
             refusing_confirmer: None,
         };
         self.requests.insert(id, request);
@@ -341,6 +347,7 @@ impl MembershipChanges {
             RequestError::NoQuorum
                 | RequestError::NotCaughtUp { .. }
                 | RequestError::HistoryNotReplicated { .. }
+                | RequestError::OldConfirmers { .. }
                 | RequestError::CatchingUp
                 | RequestError::EarlierEntryPending(_)
         );
@@ -403,6 +410,13 @@ impl MembershipChanges {
             return;
         };
         match reply.probe.candidate {
+            Some(key) if read_probed_version(&reply.probe).is_some() => {
+                let is_supported = answer == ProbeAnswer::RulesSupported;
+                if key != reply.signer || !request.rules_support.record_answer(key, is_supported) {
+                    return;
+                }
+                request.discard_majority();
+            }
             None if is_from_confirmer && answer == ProbeAnswer::PlanExceeded => {
                 request.refusing_confirmer = Some(reply.signer);
             }
@@ -428,6 +442,25 @@ impl MembershipChanges {
         }
         request.probe_at = env.now();
         env.wake_now();
+    }
+
+    /// Tells whether this node implements the rules version in `probe`, if it is the candidate.
+    pub fn answer_rules_probe(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        env: &mut Environment,
+        probe: Probe,
+    ) {
+        if probe.candidate == Some(env.key()) {
+            let answer =
+                match read_probed_version(&probe) <= Some(view.application().rules_version()) {
+                    true => ProbeAnswer::RulesSupported,
+                    false => ProbeAnswer::Plain,
+                };
+            self.handle_probe_reply(storage, peers, env, answer.sign_reply(env, probe));
+        }
     }
 
     pub fn answer_probe(
@@ -518,6 +551,9 @@ fn advance_request(
     if !has_expected_keys {
         return Err(RequestError::Superseded);
     }
+    let unproven_keys = request
+        .rules_support
+        .list_awaited_confirmers(storage, &next)?;
     let holders = &mut request.history_holders;
     // Only the round trip shows that this node has the checkpoints that it must require of others.
     let condition = match request.has_majority {
@@ -552,6 +588,12 @@ fn advance_request(
             }
             awaited_holders.into_iter().map(Some).collect()
         }
+        (true, None) if awaited.is_empty() && !unproven_keys.is_empty() => {
+            if is_expired {
+                return Err(build_old_confirmers_error(&next, &unproven_keys));
+            }
+            Vec::new()
+        }
         (true, None) if awaited.is_empty() && request.barrier == Barrier::Required => {
             let entry = writer.write_control_entry(storage, env, &[], Payload::Empty)?;
             own_changes.record_entry(storage, entry, &request.changes);
@@ -584,6 +626,12 @@ fn advance_request(
         .into_iter()
         .map(|candidate| build_probe(env, candidate, condition));
     request.probes.extend(probes);
+    if request.has_majority {
+        let probes = unproven_keys
+            .iter()
+            .map(|key| build_rules_probe(env, *key, &next));
+        request.probes.extend(probes);
+    }
     request.probe_at = env.now() + PROBE_INTERVAL;
     env.wake_at(request.probe_at);
     Ok(None)

@@ -46,6 +46,7 @@ use crate::{
         bundle::history::{backfill_checkpoints, compare_checkpoints, lacks_checkpoint},
         bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
+    rules_support::read_probed_version,
     snapshots::SnapshotManager,
     stall_report::StallMonitor,
     startup::{advance_readiness, check_database, inspect_disk},
@@ -589,6 +590,12 @@ impl Replica {
             (Event::MembersChanged, Running(storage)) => {
                 self.member_updates
                     .report_members(storage, peers, &self.readiness, env)
+            }
+            (Event::ProbeArrived(probe), Running(storage))
+                if read_probed_version(&probe).is_some() =>
+            {
+                self.membership
+                    .answer_rules_probe(storage, peers, &self.view, env, probe)
             }
             (Event::ProbeArrived(probe), Running(storage)) => {
                 if probe.candidate == Some(env.key()) && !storage.is_confirmer(&env.key()) {

@@ -59,6 +59,7 @@ impl From<RequestError> for ApiError {
             | RequestError::NotConnected { .. }
             | RequestError::EarlierEntryPending(_)
             | RequestError::PromotionPending { .. } => (StatusCode::CONFLICT, "not_caught_up"),
+            RequestError::OldConfirmers { .. } => (StatusCode::CONFLICT, "old_hub"),
             RequestError::Superseded => (StatusCode::UNPROCESSABLE_ENTITY, "superseded"),
             RequestError::RemovedKey { .. } => (StatusCode::BAD_REQUEST, "removed_key"),
             RequestError::ConfirmerDemotion { .. } => (StatusCode::BAD_REQUEST, "demotion"),

@@ -99,6 +99,8 @@ pub struct FleetItem {
     site: Option<String>,
     /// The version of its program.
     version: Option<String>,
+    /// The newest rules version that its program implements. A program that lacks version 3 reports none.
+    newest_rules_version: Option<u32>,
     /// Whether it is in contact now.
     connected: Option<bool>,
     /// The last contact in milliseconds since 1970, by this node's clock. It is the present while connected.
@@ -122,6 +124,7 @@ impl From<&FleetMember> for FleetItem {
             roles: state.member.roles.iter().collect(),
             site: state.profile.site.clone(),
             version: state.profile.version.clone(),
+            newest_rules_version: state.newest_rules_version,
             connected: state.contact_age_ms.map(|_| state.is_connected),
             last_contact_ms: state.last_contact_ms,
             last_contact: time.map(|time| format!("{time:.0}")),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::State;
 use axum::http::StatusCode;
 use bytes::Bytes;
-use kumo_chain::{Change, Role};
+use kumo_chain::{Change, Role, Roles};
 use kumo_ledger::Ledger;
 use kumo_node::Node;
 use kumo_view::{Application, ViewKind};
@@ -25,6 +25,9 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// How often an admin's node checks whether it can raise the version. The first check follows one interval.
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
+/// A device that is out of contact for this long may be lost, so the automatic upgrade stops waiting for it.
+const MAX_AWAITED_CONTACT_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
+const MAX_NAMED_MEMBERS: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 struct MemberRelease {
@@ -32,23 +35,38 @@ struct MemberRelease {
     is_hub: bool,
     /// The version of its program at the last contact.
     release: Option<String>,
+    /// The newest rules version that it reported then. Earlier releases neither report nor list one.
+    newest_rules_version: Option<u32>,
+    /// Whether it has been out of contact for [`MAX_AWAITED_CONTACT_AGE`].
+    #[serde(default)]
+    is_inactive: bool,
 }
 
 impl MemberRelease {
     fn is_too_old(&self) -> bool {
-        self.release
-            .as_deref()
-            .is_none_or(|release| get_supported_version(release) < Ledger.rules_version())
+        self.newest_rules_version < Some(Ledger.rules_version())
+    }
+
+    fn blocks_automatic_upgrade(&self) -> bool {
+        self.is_too_old() && (self.is_hub || !self.is_inactive)
     }
 }
 
-/// Returns the rules version that a program of `release` supports at least.
-fn get_supported_version(release: &str) -> u32 {
-    match release {
-        "0.1.0" => 1,
-        "0.2.0" => 2,
-        _ => 3,
+/// Returns the names and releases of the first [`MAX_NAMED_MEMBERS`] of `members`.
+fn format_members(members: &[MemberRelease]) -> String {
+    let mut texts = Vec::from_iter(members.iter().take(MAX_NAMED_MEMBERS).map(|member| {
+        let release = match member.release.as_deref() {
+            Some(env!("CARGO_PKG_VERSION")) => {
+                concat!("an earlier build of ", env!("CARGO_PKG_VERSION"))
+            }
+            release => release.unwrap_or("unknown release"),
+        };
+        format!("{:?} ({release})", member.name)
+    }));
+    if members.len() > texts.len() {
+        texts.push(format!("and {} more", members.len() - texts.len()));
     }
+    texts.join(", ")
 }
 
 /// Raises the database's rules to the newest version that this node implements.
@@ -71,7 +89,7 @@ pub async fn upgrade_rules(State(state): State<ApiState>, parameters: Parameters
     apply_changes(&state, vec![change], &parameters.read).await
 }
 
-/// Raises the version once every member has reported a release that supports it, if `node` is an admin.
+/// Raises the version once every hub and every active device has reported that it supports it, if `node` is an admin.
 pub async fn upgrade_rules_when_supported(node: Node) {
     loop {
         tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
@@ -79,7 +97,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
             .read_view(ViewKind::Confirmed)
             .is_ok_and(|reader| can_raise_version(&node, reader.chain()))
             && let Ok(members) = fetch_releases(&node).await
-            && !members.iter().any(MemberRelease::is_too_old)
+            && !members.iter().any(MemberRelease::blocks_automatic_upgrade)
         {
             let rules_version = Ledger.rules_version();
             match node
@@ -88,7 +106,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
             {
                 Ok(_) => tracing::info!(
                     rules_version,
-                    "every member supports rules_version; raising the database to it"
+                    "every active member supports rules_version; raising the database to it"
                 ),
                 Err(error) => tracing::warn!(
                     rules_version,
@@ -114,17 +132,10 @@ async fn check_hub_releases(node: &Node) -> ApiResult<()> {
     if members.is_empty() {
         return Ok(());
     }
-    let hubs = Vec::from_iter(members.iter().map(|hub| {
-        format!(
-            "{:?} ({})",
-            hub.name,
-            hub.release.as_deref().unwrap_or("unknown release")
-        )
-    }));
     let message = format!(
         "rules version {} needs this release on every hub; upgrade and connect, or remove: {}",
         Ledger.rules_version(),
-        hubs.join(", ")
+        format_members(&members)
     );
     Err(ApiError::new(StatusCode::CONFLICT, "old_hub", message))
 }
@@ -147,6 +158,8 @@ async fn list_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
             name: state.member.name,
             is_hub: state.member.roles.contains(Role::Confirmer),
             release: state.profile.version,
+            newest_rules_version: state.newest_rules_version,
+            is_inactive: Duration::from_millis(state.min_contact_age_ms) >= MAX_AWAITED_CONTACT_AGE,
         },
     )))
 }
@@ -158,16 +171,34 @@ pub async fn answer_releases_query(node: &Node) -> Option<Bytes> {
         .map(Bytes::from)
 }
 
-/// Asks for the upgrade if `version` is below the newest one.
-pub fn describe_old_rules(version: u32) -> Option<String> {
+/// Asks for the upgrade if `version` is below the newest one. A hub, by its `roles`, names the members that block it.
+pub async fn describe_old_rules(
+    node: &Node,
+    version: u32,
+    roles: Roles,
+) -> ApiResult<Option<String>> {
     let newest_version = Ledger.rules_version();
-    (version < newest_version).then(|| {
-        format!(
-            "the database uses rules version {version}, with which a merge can give wrong stock; an admin's node \
-             raises it to {newest_version} once `kumo fleet` shows this release for every member, and \
-             `kumo rules upgrade` does once every hub runs it"
-        )
-    })
+    if version >= newest_version {
+        return Ok(None);
+    }
+    let condition = if roles.contains(Role::Confirmer) {
+        let mut members = list_releases(node).await?;
+        members.retain(MemberRelease::blocks_automatic_upgrade);
+        members.sort_by_key(|member| !member.is_hub);
+        match members.is_empty() {
+            true => "within 5 minutes of running".to_owned(),
+            false => format!(
+                "once these members are upgraded or removed: {}",
+                format_members(&members)
+            ),
+        }
+    } else {
+        "once the members that `kumo status` on a hub names are upgraded".to_owned()
+    };
+    Ok(Some(format!(
+        "the database uses rules version {version}, with which a merge can give wrong stock; an admin's node \
+         raises it to {newest_version} {condition}; `kumo rules upgrade` waits only for the hubs"
+    )))
 }
 
 #[cfg(test)]
@@ -278,13 +309,5 @@ mod tests {
         for node in [tablet, hub] {
             node.shutdown().await.unwrap();
         }
-    }
-
-    #[test]
-    fn a_new_rules_version_comes_with_a_new_release() {
-        assert_eq!(
-            get_supported_version(env!("CARGO_PKG_VERSION")),
-            Ledger.rules_version()
-        );
     }
 }

@@ -93,10 +93,11 @@ pub(crate) fn start_runtime(
     if directory.run_mode != RunMode::Member {
         replica.become_observer();
     }
-    replica.set_profile(MemberProfile {
-        site: settings.site.clone(),
-        version: Some(env!("CARGO_PKG_VERSION").to_owned()),
-    });
+    replica.set_profile(MemberProfile::new(
+        settings.site.clone(),
+        env!("CARGO_PKG_VERSION"),
+        runtime.shared.view.application().rules_version(),
+    ));
     record_key_use(&data_path)?;
     record_data_origin(&data_path);
     start_threads(&runtime, replica, view_worker, duplicate_key, data_path)?;

@@ -18,10 +18,14 @@ pub struct FleetMember {
     pub member: Member,
     /// Its site and version at the last contact.
     pub profile: MemberProfile,
+    /// The newest rules version that it implemented at the last contact. Earlier releases report none.
+    pub newest_rules_version: Option<u32>,
     /// Whether it is in contact now.
     pub is_connected: bool,
     /// The time since the last contact, which is 0 while it lasts.
     pub contact_age_ms: Option<u64>,
+    /// `contact_age_ms`, or without a contact, the time for which this node has recorded contacts.
+    pub min_contact_age_ms: u64,
     /// The time of that contact by this node's present wall clock.
     pub last_contact_ms: Option<i64>,
     /// Its unconfirmed entries that are stored here or were reported.
@@ -82,9 +86,11 @@ impl FleetMonitor {
             let contact_age_ms = record.get_age_ms(now_ms);
             FleetMember {
                 member: member.clone(),
+                newest_rules_version: record.profile.take_rules_version(),
                 profile: record.profile,
                 is_connected: record.is_connected,
                 contact_age_ms,
+                min_contact_age_ms: contact_age_ms.unwrap_or(now_ms.max(0) as u64),
                 last_contact_ms: contact_age_ms
                     .map(|age_ms| env.time().wall_clock_ms.saturating_sub_unsigned(age_ms)),
                 unconfirmed_count: (count > 0 || contact_age_ms.is_some()).then_some(count),

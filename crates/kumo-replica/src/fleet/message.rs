@@ -13,6 +13,8 @@ use super::progress::MergeProgress;
 pub(super) const MAX_BACKLOG_LOGS: usize = 64;
 /// The longest site or version.
 const MAX_TEXT_BYTES: usize = 128;
+/// Precedes the rules version in a profile's `version`, a text that earlier releases store and pass on unchanged.
+const RULES_SEPARATOR: &str = "+rules.";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum FleetMessage {
@@ -43,6 +45,23 @@ pub struct MemberProfile {
     pub site: Option<String>,
     /// The version of its program.
     pub version: Option<String>,
+}
+
+impl MemberProfile {
+    /// The profile of a program of `release` that implements the rules up to `rules_version`.
+    pub fn new(site: Option<String>, release: &str, rules_version: u32) -> Self {
+        let version = Some(format!("{release}{RULES_SEPARATOR}{rules_version}"));
+        Self { site, version }
+    }
+
+    /// Removes the rules version from `version`, and returns it. Earlier releases report none.
+    pub(super) fn take_rules_version(&mut self) -> Option<u32> {
+        let version = self.version.as_mut()?;
+        let (release, rules_version) = version.split_once(RULES_SEPARATOR)?;
+        let rules_version = rules_version.parse().ok()?;
+        version.truncate(release.len());
+        Some(rules_version)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
