@@ -248,6 +248,15 @@ impl Membership {
         counts.into_iter().collect()
     }
 
+    /// The indexes of the checkpoints that changed a member or the rules' version.
+    pub fn list_change_indexes(&self) -> std::collections::BTreeSet<u64> {
+        let histories = self.records.values().flat_map(|record| &record.history);
+        (histories.map(|(count, _)| count))
+            .chain(self.rules_versions.iter().map(|(count, _)| count))
+            .filter_map(|count| count.checked_sub(1))
+            .collect()
+    }
+
     /// Returns the membership after all of `changes`, which apply from `checkpoint_count` on.
     pub fn apply(&self, changes: &[Change], checkpoint_count: u64) -> Result<Self, ChangeError> {
         let mut next = self.clone();

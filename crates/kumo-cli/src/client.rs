@@ -91,7 +91,11 @@ impl ResponseError {
         match &self.idempotency_key {
             _ if self.saved || !self.possibly_saved => String::new(),
             Some(key) => {
-                format!("; the write may be saved, so repeat it only with --idempotency-key {key}")
+                let separator = if key.starts_with('-') { '=' } else { ' ' };
+                let key = shlex::try_quote(key).expect("a header value has no NUL byte");
+                format!(
+                    "; the write may be saved, so repeat it only with --idempotency-key{separator}{key}"
+                )
             }
             None => "; the request may have taken effect".to_owned(),
         }
@@ -295,15 +299,17 @@ impl Client {
         })
     }
 
-    /// Like [`Self::fetch_json`], but fails unless the response has all `fields`, which a gateway's own does not.
-    pub async fn fetch_object(&self, request: RequestBuilder, fields: &[&str]) -> Result<Value> {
+    /// Like [`Self::fetch_json`], but fails unless the response passes `is_valid`, which a gateway's own does not.
+    pub async fn fetch_object(
+        &self,
+        request: RequestBuilder,
+        is_valid: fn(&Value) -> bool,
+    ) -> Result<Value> {
         let response: Value = self.fetch_json(request).await?;
-        for field in fields {
-            ensure!(
-                response.get(field).is_some(),
-                "the response lacks the field `{field}`, so it is not from a kumo node; check --api-url and any gateway"
-            );
-        }
+        ensure!(
+            is_valid(&response),
+            "the response lacks the fields or values of this command, so it is not from a kumo node; check --api-url and any gateway"
+        );
         Ok(response)
     }
 

@@ -175,13 +175,16 @@ pub(crate) fn open_marker(
             tracing::warn!("cannot record which runtime directory has the boot marker: {error}");
         }
     }
-    let flag_path = data_path.join(DURABLE_FLAG_FILE);
+    let mut flag_paths = vec![data_path.join(DURABLE_FLAG_FILE)];
+    flag_paths.extend(find_external_flag_path(identity));
     if let Some(directory) = durable_directory {
         let path = get_durable_path(directory, data_path, identity)?;
-        create_durable_marker(directory, &path, &flag_path, is_wiped)?;
+        create_durable_marker(directory, &path, &flag_paths, is_wiped)?;
         marker = marker.with_durable_copy(path);
-    } else if flag_path.exists() {
-        fs::remove_file(&flag_path).map_err(SetupError::for_file(&flag_path))?;
+    } else {
+        for path in flag_paths.iter().filter(|path| path.exists()) {
+            fs::remove_file(path).map_err(SetupError::for_file(path))?;
+        }
     }
     Ok((Box::new(marker), Some(lock)))
 }
@@ -196,6 +199,11 @@ fn find_growth_path(identity: &Identity) -> Option<PathBuf> {
             .join("kumo")
             .join(format!("{}.growth", identity.public_key())),
     )
+}
+
+/// A copy of [`DURABLE_FLAG_FILE`] beside the growth record, since a backup may predate that file.
+fn find_external_flag_path(identity: &Identity) -> Option<PathBuf> {
+    Some(find_growth_path(identity)?.with_extension(DURABLE_FLAG_FILE))
 }
 
 /// Points `link` at the marker at `path`. The key may have an older one in another runtime directory.
@@ -230,18 +238,21 @@ fn get_durable_path(
 fn create_durable_marker(
     directory: &Path,
     path: &Path,
-    flag_path: &Path,
+    flag_paths: &[PathBuf],
     is_wiped: bool,
 ) -> Result<(), SetupError> {
-    if (is_wiped || flag_path.exists()) && !path.exists() {
+    if (is_wiped || flag_paths.iter().any(|path| path.exists())) && !path.exists() {
         let message = "the marker is missing from durable_marker_directory; mount its medium, or create this as an empty file if the medium is new";
         return Err(SetupError::for_file(path)(io::Error::other(message)));
     }
-    if !flag_path.exists() {
+    for flag_path in flag_paths.iter().filter(|path| !path.exists()) {
         kumo_platform::open_marker_file(path).map_err(SetupError::for_file(path))?;
         sync_directory(directory)?;
         // A node starts even on a full disk.
-        if let Err(error) = write_private_file(flag_path, "") {
+        let parent = flag_path.parent().expect("the flag is in a directory");
+        if let Err(error) =
+            create_private_directory(parent).and_then(|()| write_private_file(flag_path, ""))
+        {
             tracing::warn!("cannot record the use of durable_marker_directory: {error}");
         }
     }
@@ -259,6 +270,10 @@ pub(crate) fn remove_markers(
     durable_directory: Option<&Path>,
 ) -> Result<(), SetupError> {
     let durable_path = durable_directory.map(|path| path.join(format_durable_name(identity)));
+    if let Some(path) = find_external_flag_path(identity).filter(|path| path.exists()) {
+        fs::remove_file(&path).map_err(SetupError::for_file(&path))?;
+        sync_directory(path.parent().expect("the flag is in a directory"))?;
+    }
     let growth_path = find_growth_path(identity);
     for path in [path]
         .into_iter()

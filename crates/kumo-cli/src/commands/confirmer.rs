@@ -43,7 +43,9 @@ pub async fn run_confirmer_command(
             "These hubs trust their disks, or are recovering from a working majority.",
         ),
     };
-    let mut response = client.fetch_object(request, &["trusted"]).await?;
+    let mut response = client
+        .fetch_object(request, |body| body["trusted"] == true)
+        .await?;
     let status = wait_for_quorum(client).await?;
     let text = match status["confirmation_wait"].as_str() {
         Some(cause) if status["quorum"] != true => {

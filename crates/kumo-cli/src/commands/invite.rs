@@ -104,7 +104,7 @@ pub async fn join_database(arguments: JoinArguments, is_json: bool) -> Result<()
     let result = json!({"name": name, "database_id": identity.database, "public_key": identity.public_key()});
     let text = format!(
         "This device is now the member {name:?}. {next_step} --data-dir {}`.",
-        directory.path().display()
+        shlex::try_quote(&directory.path().to_string_lossy())?
     );
     Ok(print_result(is_json, &result, &text)?)
 }

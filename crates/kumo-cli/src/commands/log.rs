@@ -5,7 +5,7 @@ use kumo_log::LogId;
 use reqwest::Method;
 use serde_json::json;
 
-use super::member::describe_change;
+use super::member::{describe_change, is_change_receipt};
 use crate::client::Client;
 use crate::output::print_result;
 
@@ -29,7 +29,7 @@ pub async fn run_log_command(
 ) -> Result<()> {
     let request = client.build_request(Method::POST, "/v1/waivers");
     let request = request.json(&json!({"logs": logs}));
-    let response = client.fetch_object(request, &["id", "status"]).await?;
+    let response = client.fetch_object(request, is_change_receipt).await?;
     let text = describe_change("The waiver", &response);
     Ok(print_result(is_json, &response, &text)?)
 }

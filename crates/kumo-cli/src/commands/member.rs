@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use kumo_chain::Role;
-use kumo_log::PublicKey;
+use kumo_log::{EntryId, PublicKey};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -99,7 +99,7 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
     let deadline = Instant::now() + CATCH_UP_TIMEOUT;
     loop {
         let attempt = request.try_clone().expect("the body is not a stream");
-        match client.fetch_object(attempt, &["id", "status"]).await {
+        match client.fetch_object(attempt, is_change_receipt).await {
             Err(error)
                 if Instant::now() < deadline
                     && error
@@ -112,6 +112,12 @@ pub async fn send_change(client: &Client, request: RequestBuilder) -> Result<Val
             result => return result,
         }
     }
+}
+
+/// Whether `response` is a node's receipt of an admin's entry.
+pub fn is_change_receipt(response: &Value) -> bool {
+    (response["id"].as_str()).is_some_and(|id| id.parse::<EntryId>().is_ok())
+        && matches!(response["status"].as_str(), Some("confirmed" | "pending"))
 }
 
 /// Explains the response to the change that `description` names.

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use unicode_normalization::UnicodeNormalization;
 
 use super::bundle::{upload_bundle, upload_checkpoints};
-use crate::client::{Client, ConnectionArguments};
+use crate::client::{Client, ConnectionArguments, ResponseError};
 use crate::output::print_result;
 
 /// A command's result as JSON and as text.
@@ -39,6 +39,10 @@ enum RecoverCommand {
         /// vote again.
         #[arg(value_name = "BUNDLE")]
         bundles: Vec<PathBuf>,
+        /// Also confirm writes that follow checkpoints or entries which no bundle has. Use it only if no node
+        /// has those.
+        #[arg(long)]
+        allow_missing: bool,
     },
     /// Replace this node's chain by a peer's. Run it on a stopped node.
     Follow {
@@ -95,11 +99,19 @@ pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> 
             .context("this command needs --data-dir")
     };
     let (result, text) = match command {
-        RecoverCommand::ChooseChain { bundles } => {
+        RecoverCommand::ChooseChain {
+            bundles,
+            allow_missing,
+        } => {
             require_confirmation(
                 "keeps this hub's chain for good, and gives the other chain's confirmed writes new positions and outcomes",
             )?;
-            choose_chain(&Client::from_arguments(&connection)?, &bundles).await?
+            choose_chain(
+                &Client::from_arguments(&connection)?,
+                &bundles,
+                allow_missing,
+            )
+            .await?
         }
         RecoverCommand::Follow { peer, merge_later } => {
             require_confirmation(&format!(
@@ -150,26 +162,43 @@ fn describe_change(change: &Change) -> String {
     }
 }
 
-async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
-    const ROUTE: &str = "/v1/recovery/choose-chain?confirm=true";
+async fn choose_chain(
+    client: &Client,
+    bundles: &[PathBuf],
+    allows_missing: bool,
+) -> Result<Report> {
+    // Earlier releases refuse the parameter `allow_missing`.
+    let route = match allows_missing {
+        true => "/v1/recovery/choose-chain?confirm=true&allow_missing=true",
+        false => "/v1/recovery/choose-chain?confirm=true",
+    };
     #[derive(serde::Deserialize)]
     struct ChoiceSummary {
         merged_count: u64,
         invalid_count: u64,
+        warning: Option<String>,
     }
     if bundles.is_empty() {
         client
-            .fetch_json::<ChoiceSummary>(client.build_request(Method::POST, ROUTE))
+            .fetch_json::<ChoiceSummary>(client.build_request(Method::POST, route))
             .await?;
     }
-    let (mut merged_count, mut invalid_count) = (0, 0);
+    let (mut merged_count, mut invalid_count, mut warnings) = (0, 0, Vec::new());
     // An entry that one bundle has unconfirmed may be in, or depend on, the checkpoints of a later one.
     if bundles.len() > 1 {
         for path in bundles {
-            let summary: ChoiceSummary = upload_checkpoints(client, ROUTE, path)
-                .await
-                .with_context(|| format!("cannot merge the bundle {}", path.display()))?;
-            merged_count += summary.merged_count;
+            match upload_checkpoints::<ChoiceSummary>(client, route, path).await {
+                Ok(summary) => merged_count += summary.merged_count,
+                // The whole bundle may show the other chain by its position.
+                Err(error)
+                    if (error.downcast_ref::<ResponseError>())
+                        .is_some_and(|error| error.code == "same_chain") => {}
+                Err(error) => {
+                    return Err(
+                        error.context(format!("cannot merge the bundle {}", path.display()))
+                    );
+                }
+            }
         }
     }
     for path in bundles {
@@ -180,11 +209,18 @@ async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
             "{}: it is empty",
             context()
         );
-        let summary: ChoiceSummary = upload_bundle(client, ROUTE, path)
+        let summary: ChoiceSummary = upload_bundle(client, route, path)
             .await
             .with_context(context)?;
         merged_count += summary.merged_count;
         invalid_count += summary.invalid_count;
+        if let Some(warning) = summary.warning {
+            // `recover follow` refuses to replace a node with unmerged writes, unless it has written this bundle.
+            let is_node_replaced = (path.file_name())
+                .is_some_and(|name| name.to_string_lossy().starts_with("unmerged-"));
+            ensure!(!is_node_replaced, "{}: {warning}", context());
+            warnings.push(format!("{}: {warning}", path.display()));
+        }
     }
     let mut text = format!(
         "This hub's chain is chosen, and has confirmed {merged_count} more entries of the other one. Check \
@@ -195,10 +231,15 @@ async fn choose_chain(client: &Client, bundles: &[PathBuf]) -> Result<Report> {
             "\n{invalid_count} entries were left out: they are of forked logs or of non-members, or follow a lost entry."
         );
     }
-    Ok((
-        json!({"merged_count": merged_count, "invalid_count": invalid_count}),
-        text,
-    ))
+    let mut result = json!({"merged_count": merged_count, "invalid_count": invalid_count});
+    if !warnings.is_empty() {
+        text += &format!(
+            "\nWarning: the merge is incomplete.\n{}",
+            warnings.join("\n")
+        );
+        result["warning"] = warnings.join("\n").into();
+    }
+    Ok((result, text))
 }
 
 async fn follow_chain(directory: &DataDirectory, peer: &str, merges_later: bool) -> Result<Report> {
@@ -218,8 +259,9 @@ async fn follow_chain(directory: &DataDirectory, peer: &str, merges_later: bool)
         }
     };
     if let Some(path) = &bundle {
+        let path = shlex::try_quote(path)?;
         text += &format!(
-            "\nRun `kumo recover choose-chain {path}` on a hub, and then delete that file."
+            "\nRun `kumo recover choose-chain {path} --yes` on a hub, and then delete that file."
         );
     }
     Ok((
@@ -231,10 +273,9 @@ async fn follow_chain(directory: &DataDirectory, peer: &str, merges_later: bool)
 async fn approve_admin(client: &Client, name: &str) -> Result<Report> {
     let request = client.build_request(Method::POST, "/v1/recovery/admin?confirm=true");
     let response: Value = client
-        .fetch_object(
-            request.json(&json!({"name": name})),
-            &["missing_approval_count"],
-        )
+        .fetch_object(request.json(&json!({"name": name})), |body| {
+            body["missing_approval_count"].is_u64()
+        })
         .await?;
     let text = match &response["missing_approval_count"] {
         count if count == 0 => format!("{name:?} is an admin."),

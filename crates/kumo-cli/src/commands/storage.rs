@@ -18,7 +18,9 @@ pub async fn run_storage_command(
     is_json: bool,
 ) -> Result<()> {
     let request = client.build_request(Method::POST, "/v1/storage/acknowledge-loss");
-    let response = client.fetch_object(request, &["acknowledged"]).await?;
+    let response = client
+        .fetch_object(request, |body| body["acknowledged"] == true)
+        .await?;
     Ok(print_result(
         is_json,
         &response,

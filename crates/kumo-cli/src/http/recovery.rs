@@ -27,6 +27,16 @@ pub struct ConfirmationQuery {
     confirm: Option<bool>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ChoiceQuery {
+    /// Must be `true`, because a recovery cannot be undone.
+    confirm: Option<bool>,
+    /// Also confirms writes that follow checkpoints or entries which are neither merged nor in the bundle.
+    allow_missing: Option<bool>,
+}
+
 impl ConfirmationQuery {
     fn check_confirmation(&self) -> ApiResult<()> {
         let message = "confirm must be true, because a recovery cannot be undone";
@@ -42,6 +52,9 @@ pub struct ChoiceSummary {
     merged_count: u64,
     /// Its entries that cannot be confirmed, such as the losing branch of a forked log.
     invalid_count: u64,
+    /// Present if its unconfirmed writes were not merged, because they follow something that is missing.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -72,17 +85,21 @@ impl From<RecoveryError> for ApiError {
 ///
 /// Its hubs vote again if a conflicting certificate had halted them. An empty body does only that.
 /// Repeating the request is harmless.
-#[utoipa::path(post, path = "/v1/recovery/choose-chain", params(ConfirmationQuery),
+#[utoipa::path(post, path = "/v1/recovery/choose-chain", params(ChoiceQuery),
     request_body(content_type = "application/octet-stream"),
     responses((status = 200, description = "The entries are confirmed", body = ChoiceSummary)))]
 pub async fn choose_chain(
     State(state): State<ApiState>,
-    parameters: Parameters<ConfirmationQuery>,
+    parameters: Parameters<ChoiceQuery>,
     body: Body,
 ) -> ApiResult<Json<ChoiceSummary>> {
+    let ChoiceQuery {
+        confirm,
+        allow_missing,
+    } = parameters.route;
     let mut reader = StreamReader::new(body.into_data_stream().map_err(io::Error::other));
     let merge = async {
-        parameters.route.check_confirmation()?;
+        ConfirmationQuery { confirm }.check_confirmation()?;
         if reader
             .fill_buf()
             .await
@@ -90,20 +107,27 @@ pub async fn choose_chain(
             .is_empty()
         {
             state.node.choose_chain().await?;
-            return Ok(MergeSummary::default());
+            return Ok((MergeSummary::default(), None));
         }
-        ApiResult::Ok(state.node.merge_lost_chain(&mut reader).await?)
+        let result = match allow_missing {
+            Some(true) => state.node.merge_incomplete_chain(&mut reader).await,
+            _ => state.node.merge_lost_chain(&mut reader).await,
+        };
+        ApiResult::Ok(match result {
+            Err(error @ RecoveryError::WritesWithheld { summary, .. }) => {
+                (summary, Some(error.to_string()))
+            }
+            result => (result?, None),
+        })
     };
     let result = merge.await;
     // A client that is still sending would not see the response.
     let _ = tokio::io::copy_buf(&mut reader, &mut tokio::io::sink()).await;
-    let MergeSummary {
-        merged_count,
-        invalid_count,
-    } = result?;
+    let (summary, warning) = result?;
     Ok(Json(ChoiceSummary {
-        merged_count,
-        invalid_count,
+        merged_count: summary.merged_count,
+        invalid_count: summary.invalid_count,
+        warning,
     }))
 }
 

@@ -622,8 +622,7 @@ fn a_durable_marker_tells_a_reboot_from_a_restore() {
 }
 
 #[test]
-#[should_panic(expected = "the hub started without the medium of its marker")]
-fn known_issue_a_backup_from_before_the_durable_marker_starts_without_its_medium() {
+fn a_backup_from_before_the_durable_marker_does_not_start_without_its_medium() {
     let root = tempfile::tempdir_in("/dev/shm").unwrap();
     let mount_path = root.path().join("mount");
     fs::create_dir(&mount_path).unwrap();
@@ -653,4 +652,5 @@ fn known_issue_a_backup_from_before_the_durable_marker_starts_without_its_medium
         output["api_url"].is_null(),
         "the hub started without the medium of its marker"
     );
+    assert!(output.to_string().contains("mount its medium"), "{output}");
 }

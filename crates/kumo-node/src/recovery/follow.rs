@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Hash, Payload, Slice, batch::Batch, pack};
-use kumo_order::recovery::LostChainError;
+use kumo_order::recovery::{ChainPosition, LostChainError};
 use kumo_replica::{Reply, Request, copy_idempotency_records, record_chain_choice};
 use kumo_sync::replication::Message;
 use kumo_view::Application;
@@ -18,7 +18,10 @@ use kumo_view::Application;
 use super::RecoveryError;
 use crate::bundle::BundleReader;
 use crate::directory::{RunMode, create_private_directory, sync_directory};
-use crate::{DataDirectory, Identity, Node, Settings, SetupError, generate_random_bytes};
+use crate::{
+    DataDirectory, Identity, Node, NodeError, RequestError, Settings, SetupError,
+    generate_random_bytes,
+};
 
 const DOWNLOAD_DIRECTORY: &str = "followed-chain";
 /// An empty file beside the download's `data/`, once that is ready to replace the data of the node.
@@ -77,12 +80,17 @@ pub async fn follow_chain(
     let chain = chosen.read_confirmed_chain()?;
     let own_count = own.shared().history.checkpoint_count();
     let shared_count = count_shared_checkpoints(&own, &chosen);
+    let has_other_position = (read_exported_position(&own).await?)
+        .is_some_and(|position| chosen.compare_position(&position) == Some(false));
     chosen.shutdown().await?;
     drop(chosen);
     let mut summary = FollowSummary::default();
     let status = own.get_status().await?;
     let is_empty = own_count + status.unconfirmed_entry_count + status.staged_entry_count == 0;
-    if is_empty || shared_count != Some(own_count.min(chain.checkpoint_count())) {
+    if is_empty
+        || has_other_position
+        || shared_count != Some(own_count.min(chain.checkpoint_count()))
+    {
         let (bundle_path, suffix) = (
             download_path.join("bundle"),
             hex::encode(generate_random_bytes::<4>()),
@@ -361,6 +369,32 @@ fn count_shared_checkpoints(first: &Node, second: &Node) -> Option<u64> {
     Some(low)
 }
 
+/// The position in a bundle of `node`. It is past the node's chain if damage has shortened that.
+async fn read_exported_position(node: &Node) -> Result<Option<ChainPosition>, RecoveryError> {
+    let mut cursor = None;
+    loop {
+        let first_checkpoint = Some(u64::MAX);
+        let request = Request::ExportRecords {
+            cursor,
+            first_checkpoint,
+        };
+        let (records, next) = match node.send_request(request).await {
+            Ok(Reply::Records { records, next }) => (records, next),
+            Ok(_) => unreachable!("the reply to ExportRecords has records"),
+            // The node has no chain.
+            Err(NodeError::Request(RequestError::CatchingUp)) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
+        for record in records {
+            if let Ok(Message::Batch(bytes)) = Message::decode(&record) {
+                return Ok(ChainPosition::decode_batch(&bytes));
+            }
+        }
+        let Some(next) = next else { return Ok(None) };
+        cursor = Some(next);
+    }
+}
+
 async fn copy_checkpoints(source: &Node, target: &Node, count: u64) -> Result<(), RecoveryError> {
     let mut cursor = None;
     loop {
@@ -441,11 +475,13 @@ fn decode_slices(message: Message) -> Result<Vec<Slice>, DecodeError> {
             let packs = items.iter().map(|item| pack::decode(&item.pack));
             packs.collect::<Result<Vec<_>, _>>()?.concat()
         }
-        Message::Batch(bytes) => (Batch::decode(bytes)?
-            .runs()
-            .iter()
-            .map(|run| run.slice.clone()))
-        .collect(),
+        Message::Batch(bytes) if ChainPosition::decode_batch(&bytes).is_none() => {
+            (Batch::decode(bytes)?
+                .runs()
+                .iter()
+                .map(|run| run.slice.clone()))
+            .collect()
+        }
         _ => Vec::new(),
     })
 }

@@ -4,7 +4,9 @@ use std::time::{Duration, Instant};
 
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_log::batch::Batch;
-use kumo_order::recovery::{LostChainError, LostChainReader, LostEntries};
+use kumo_order::recovery::{
+    ChainPosition, ChosenHistory, LostChainError, LostChainReader, LostEntries,
+};
 use kumo_replica::{OperatorRequest, Request};
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
@@ -38,15 +40,37 @@ impl Node {
     }
 
     /// Calls [`Self::choose_chain`], and confirms what this chain lacks of another chain's bundle. The
-    /// entries keep their ids and writers, so a repeated or interrupted call is harmless.
+    /// entries keep their ids and writers, so a repeated or interrupted call is harmless. It refuses
+    /// unconfirmed entries that follow checkpoints or entries which are neither merged nor in the bundle.
     pub async fn merge_lost_chain(
         &self,
         input: impl AsyncRead + Unpin,
     ) -> Result<MergeSummary, RecoveryError> {
+        self.merge_bundle(input, false).await
+    }
+
+    /// Like [`Self::merge_lost_chain`], but confirms those entries too. Call it only if no node has what they follow.
+    pub async fn merge_incomplete_chain(
+        &self,
+        input: impl AsyncRead + Unpin,
+    ) -> Result<MergeSummary, RecoveryError> {
+        self.merge_bundle(input, true).await
+    }
+
+    async fn merge_bundle(
+        &self,
+        input: impl AsyncRead + Unpin,
+        allows_missing: bool,
+    ) -> Result<MergeSummary, RecoveryError> {
         let mut bundle = BundleReader::open(input, self.database()).await?;
         let takeovers = self.settings().accepted_takeovers.clone();
         let mut reader = LostChainReader::new(takeovers, read_merged_prefixes(self.data_path()));
-        let (mut summary, mut has_diverged) = (MergeSummary::default(), false);
+        reader.set_allows_missing(allows_missing);
+        let mut history = ChosenHistory::new(|index| {
+            let header = self.shared().history.read_header(index);
+            header.ok().map(|(checkpoint, _)| checkpoint)
+        });
+        let (mut summary, mut has_diverged, mut position) = (MergeSummary::default(), false, None);
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
             match Message::decode(&record).map_err(LostChainError::from)? {
@@ -66,36 +90,67 @@ impl Node {
                             }
                         }
                         let certificate = item.certificate.as_ref();
+                        let unapplied = history.find_unapplied_entry(&chain, &item.checkpoint);
                         reader.add_checkpoint(&chain, item.checkpoint, &item.pack, certificate)?;
+                        if reader.shared_count().is_some() {
+                            history.record_lost_index(index);
+                        } else if let Some(id) = unapplied {
+                            return Err(LostChainError::UnknownMembers(id).into());
+                        }
                         if !std::mem::replace(&mut has_diverged, true) {
                             self.choose_chain().await?;
                         }
                     }
                 }
                 Message::Batch(bytes) => {
+                    if let Some(decoded) = ChainPosition::decode_batch(&bytes) {
+                        position = Some(decoded);
+                        continue;
+                    }
                     for run in Batch::decode(bytes).map_err(LostChainError::from)?.runs() {
                         reader.add_run(&chain, run)?;
                     }
                 }
                 _ => {}
             }
-            self.confirm_parts(&mut reader, &mut summary).await?;
+            self.confirm_parts(&mut reader, &mut history, &mut summary)
+                .await?;
         }
         if !has_diverged {
-            return Err(RecoveryError::SameChain);
+            let position =
+                position.filter(|position| self.compare_position(position) != Some(true));
+            reader.add_position(position.ok_or(RecoveryError::SameChain)?)?;
+            self.choose_chain().await?;
         }
         reader.finish_checkpoints()?;
-        self.confirm_parts(&mut reader, &mut summary).await?;
+        self.confirm_parts(&mut reader, &mut history, &mut summary)
+            .await?;
         if let Some(prefix) = reader.build_merged_prefix() {
             save_merged_prefix(self.data_path(), prefix)?;
         }
-        summary.invalid_count += reader.finish_runs(&self.read_confirmed_chain()?)?;
-        self.confirm_parts(&mut reader, &mut summary).await?;
+        summary.invalid_count += match reader.finish_runs(&self.read_confirmed_chain()?) {
+            Err(
+                cause @ (LostChainError::MissingCheckpoints(_)
+                | LostChainError::MissingDependency(..)),
+            ) => return Err(RecoveryError::WritesWithheld { summary, cause }),
+            result => result?,
+        };
+        self.confirm_parts(&mut reader, &mut history, &mut summary)
+            .await?;
         Ok(summary)
     }
 
     pub(super) fn read_confirmed_chain(&self) -> Result<ChainState, NodeError> {
         Ok(self.read_view(ViewKind::Confirmed)?.chain().clone())
+    }
+
+    /// Whether this node's chain has `position`, or `None` if its history does not show that.
+    pub(super) fn compare_position(&self, position: &ChainPosition) -> Option<bool> {
+        let hash = self
+            .shared()
+            .history
+            .find_last_hash(position.checkpoint_count)?;
+        Some(hash == position.last_hash)
     }
 
     /// Whether `chain` has `checkpoint`. Merging one that extends `chain` would create a second chain.
@@ -114,31 +169,38 @@ impl Node {
     async fn confirm_parts(
         &self,
         reader: &mut LostChainReader,
+        history: &mut ChosenHistory<impl Fn(u64) -> Option<Checkpoint>>,
         summary: &mut MergeSummary,
     ) -> Result<(), RecoveryError> {
-        while let Some(mut entries) = reader.poll_entries() {
-            let chain = self.read_confirmed_chain()?;
-            let shared_count = reader.shared_count().unwrap_or(0);
-            let read_checkpoint = |index| {
-                let header = self.shared().history.read_header(index);
-                header.ok().map(|(checkpoint, _)| checkpoint)
-            };
-            entries.restrict_readmissions(&chain, shared_count, read_checkpoint)?;
-            entries.preserve_demotions(&chain, shared_count, read_checkpoint)?;
-            let counts = entries.count_entries(&chain)?;
-            if counts.new_count > 0 {
-                self.confirm_entries(&entries).await?;
+        while let Some(lost_entries) = reader.poll_entries() {
+            let mut first_counts = None;
+            // Another membership change can supersede a request with deferred changes, so those are checked again.
+            loop {
+                let chain = self.read_confirmed_chain()?;
+                let entries =
+                    history.adapt_entries(&chain, reader.shared_count(), lost_entries.clone())?;
+                let counts = entries.count_entries(&chain)?;
+                let has_deferred_changes = entries.expected_effect_count.is_some();
+                if counts.new_count > 0 || has_deferred_changes {
+                    self.confirm_entries(&entries).await?;
+                }
+                let counts = first_counts.get_or_insert(counts);
+                if !has_deferred_changes {
+                    summary.merged_count += counts.new_count;
+                    summary.invalid_count += counts.forked_count;
+                    break;
+                }
             }
-            summary.merged_count += counts.new_count;
-            summary.invalid_count += counts.forked_count;
         }
         Ok(())
     }
 
     async fn confirm_entries(&self, entries: &LostEntries) -> Result<(), RecoveryError> {
-        let request = match Vec::from_iter(entries.readmitted_keys.clone()) {
-            keys if keys.is_empty() => OperatorRequest::ConfirmEntries(entries.clone()),
-            keys => OperatorRequest::ConfirmReadmissions(entries.clone(), keys),
+        let keys = Vec::from_iter(entries.readmitted_keys.clone());
+        let request = match entries.expected_effect_count {
+            Some(count) => OperatorRequest::ConfirmDeferredChanges(entries.clone(), keys, count),
+            None if keys.is_empty() => OperatorRequest::ConfirmEntries(entries.clone()),
+            None => OperatorRequest::ConfirmReadmissions(entries.clone(), keys),
         };
         let deadline = Instant::now() + CONFIRMATION_TIMEOUT;
         let (mut submit_at, mut checked_count) = (Instant::now(), 0);
@@ -155,7 +217,10 @@ impl Node {
             let chain = self.read_confirmed_chain()?;
             if std::mem::replace(&mut checked_count, chain.checkpoint_count())
                 != chain.checkpoint_count()
-                && entries.count_entries(&chain)?.new_count == 0
+                && match entries.expected_effect_count {
+                    Some(count) => count != chain.last_effect_count(),
+                    None => entries.count_entries(&chain)?.new_count == 0,
+                }
             {
                 return Ok(());
             }

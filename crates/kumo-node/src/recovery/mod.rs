@@ -45,6 +45,14 @@ pub enum RecoveryError {
          recover choose-chain` with the bundle of a node that has older history, or move the hubs to this node's chain"
     )]
     UnmergedPruned(u64),
+    /// The bundle's checkpoints are merged, but its unconfirmed entries follow something that is not.
+    #[error("the bundle's unconfirmed writes are not merged, so keep it: {cause}")]
+    WritesWithheld {
+        /// The result for the checkpoints.
+        summary: MergeSummary,
+        /// Names what is missing.
+        cause: LostChainError,
+    },
     /// The peer's chain could not be downloaded, for this reason.
     #[error("cannot download the peer's chain: {0}")]
     Download(String),

@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use kumo_chain::{Certificate, ChainState, Change, Checkpoint, Cut, MAX_CUTS};
 use kumo_log::{
-    Entries, EntryId, Hash, LogHeader, LogId, PublicKey, Run, Slice, extend_chain, pack,
+    Entries, EntryId, Hash, Head, LogHeader, LogId, PublicKey, Run, Slice, extend_chain, pack,
 };
 
 use super::lost_members::{LostMembers, MergedPrefix, decode_removals};
-use super::{LostChainError, LostEntries, LostLog};
+use super::{ChainPosition, LostChainError, LostEntries, LostLog};
 use crate::order_segment;
 
 /// The limits of a part, unless it has only one checkpoint.
@@ -22,6 +22,7 @@ const MAX_UNCERTIFIED_BYTES: usize = 256 << 20;
 #[derive(Default)]
 pub struct LostChainReader {
     takeovers: Vec<Hash>,
+    allows_missing: bool,
     /// Known from the first certificate on.
     members: Option<LostMembers>,
     /// The length of the chains' common prefix. It is known only if no unmerged checkpoint precedes the input,
@@ -45,6 +46,7 @@ struct Part {
     slices: BTreeMap<LogId, Vec<Slice>>,
     cuts: Vec<Cut>,
     changes: Vec<(EntryId, Vec<Change>)>,
+    change_index: u64,
     enrolled_keys: BTreeSet<PublicKey>,
     entry_count: usize,
     byte_count: usize,
@@ -66,6 +68,11 @@ impl LostChainReader {
             merged_prefixes,
             ..Self::default()
         }
+    }
+
+    /// Sets whether unconfirmed entries are ordered although checkpoints or entries that they follow are missing.
+    pub fn set_allows_missing(&mut self, allows_missing: bool) {
+        self.allows_missing = allows_missing;
     }
 
     /// Reports that the next checkpoint, at index `shared_count`, is the first in which the chains differ.
@@ -103,6 +110,66 @@ impl LostChainReader {
             self.members = Some(prefix.members.clone());
             (self.uncertified, self.uncertified_bytes) = (Vec::new(), 0);
         }
+    }
+
+    /// Fails unless the first `checkpoint_count` checkpoints of the lost chain are in the input or in a merged
+    /// prefix. Adopts the members of that prefix.
+    fn require_checkpoints(&mut self, checkpoint_count: u64) -> Result<(), LostChainError> {
+        if checkpoint_count <= self.checkpoint_count {
+            return Ok(());
+        }
+        let prefixes = self.merged_prefixes.iter().filter(|prefix| {
+            (prefix.shared_count + 1..=prefix.checkpoint_count).contains(&checkpoint_count)
+                && (self.shared_count).is_none_or(|count| count == prefix.shared_count)
+        });
+        match prefixes.max_by_key(|prefix| prefix.checkpoint_count) {
+            Some(prefix) => {
+                self.shared_count = Some(prefix.shared_count);
+                self.members = Some(prefix.members.clone());
+                self.checkpoint_count = prefix.checkpoint_count;
+                Ok(())
+            }
+            None if self.allows_missing => Ok(()),
+            None => Err(LostChainError::MissingCheckpoints(checkpoint_count)),
+        }
+    }
+
+    /// Reports the `position` of an input that has no checkpoint of the lost chain.
+    pub fn add_position(&mut self, position: ChainPosition) -> Result<(), LostChainError> {
+        self.merged_prefixes.retain(|prefix| {
+            prefix.checkpoint_count != position.checkpoint_count
+                || prefix.last_hash == position.last_hash
+        });
+        self.require_checkpoints(position.checkpoint_count)
+    }
+
+    /// Fails if an entry of `slices` follows a checkpoint or an entry that a later merge could still add.
+    fn check_dependencies(
+        &mut self,
+        chosen: &ChainState,
+        slices: &[Slice],
+    ) -> Result<(), LostChainError> {
+        let ends = BTreeMap::from_iter(slices.iter().map(|slice| (slice.log, slice.end())));
+        let is_missing = |head: &Head| {
+            let state = chosen.logs().get(&head.log);
+            head.length > *ends.get(&head.log).unwrap_or(&0)
+                && state.is_none_or(|state| head.length > state.length && !state.is_closed)
+        };
+        for slice in slices {
+            for (offset, mut entry) in slice.entries.iter().enumerate() {
+                self.require_checkpoints(entry.checkpoint_count)?;
+                if !self.allows_missing
+                    && let Some(Head { log, length }) = entry.heads.find(is_missing)
+                {
+                    let (id, index) = (slice.get_id(offset), length - 1);
+                    return Err(LostChainError::MissingDependency(
+                        id,
+                        EntryId { log, index },
+                    ));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Takes the next part. Each must be confirmed before the following one.
@@ -226,6 +293,7 @@ impl LostChainReader {
                 slices.push(run.slice);
             }
         }
+        self.check_dependencies(chosen, &slices)?;
         let order = order_segment(&slices);
         let mut offsets = BTreeMap::<usize, Range<usize>>::new();
         for (position, location) in order.iter().enumerate() {
@@ -319,7 +387,7 @@ impl LostChainReader {
         self.part.cuts.extend(cuts);
         // Later entries must be executed with the changed members.
         if !changes.is_empty() {
-            self.part.changes = changes;
+            (self.part.changes, self.part.change_index) = (changes, checkpoint.index);
             self.part.enrolled_keys = std::mem::take(&mut members.enrolled_keys);
             self.finish_part();
         }
@@ -342,6 +410,8 @@ impl LostChainReader {
                 cuts: part.cuts,
                 changes: part.changes,
                 readmitted_keys: part.enrolled_keys,
+                expected_effect_count: None,
+                change_index: part.change_index,
             });
         }
     }

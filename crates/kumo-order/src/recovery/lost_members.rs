@@ -80,7 +80,7 @@ impl LostMembers {
         let effects = checkpoint.effects.iter().map(|effect| {
             let changes = iter_effective_changes(&effect.changes);
             (
-                effect.entry,
+                super::get_effect_source(effect),
                 changes
                     .filter_map(|change| self.apply_change(change))
                     .collect(),

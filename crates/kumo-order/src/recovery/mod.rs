@@ -4,6 +4,8 @@
 //! an admin. A log's confirmed length decides which entries are new, so none is ordered twice. Each has a
 //! **marker**: a new log of one entry, which exists only in the checkpoint's pack.
 
+mod chain_position;
+mod chosen_history;
 mod lost_chain;
 mod lost_members;
 #[cfg(test)]
@@ -22,6 +24,8 @@ use kumo_log::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::chain_position::ChainPosition;
+pub use self::chosen_history::ChosenHistory;
 pub use self::lost_chain::LostChainReader;
 pub use self::lost_members::MergedPrefix;
 use crate::{Proposal, order_checkpoint};
@@ -47,10 +51,21 @@ pub enum LostChainError {
         "entry {0} changes members, and the bundle lacks the earlier changes of its chain; first use the bundle of a node with older history, on this hub"
     )]
     UnknownMembers(EntryId),
+    /// The input follows checkpoints of its chain that it lacks.
+    #[error(
+        "the bundle follows {0} checkpoints, of which it lacks some that this hub has not merged; first use the bundle of a node that has them, on this hub, or pass --allow-missing if no node does"
+    )]
+    MissingCheckpoints(u64),
+    /// An unconfirmed entry follows the second entry, which the input lacks.
+    #[error(
+        "entry {0} follows entry {1}, which is neither in the bundle nor on the chosen chain; first use the bundle of a node that has it, or pass --allow-missing if no node does"
+    )]
+    MissingDependency(EntryId, EntryId),
     /// The hub cannot read the checkpoint that decides whether a removal or a demotion stays.
     #[error(
-        "the bundle changes the roles of {name:?}, which checkpoint {index} removed or demoted, and this hub lacks that checkpoint; to accept the change, run `kumo member add {key} --name {name:?} {roles} --readmit` on an admin's node, and repeat the command",
+        "the bundle changes the roles of {name:?}, which checkpoint {index} removed or demoted, and this hub lacks that checkpoint; to accept the change, run `kumo member add {key} --name={quoted_name} {roles} --readmit` on an admin's node, and repeat the command",
         name = .member.name,
+        quoted_name = shlex::try_quote(&.member.name).unwrap_or("NAME".into()),
         key = .member.key,
         roles = Vec::from_iter(.member.roles.iter().map(|role| format!("--role {role}"))).join(" ")
     )]
@@ -111,6 +126,13 @@ pub struct LostEntries {
     /// The encoding omits them.
     #[serde(skip)]
     pub readmitted_keys: BTreeSet<PublicKey>,
+    /// Set if `changes` has **deferred** ones, whose entries the chosen chain has confirmed without an effect.
+    /// They apply only to a chain with this `last_effect_count`, and so only once. The encoding omits it.
+    #[serde(skip)]
+    pub expected_effect_count: Option<u64>,
+    /// The index of the lost checkpoint that has `changes`.
+    #[serde(skip)]
+    change_index: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,17 +164,14 @@ impl LostEntries {
     }
 
     /// Restricts `readmitted_keys` to the removals that the lost chain has seen: those among the first
-    /// `shared_count` checkpoints of `chosen`, and those that a merge confirmed. `read_checkpoint` reads the
-    /// checkpoint of `chosen` at an index. Discards the changes of entries that `chosen` has, so that they need
-    /// no checkpoint.
-    pub fn restrict_readmissions(
+    /// `shared_count` checkpoints of `chosen`, and those that a merge confirmed.
+    fn restrict_readmissions(
         &mut self,
         chosen: &ChainState,
         shared_count: u64,
-        read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
+        history: &ChosenHistory<impl Fn(u64) -> Option<Checkpoint>>,
     ) -> Result<(), LostChainError> {
         let membership = chosen.membership();
-        (self.changes).retain(|(id, _)| id.index >= chosen.get_log_length(&id.log));
         for key in std::mem::take(&mut self.readmitted_keys) {
             let changes = self.changes.iter().flat_map(|(_, changes)| changes);
             let assignments = changes.filter_map(|change| match change {
@@ -172,8 +191,7 @@ impl LostEntries {
             let mut indexes = (0..chosen.checkpoint_count()).rev();
             if membership.is_removed_after(&key, 0)
                 && let Some(index) = indexes.find(|index| membership.is_removed_after(&key, *index))
-                && (index < shared_count
-                    || is_changed_by_merge(membership, member, index, &read_checkpoint)?)
+                && (index < shared_count || history.is_change_known(chosen, member, index)?)
             {
                 self.readmitted_keys.insert(key);
             }
@@ -182,13 +200,12 @@ impl LostEntries {
     }
 
     /// Limits the roles of each member that `chosen` has demoted after its first `shared_count` checkpoints,
-    /// other than by a merge, to those that it last assigned. `read_checkpoint` reads the checkpoint of
-    /// `chosen` at an index.
-    pub fn preserve_demotions(
+    /// other than by a merge, to those that it last assigned.
+    fn preserve_demotions(
         &mut self,
         chosen: &ChainState,
         shared_count: u64,
-        read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
+        history: &ChosenHistory<impl Fn(u64) -> Option<Checkpoint>>,
     ) -> Result<(), LostChainError> {
         let membership = chosen.membership();
         for change in self.changes.iter_mut().flat_map(|(_, changes)| changes) {
@@ -196,8 +213,9 @@ impl LostEntries {
                 continue;
             };
             let Member { key, roles, .. } = &*member;
-            if roles.is_empty()
-                || *roles == membership.get_roles(key)
+            let is_granted =
+                |role| roles.contains(role) && !membership.get_roles(key).contains(role);
+            if !(is_granted(Role::Admin) || is_granted(Role::Writer))
                 || membership.count_changes(key) < 2
             {
                 continue;
@@ -209,7 +227,7 @@ impl LostEntries {
                 let is_revoked = |role| before.contains(role) && !after.contains(role);
                 if before != after
                     && (is_demoted || is_revoked(Role::Admin) || is_revoked(Role::Writer))
-                    && !is_changed_by_merge(membership, member, index, &read_checkpoint)?
+                    && !history.is_change_known(chosen, member, index)?
                 {
                     (is_demoted, assigned_roles) = (true, after);
                 }
@@ -228,14 +246,18 @@ impl LostEntries {
         Ok(())
     }
 
-    /// The checkpoint after `base` that confirms the entries which it lacks, if there are any.
+    /// The checkpoint after `base` that confirms the entries which it lacks and the deferred changes, if any.
     pub fn build_checkpoint(
         &self,
         base: &ChainState,
         author: Author,
     ) -> Result<Option<Proposal>, LostChainError> {
         let (mut logs, _) = self.select_new_logs(base)?;
-        if logs.is_empty() {
+        let is_obsolete = match self.expected_effect_count {
+            Some(count) => count != base.last_effect_count(),
+            None => logs.is_empty(),
+        };
+        if is_obsolete {
             return Ok(None);
         }
         let is_new = |log: &LogId, index: u64| {
@@ -252,7 +274,7 @@ impl LostEntries {
         assemble_checkpoint(base, logs, cuts, effects).map(Some)
     }
 
-    /// The part of `changes` that belongs to the entries in `logs`, and applies after `base`.
+    /// The part of `changes` that is deferred or belongs to the entries in `logs`, and applies after `base`.
     fn adapt_effects(
         &self,
         base: &ChainState,
@@ -265,9 +287,12 @@ impl LostEntries {
         for (id, lost_changes) in &self.changes {
             let is_new =
                 |(_, slice): &&(LogUpdate, Slice)| (slice.start..slice.end()).contains(&id.index);
-            let Some((_, slice)) = logs.get(&id.log).filter(is_new) else {
+            let slice = logs.get(&id.log).filter(is_new).map(|(_, slice)| slice);
+            let is_deferred =
+                self.expected_effect_count.is_some() && id.index < base.get_log_length(&id.log);
+            if slice.is_none() && !is_deferred {
                 continue;
-            };
+            }
             let mut changes = Vec::new();
             let mut apply_change = |change: &Change| {
                 if let Some(change) = adapt_change(&membership, change, may_readmit) {
@@ -299,11 +324,12 @@ impl LostEntries {
             {
                 return Err(LostChainError::LastAdmin(*id));
             }
-            let payload = slice.entries.get((id.index - slice.start) as usize).payload;
+            let entry = slice.map(|slice| slice.entries.get((id.index - slice.start) as usize));
+            let index = if is_deferred { !id.index } else { id.index };
             effects.push(Effect {
-                entry: *id,
+                entry: EntryId { index, ..*id },
                 changes,
-                closed_log: find_closed_log(base, payload),
+                closed_log: entry.and_then(|entry| find_closed_log(base, entry.payload)),
             });
         }
         Ok(effects)
@@ -453,23 +479,14 @@ fn find_closed_log(base: &ChainState, payload: Payload<'_>) -> Option<LogHeader>
     state.is_none_or(|state| !state.is_closed).then_some(header)
 }
 
-/// Whether the checkpoint at `index`, which changed the roles of `member`, is a merge.
-fn is_changed_by_merge(
-    membership: &Membership,
-    member: &Member,
-    index: u64,
-    read_checkpoint: impl Fn(u64) -> Option<Checkpoint>,
-) -> Result<bool, LostChainError> {
-    let checkpoint = read_checkpoint(index).ok_or_else(|| {
-        let name = membership
-            .get_member(&member.key)
-            .unwrap_or(member)
-            .name
-            .clone();
-        let member = Member { name, ..*member };
-        LostChainError::UnknownRevocation { index, member }
-    })?;
-    Ok(is_merge(membership, &checkpoint))
+/// The entry whose changes `effect` applies. A deferred effect has the complement of that entry's index, since
+/// the view would otherwise change the entry's confirmed outcome.
+fn get_effect_source(effect: &Effect) -> EntryId {
+    let index = effect.entry.index.min(!effect.entry.index);
+    EntryId {
+        index,
+        ..effect.entry
+    }
 }
 
 /// Whether `checkpoint` confirms a lost chain's entries. Only then does a marker have no effect.

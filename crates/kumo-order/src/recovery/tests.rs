@@ -25,6 +25,8 @@ struct TestChain {
     order: Vec<EntryId>,
     batch_count: u64,
     merged_prefixes: Vec<MergedPrefix>,
+    first_stored_index: u64,
+    allows_missing: bool,
 }
 
 impl TestChain {
@@ -45,6 +47,8 @@ impl TestChain {
             order: Vec::new(),
             batch_count: 0,
             merged_prefixes: Vec::new(),
+            first_stored_index: 0,
+            allows_missing: false,
         }
     }
 
@@ -99,6 +103,7 @@ impl TestChain {
         mut part_count: usize,
     ) -> Result<(u64, u64), LostChainError> {
         let mut reader = LostChainReader::new(Vec::new(), self.merged_prefixes.clone());
+        reader.set_allows_missing(self.allows_missing);
         for (Proposal { checkpoint, pack }, certificate) in lost {
             reader.add_checkpoint(
                 self.graph.chain(),
@@ -116,16 +121,21 @@ impl TestChain {
         };
         let (mut new_count, mut omitted_count) = (0, 0);
         for _ in 0..2 {
-            while let Some(mut entries) = reader.poll_entries() {
-                entries.restrict_readmissions(self.graph.chain(), 0, |index| {
-                    Some(self.proposals[index as usize].0.checkpoint.clone())
-                })?;
+            while let Some(entries) = reader.poll_entries() {
+                let mut history = ChosenHistory::new(|index| {
+                    (index >= self.first_stored_index)
+                        .then(|| self.proposals[index as usize].0.checkpoint.clone())
+                });
+                let entries =
+                    history.adapt_entries(self.graph.chain(), reader.shared_count(), entries)?;
                 let counts = entries.count_entries(self.graph.chain())?;
                 new_count += counts.new_count;
                 omitted_count += counts.forked_count;
                 if let Some(proposal) = entries.build_checkpoint(self.graph.chain(), author)? {
                     self.commit_proposal(proposal);
                 }
+                let repeated = entries.build_checkpoint(self.graph.chain(), author)?;
+                assert!(repeated.is_none());
                 part_count -= 1;
                 if part_count == 0 {
                     return Ok((new_count, omitted_count));
@@ -449,8 +459,7 @@ fn a_readmission_is_refused_while_another_key_has_the_name() {
 }
 
 #[test]
-#[should_panic(expected = "the confirmed enrolment has no effect")]
-fn known_issue_an_earlier_merge_of_an_unconfirmed_enrolment_voids_it() {
+fn a_confirmed_enrolment_takes_effect_once_after_an_earlier_merge_had_it_unconfirmed() {
     let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
     lost.confirm_runs(append_operations(&mut lost.open_log(1, 0), 1, 0));
     let body = codec::encode(&vec![build_enrolment("tablet", 3)]);
@@ -466,11 +475,21 @@ fn known_issue_an_earlier_merge_of_an_unconfirmed_enrolment_voids_it() {
         is_member(&chosen, 3),
         "the confirmed enrolment has no effect"
     );
+    let effects = &chosen.proposals.last().unwrap().0.checkpoint.effects;
+    assert!(!chosen.order.contains(&effects[0].entry));
+    chosen.confirm_changes(2, &[Change::Remove("tablet".into())]);
+    let checkpoint_count = chosen.proposals.len();
+    assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((0, 0)));
+    assert_eq!(chosen.proposals.len(), checkpoint_count);
+
+    // The deferred effect survives a merge of its own chain.
+    let mut third = TestChain::new();
+    (third.merge_chain(&chosen.proposals[..checkpoint_count - 1], &[], 9)).unwrap();
+    assert!(is_member(&third, 3));
 }
 
 #[test]
-#[should_panic(expected = "the write precedes an entry that it had seen")]
-fn known_issue_an_earlier_merge_orders_a_write_before_the_checkpoint_that_its_bundle_lacks() {
+fn a_write_is_refused_until_the_checkpoint_that_its_bundle_lacks_is_merged() {
     let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
     let mut log = lost.open_log(1, 0);
     for count in 0..2 {
@@ -479,13 +498,68 @@ fn known_issue_an_earlier_merge_orders_a_write_before_the_checkpoint_that_its_bu
     let runs = append_operations(&mut lost.open_log(2, 0), 1, 2);
     assert_eq!(
         chosen.merge_chain(&lost.proposals[..1], &runs, 9),
-        Ok((2, 0))
+        Err(LostChainError::MissingCheckpoints(2))
     );
     assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    assert_eq!(
+        chosen.merge_chain(&lost.proposals[..1], &runs, 9),
+        Ok((1, 0))
+    );
     let positions = [lost.order[1], runs[0].slice.get_id(0)]
         .map(|id| chosen.order.iter().position(|other| *other == id).unwrap());
     assert!(
         positions.is_sorted(),
         "the write precedes an entry that it had seen"
     );
+}
+
+#[test]
+fn a_write_that_follows_a_missing_entry_is_merged_only_if_that_is_allowed() {
+    let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+    let mut log = lost.open_log(1, 0);
+    lost.confirm_runs(append_operations(&mut log, 1, 0));
+    let missing = append_operations(&mut log, 1, 1)[0].slice.get_id(0);
+    let mut builder = EntriesBuilder::default();
+    builder.push(&EntryFields {
+        timestamp_ms: 0,
+        checkpoint_count: 1,
+        heads: &[log.head()],
+        payload: Payload::Empty,
+    });
+    let runs = lost.open_log(2, 0).append(&builder.finish());
+    let expected = LostChainError::MissingDependency(runs[0].slice.get_id(0), missing);
+    assert_eq!(chosen.merge_chain(&lost.proposals, &runs, 9), Err(expected));
+    chosen.allows_missing = true;
+    assert_eq!(chosen.merge_chain(&lost.proposals, &runs, 9), Ok((1, 0)));
+}
+
+#[test]
+fn a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish() {
+    for name in ["कुमार", "-Ana's \"$HOME\" tablet"] {
+        let (mut lost, mut chosen) = (TestChain::new(), TestChain::new());
+        lost.confirm_changes(0, &[build_enrolment(name, 3)]);
+        lost.confirm_changes(1, &[Change::Remove(name.into())]);
+        let hub = create_member(name, 3, &[Role::Confirmer, Role::Writer]);
+        lost.confirm_changes(2, &[Change::Put(hub.clone())]);
+        assert_eq!(chosen.merge_chain(&lost.proposals[..2], &[], 9), Ok((2, 0)));
+        chosen.first_stored_index = 2;
+        let error = chosen.merge_chain(&lost.proposals, &[], 9).unwrap_err();
+        let arguments = shlex::split(error.to_string().split('`').nth(1).unwrap()).unwrap();
+        let (key, name_argument) = (hub.key.to_string(), format!("--name={name}"));
+        assert_eq!(
+            arguments,
+            [
+                "kumo",
+                "member",
+                "add",
+                &key,
+                &name_argument,
+                "--role",
+                "writer",
+                "--readmit"
+            ]
+        );
+        chosen.confirm_changes(3, &[build_enrolment(name, 3)]);
+        assert_eq!(chosen.merge_chain(&lost.proposals, &[], 9), Ok((1, 0)));
+    }
 }

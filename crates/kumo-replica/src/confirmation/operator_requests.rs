@@ -42,6 +42,8 @@ pub enum OperatorRequest {
     ConfirmReadmissions(LostEntries, Vec<PublicKey>),
     /// A hub's earlier approval, and its age in milliseconds. Hubs send it on each new link.
     RepeatApproval(ApprovedMember, u64),
+    /// Like `ConfirmReadmissions`, with their `expected_effect_count`.
+    ConfirmDeferredChanges(LostEntries, Vec<PublicKey>, u64),
 }
 
 /// A member's key, and the number of changes that had named it. Any later change ends the approval.
@@ -188,7 +190,9 @@ impl ConfirmationDriver {
             _ if !can_apply_waivers(storage, peers, env) => {
                 return Err(RequestError::RecoveryUnsupported);
             }
-            OperatorRequest::ConfirmEntries(_) | OperatorRequest::ConfirmReadmissions(..) => {
+            OperatorRequest::ConfirmEntries(_)
+            | OperatorRequest::ConfirmReadmissions(..)
+            | OperatorRequest::ConfirmDeferredChanges(..) => {
                 recipients = vec![self.get_leader().ok_or(RequestError::NoQuorum)?]
             }
             OperatorRequest::ApproveAdmin(name) => {
@@ -201,7 +205,9 @@ impl ConfirmationDriver {
             if peers.get(link).is_some_and(|peer| {
                 let is_small = !matches!(
                     request,
-                    OperatorRequest::ConfirmEntries(_) | OperatorRequest::ConfirmReadmissions(..)
+                    OperatorRequest::ConfirmEntries(_)
+                        | OperatorRequest::ConfirmReadmissions(..)
+                        | OperatorRequest::ConfirmDeferredChanges(..)
                 );
                 peer.protocol_version >= 2
                     && !peer.is_diverged()
@@ -250,6 +256,11 @@ impl ConfirmationDriver {
             OperatorRequest::ChooseChain => {
                 record_chain_choice(storage)?;
                 self.with_confirmer(storage, peers, env, |confirmer| confirmer.resume());
+            }
+            OperatorRequest::ConfirmDeferredChanges(mut entries, keys, effect_count) => {
+                entries.expected_effect_count = Some(effect_count);
+                let request = OperatorRequest::ConfirmReadmissions(entries, keys);
+                self.apply_operator_request(storage, peers, env, hub, request)?;
             }
             OperatorRequest::ConfirmReadmissions(mut entries, keys) => {
                 entries.readmitted_keys.extend(keys);

@@ -191,6 +191,14 @@ impl HistoryReader {
         Some(range.start.max(first_index)..range.end).filter(|range| !range.is_empty())
     }
 
+    /// The ranges of indexes that no segment covers, in ascending order, apart from hidden ones.
+    pub fn list_gaps(&self) -> Vec<Range<u64>> {
+        let catalog = self.catalog.lock();
+        let gaps = iter_gaps(&catalog);
+        gaps.filter(|gap| gap.start >= catalog.first_visible_index)
+            .collect()
+    }
+
     /// Reads from `first_index` up to an intact checkpoint, so that a long run of damage becomes
     /// one missing range, which ends where a stored checkpoint authenticates it.
     pub(super) fn probe_damage(&self, first_index: u64) {
@@ -209,6 +217,14 @@ impl HistoryReader {
                 Ok(chain) if chain.checkpoint_count() == checkpoint_count => Ok(chain.last_hash()),
                 _ => Err(error),
             })
+    }
+
+    /// Returns the hash that the chain has after `checkpoint_count` checkpoints, if anything stored shows it.
+    pub fn find_last_hash(&self, checkpoint_count: u64) -> Option<Hash> {
+        let header = self.read_header(checkpoint_count.checked_sub(1)?);
+        (header.map(|(checkpoint, _)| checkpoint.compute_hash()))
+            .or_else(|_| self.read_parent_hash(checkpoint_count))
+            .ok()
     }
 
     /// Returns the newest intact stored state of at most `checkpoint_count` checkpoints.
@@ -303,15 +319,18 @@ impl HistoryReader {
     }
 }
 
+fn iter_gaps(catalog: &Catalog) -> impl Iterator<Item = Range<u64>> {
+    let mut covered_end = 0;
+    catalog.segments.iter().filter_map(move |info| {
+        let gap = covered_end..info.indexes.start;
+        covered_end = covered_end.max(info.indexes.end);
+        (!gap.is_empty()).then_some(gap)
+    })
+}
+
 /// Returns the last range of indexes that no segment covers, or `0..0`.
 fn find_last_gap(catalog: &Catalog) -> Range<u64> {
-    let (mut gap, mut covered_end) = (0..0, 0);
-    for info in &catalog.segments {
-        if info.indexes.start > covered_end {
-            gap = covered_end..info.indexes.start;
-        }
-        covered_end = covered_end.max(info.indexes.end);
-    }
+    let gap = iter_gaps(catalog).last().unwrap_or(0..0);
     if catalog.first_visible_index > gap.end {
         0..catalog.first_visible_index
     } else {

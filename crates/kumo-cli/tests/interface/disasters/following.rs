@@ -144,7 +144,16 @@ fn a_write_that_follows_damaged_checkpoints_is_counted_and_merged() {
         &["follow", "--peer", &hub.listen_address, "--merge-later"],
     );
     let path = summary["unmerged_bundle"].as_str().unwrap();
-    run_recovery(&hub, &["choose-chain", path]);
+    hub.assert_command_fails(
+        &["recover", "choose-chain", path, "--yes"],
+        b"",
+        "--allow-missing",
+    );
+    let copy_path = hub.get_path("lost.kumo");
+    fs::copy(path, &copy_path).unwrap();
+    let summary = run_recovery(&hub, &["choose-chain", copy_path.to_str().unwrap()]);
+    assert!(summary["warning"].to_string().contains("not merged"));
+    run_recovery(&hub, &["choose-chain", path, "--allow-missing"]);
     assert_applied_once(&hub, &[("tablet", receipt)]);
     #[cfg(unix)]
     assert_eq!(

@@ -17,6 +17,16 @@ fn a_replaced_or_truncated_response_fails_and_keeps_the_backup() {
         (StatusCode::OK, "application/json", b"{}".to_vec()),
         (
             StatusCode::OK,
+            "application/json",
+            br#"{"id":"request-17","status":"pending"}"#.to_vec(),
+        ),
+        (
+            StatusCode::OK,
+            "application/json",
+            br#"{"trusted":false,"acknowledged":false,"missing_approval_count":null}"#.to_vec(),
+        ),
+        (
+            StatusCode::OK,
             "application/octet-stream",
             backup[..backup.len() - 12].to_vec(),
         ),

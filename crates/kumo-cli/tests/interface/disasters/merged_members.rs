@@ -131,7 +131,7 @@ fn follow_pruned_device(
 }
 
 #[test]
-fn a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish() {
+fn a_role_change_after_a_shared_and_pruned_revocation_is_merged() {
     for is_readmission in [false, true] {
         let mut hub = TestNode::start_founder();
         let laptop = hub.initialize_peer();
@@ -158,13 +158,8 @@ fn a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish() {
             set_role(hub, "reader");
             confirm_write(hub, build_receive("south", "salt", 100));
         });
-        hub.assert_command_fails(
-            &["recover", "choose-chain", &bundle, "--yes"],
-            b"",
-            &format!("`kumo member add {key} --name \"laptop\" --role reader --readmit`"),
-        );
-        set_role(&hub, "reader");
         run_recovery(&hub, &["choose-chain", &bundle]);
+        assert_eq!(get_roles(&hub, "laptop"), json!(["reader"]));
         assert_eq!(hub.get_quantities("")["south/salt/"], 101);
     }
 }
@@ -194,4 +189,36 @@ fn the_write_of_a_readmitted_member_is_merged_once_its_name_is_free() {
     assert!(has_member(&hub, &tablet));
     assert_applied_once(&hub, &[("tablet", receipt)]);
     assert_eq!(hub.get_quantities("")["north/rice/"], 100);
+}
+
+fn get_roles(hub: &TestNode, name: &str) -> Value {
+    let members = hub.get_items("/v1/members");
+    let member = (members.as_array().unwrap().iter()).find(|member| member["name"] == name);
+    member.map_or(Value::Null, |member| member["roles"].clone())
+}
+
+#[test]
+fn a_pruned_removal_that_only_the_chosen_chain_has_stays() {
+    let mut hub = TestNode::start_founder();
+    let stolen = hub.initialize_peer();
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    enrol_writer(&hub, &stolen, "stolen");
+    hub.run_json(&["member", "remove", "stolen"]);
+    hub.write_until_snapshot();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    hub.kill();
+    restart_node(&mut tablet, "tablet", &[]);
+    start_second_chain(&mut hub);
+    enrol_writer(&hub, &stolen, "stolen");
+    hub.kill();
+    let arguments = ["follow", "--peer", &tablet.listen_address, "--merge-later"];
+    let summary = run_recovery(&hub, &arguments);
+    start_trusted_hub(&mut hub);
+    run_recovery(
+        &hub,
+        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    );
+    assert!(!has_member(&hub, &stolen));
+    assert_eq!(hub.get_quantities("")["south/salt/"], 1);
 }
