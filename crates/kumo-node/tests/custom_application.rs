@@ -147,8 +147,8 @@ impl Application for VersionedApplication {
     }
 }
 
-#[tokio::test]
-async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
+/// Starts a hub that implements version 2 of a database with version 1, and enrols a device that is not running.
+async fn start_versioned_hub() -> (TempDir, Node, DataDirectory) {
     let (root, timeout) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
     let [hub_directory, directory] = ["hub", "device"].map(|name| create_directory(&root, name));
     let identity = Identity::generate_founder("hub", &VersionedApplication(1)).unwrap();
@@ -169,6 +169,52 @@ async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
     download_first_view(&directory, VersionedApplication(1))
         .await
         .unwrap();
+    (root, hub, directory)
+}
+
+fn build_promotion(device: &Node) -> Change {
+    Change::Put(kumo_chain::Member {
+        name: "device".to_owned(),
+        key: device.public_key(),
+        roles: [Role::Confirmer].into(),
+    })
+}
+
+async fn confirm_change(admin: &Node, change: Change) {
+    let id = admin.change_membership(vec![change]).await.unwrap();
+    admin
+        .wait_for_confirmation(id, Duration::from_secs(60))
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn no_order_of_a_raise_and_a_promotion_leaves_a_hub_with_older_rules() {
+    for is_raise_first in [false, true] {
+        let (_root, hub, directory) = start_versioned_hub().await;
+        let device = Node::start(&directory, VersionedApplication(1), Default::default()).unwrap();
+        let mut changes = [build_promotion(&device), Change::SetRulesVersion(2)];
+        changes.rotate_left(usize::from(is_raise_first));
+        let [first, second] = changes;
+        confirm_change(&hub, first).await;
+        let error = hub.change_membership(vec![second]).await.unwrap_err();
+        let expected = "rules version 2, which is not shown for device;";
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn the_rules_rise_once_every_hub_implements_them() {
+    let (_root, hub, directory) = start_versioned_hub().await;
+    let device = Node::start(&directory, VersionedApplication(2), Default::default()).unwrap();
+    confirm_change(&hub, build_promotion(&device)).await;
+    confirm_change(&hub, Change::SetRulesVersion(2)).await;
+    assert_eq!(hub.read_view(ViewKind::Latest).unwrap().rules_version(), 2);
+}
+
+#[tokio::test]
+async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
+    let ((_root, hub, directory), timeout) = (start_versioned_hub().await, Duration::from_secs(60));
     hub.change_membership(vec![Change::SetRulesVersion(2)])
         .await
         .unwrap();

@@ -415,6 +415,13 @@ impl MembershipChanges {
                 if key != reply.signer || !request.rules_support.record_answer(key, is_supported) {
                     return;
                 }
+                // The request continues once a new confirmer has also shown its history.
+                if is_supported
+                    && !storage.is_confirmer(&key)
+                    && !request.history_holders.contains_key(&key)
+                {
+                    return;
+                }
                 request.discard_majority();
             }
             None if is_from_confirmer && answer == ProbeAnswer::PlanExceeded => {

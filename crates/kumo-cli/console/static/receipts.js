@@ -21,6 +21,7 @@ export function recordWrite(description, receipt, operation) {
 
 /** @param {string | null} reason @param {object} [operation] */
 export function createOutcome(reason, operation) {
+  if (reason === "duplicate") return "saved once, by an earlier attempt";
   return reason
     ? createElement("span", {}, createBadge("rejected"), ` ${describeReason(reason, operation)}`)
     : "applied";

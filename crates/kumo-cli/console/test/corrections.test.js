@@ -88,7 +88,9 @@ test("conflicts name goods and task titles, and can be searched", async () => {
   await claimHeading.waitFor({ state: "detached" });
   await findButton(page, "Record the movement").tap();
   await waitForWrite("Record the movement");
-  assert.deepEqual(device.listStock(), ["south/insulin: 18"]);
+  assert.deepEqual(device.listStock(), ["north/insulin: 0", "south/insulin: 18"]);
+  const { items } = device.runCommand(["stock", "--needs-recount"]);
+  assert.deepEqual([items.length, items[0].site], [1, "north"]);
 });
 
 test("a reservation whose goods have left is not shown as guaranteed", async () => {

@@ -1,6 +1,7 @@
 // A write whose response is lost is saved once, and the console reports its result truthfully.
 
 import assert from "node:assert/strict";
+import { rmSync } from "node:fs";
 import { afterEach, beforeEach, test } from "node:test";
 import {
   buildIssue,
@@ -17,6 +18,7 @@ import {
   stopFixture,
   submitDialog,
   typeValues,
+  waitForConvergence,
   waitForWrite,
   writeConcurrently,
 } from "./support.js";
@@ -89,6 +91,18 @@ for (const [name, dismissDialog] of Object.entries(DISMISSALS)) {
     await findRow("rice", "80 confirmed").waitFor();
   });
 }
+
+test("a retry after a wipe is shown as saved once", async () => {
+  await interruptWrite(() => issueRice("10"));
+  await waitForConvergence();
+  await device.stop();
+  rmSync(`${device.dataDirectory}/data`, { recursive: true });
+  await restartDevice();
+  await waitForConvergence();
+  await saveAgain();
+  await waitForWrite("saved once, by an earlier attempt");
+  assert.deepEqual(device.listStock(), ["north/rice: 90"]);
+});
 
 test("a write that is entered twice on a paused node is saved once", async () => {
   device.child?.kill("SIGSTOP");

@@ -4,6 +4,7 @@ use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use kumo_view::Reason;
 use reqwest::Method;
 use reqwest::header::{self, HeaderValue};
 use serde::{Deserialize, Serialize};
@@ -165,10 +166,15 @@ struct Receipt<'a> {
     status: &'a str,
     outcome: &'a str,
     reason: Option<&'a str>,
+    message: Option<String>,
     guaranteed: bool,
 }
 
 impl Receipt<'_> {
+    fn is_duplicate(&self) -> bool {
+        self.reason == Some(Reason::DUPLICATE.name())
+    }
+
     fn format_line(&self) -> String {
         let Self {
             id,
@@ -176,6 +182,9 @@ impl Receipt<'_> {
             outcome,
             ..
         } = self;
+        if let Some(message) = self.message.as_ref().filter(|_| self.is_duplicate()) {
+            return format!("{id} {status} duplicate ({message})");
+        }
         match self.reason.or(self.guaranteed.then_some("guaranteed")) {
             Some(detail) => format!("{id} {status} {outcome} ({detail})"),
             None => format!("{id} {status} {outcome}"),
@@ -190,7 +199,9 @@ impl Receipt<'_> {
             );
             return Some(ResponseError::new("timeout", message));
         }
-        let reason = self.reason.filter(|_| expectation != Expectation::Saved)?;
+        let reason = self
+            .reason
+            .filter(|_| expectation != Expectation::Saved && !self.is_duplicate())?;
         Some(ResponseError::new(
             reason,
             format!("entry {id} is rejected, and that outcome is {status}"),

@@ -11,7 +11,7 @@ use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{
     Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, is_confirmed,
 };
-use kumo_view::{Outcome, ViewError, ViewKind, ViewReader};
+use kumo_view::{Outcome, Reason, ViewError, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -31,6 +31,7 @@ use super::state::ApiState;
 pub const NDJSON_MEDIA_TYPE: &str = "application/x-ndjson";
 /// Present on the response to a write that an earlier request with the same key saved.
 const REPLAY_HEADER: &str = "idempotent-replayed";
+const DUPLICATE_MESSAGE: &str = "saved once: an earlier attempt with this idempotency key is applied or listed as a conflict; do not write it again";
 /// A larger body is parsed off the network thread.
 const MAX_LIGHT_BODY_BYTES: usize = 64 << 10;
 /// The rejection of a larger body is explained off the network thread.
@@ -119,10 +120,14 @@ pub struct Receipt {
     id: EntryId,
     pub status: ReceiptStatus,
     outcome: OutcomeName,
-    /// Why the entry is rejected.
+    /// Why the entry is rejected. `duplicate` is no failure: an earlier entry has this write.
     #[schema(required)]
     reason: Option<&'static str>,
-    /// Whether the entry draws on a confirmed reservation, so that no merge can reject it.
+    /// Explains the reason `duplicate`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<&'static str>,
+    /// Whether the entry draws on a confirmed reservation. No merge then rejects it, unless its device is removed or
+    /// loses the `writer` role, or overdraws the reservation after a wipe, a restore or a clone.
     guaranteed: bool,
     /// The entry's position in the order, from 0.
     position: u64,
@@ -135,6 +140,8 @@ impl From<kumo_view::Receipt> for Receipt {
             status: ReceiptStatus::new(receipt.is_confirmed),
             outcome: OutcomeName::new(receipt.outcome.is_applied()),
             reason: get_reason_name(receipt.outcome),
+            message: (receipt.outcome.reason() == Some(Reason::DUPLICATE))
+                .then_some(DUPLICATE_MESSAGE),
             guaranteed: receipt.is_guaranteed,
             position: receipt.position,
         }
@@ -272,7 +279,7 @@ fn has_ndjson_body(headers: &HeaderMap) -> bool {
 #[utoipa::path(post, path = "/v1/operations",
     params(WriteQuery,
         ("timeout_ms" = Option<u64>, Query, description = "How long to wait for confirmation. The default is 30,000."),
-        ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipt and saves nothing.")),
+        ("Idempotency-Key" = Option<String>, Header, nullable = false, description = "A retry with the same key returns the first receipt and saves nothing. After a wipe or a restore, it has the reason `duplicate`, and the write counts once.")),
     request_body(content((ref("#/components/schemas/Operation") = "application/json"), (String = "application/x-ndjson"))),
     responses((status = 200, description = "One receipt, or one per line", body = inline(WithLengths<WriteResponse>))))]
 pub async fn post_operations(

@@ -242,6 +242,27 @@ mod tests {
         task.await.unwrap();
     }
 
+    #[test]
+    fn only_an_explicit_version_or_a_long_absence_of_a_device_allows_the_automatic_upgrade() {
+        let newest_version = Ledger.rules_version();
+        for (version, is_hub, is_inactive, expected) in [
+            (None, false, false, true),
+            (Some(newest_version - 1), false, false, true),
+            (None, true, true, true),
+            (None, false, true, false),
+            (Some(newest_version), true, false, false),
+        ] {
+            let member = MemberRelease {
+                name: "member".to_owned(),
+                is_hub,
+                release: Some(env!("CARGO_PKG_VERSION").to_owned()),
+                newest_rules_version: version,
+                is_inactive,
+            };
+            assert_eq!(member.blocks_automatic_upgrade(), expected);
+        }
+    }
+
     #[tokio::test]
     async fn a_server_raises_the_rules_only_once_every_member_reports_a_new_release() {
         let root = tempfile::tempdir().unwrap();
@@ -285,6 +306,9 @@ mod tests {
             1,
             "the tablet has reported no new release"
         );
+
+        let notice = describe_old_rules(&hub, 1, [Role::Confirmer].into()).await;
+        assert!(notice.is_ok_and(|text| text.unwrap().contains(r#"removed: "tablet""#)));
 
         let peers = vec![hub.listen_address().to_string()];
         let (tablet, _) = start_fixture(root.path(), "tablet", peers);

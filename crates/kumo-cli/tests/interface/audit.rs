@@ -4,7 +4,9 @@ use reqwest::Method;
 use serde_json::{Value, json};
 
 use crate::replication::contest_last_pallet;
-use crate::support::{TestNode, build_issue, build_receive, send_request, wait_until};
+use crate::support::{
+    TestNode, add_empty_state, build_issue, build_receive, send_request, wait_until,
+};
 
 #[test]
 fn stock_card_follows_every_kind_of_movement() {
@@ -76,7 +78,10 @@ fn conflict_lists_the_entry_that_won() {
     assert_eq!(items.as_array().unwrap().len(), 1, "{items}");
     assert_eq!(
         (&items[0]["writer"], &items[0]["operation"]),
-        (&json!("hub"), &build_issue("north", "pallet", 1))
+        (
+            &json!("hub"),
+            &add_empty_state(build_issue("north", "pallet", 1))
+        )
     );
     let export = hub.run_text(&["conflicts", "--csv"], b"");
     assert!(

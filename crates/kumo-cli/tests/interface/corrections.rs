@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_issue, build_receive, format_lines};
+use crate::support::{TestNode, build_issue, build_receive, copy_directory, format_lines};
 
 /// Corrects every group of conflicts with the CLI, and returns their number.
 pub fn correct_all_groups(node: &TestNode) -> usize {
@@ -217,7 +217,15 @@ fn an_acceptance_that_lost_to_a_cancellation_names_its_goods_and_is_corrected() 
         "rice"
     );
     assert_eq!(correct_all_groups(&hub), 1);
-    assert_eq!(hub.get_quantities(""), json!({"south/rice/": 18}));
+    assert_eq!(
+        hub.get_quantities(""),
+        json!({"north/rice/": 0, "south/rice/": 18})
+    );
+    // The records cannot tell whether the 2 units that did not arrive went back to the source.
+    assert_eq!(
+        hub.get_quantities("?needs_recount=true"),
+        json!({"north/rice/": 0})
+    );
 }
 
 #[test]
@@ -260,8 +268,7 @@ fn resolving_a_group_changes_no_stock_and_records_its_note() {
 }
 
 #[test]
-#[should_panic(expected = "the goods count twice, and no row needs a recount")]
-fn known_issue_an_acceptance_without_the_lot_of_its_offer_is_not_flagged() {
+fn an_acceptance_without_the_lot_of_its_offer_is_flagged() {
     let hub = TestNode::start_founder();
     let mut setup = [
         build_receive("north", "rice", 100),
@@ -277,4 +284,65 @@ fn known_issue_an_acceptance_without_the_lot_of_its_offer_is_not_flagged() {
         hub.get_quantities("?needs_recount=true") != json!({}),
         "the goods count twice, and no row needs a recount"
     );
+}
+
+#[test]
+fn a_retry_after_a_restore_succeeds_and_counts_once() {
+    for is_retried_offline in [false, true] {
+        let (hub, [mut device]) = start_partitioned(&[build_receive("north", "rice", 30)]);
+        let (data_path, backup_path) = (
+            device.data_directory().join("data"),
+            device.get_path("backup"),
+        );
+        assert!(device.terminate());
+        copy_directory(&data_path, &backup_path);
+        device.start(&["--peer", &hub.listen_address]);
+        device.wait_until_ready();
+        let issue = build_issue("north", "rice", 20).to_string();
+        let write = ["write", &issue, "--idempotency-key", "issue"];
+        let import_oil = |device: &TestNode| {
+            let arguments = [
+                "import",
+                "stock",
+                "-",
+                "--repeat",
+                "--idempotency-key",
+                "import",
+            ];
+            device.run_text(&arguments, b"site,item,quantity\nnorth,oil,5\n")
+        };
+        device.run_json(&write);
+        let first_output = import_oil(&device);
+        device.wait_for_same_view(&hub);
+
+        device.disconnect();
+        assert!(device.terminate());
+        std::fs::remove_dir_all(&data_path).unwrap();
+        copy_directory(&backup_path, &data_path);
+        device.start(&[]);
+        match is_retried_offline {
+            true => device.wait_until_ready(),
+            false => device.reconnect(&hub),
+        }
+        let id = device.run_json(&write)["id"].take();
+        assert_eq!(import_oil(&device), first_output);
+        device.reconnect(&hub);
+        let arguments = ["receipt", id.as_str().unwrap(), "--wait"];
+        let (receipt, text) = (
+            device.run_json(&arguments),
+            device.run_text(&arguments, b""),
+        );
+        assert_eq!(receipt["reason"], "duplicate");
+        assert!(receipt["message"].as_str().unwrap().contains("saved once"));
+        assert!(
+            text.contains("saved once") && !text.contains("rejected"),
+            "{text}"
+        );
+        assert_eq!(
+            hub.get_quantities(""),
+            json!({"north/oil/": 5, "north/rice/": 10})
+        );
+        assert_eq!(hub.get_quantities("?needs_recount=true"), json!({}));
+        assert_eq!(hub.get_items("/v1/conflicts"), json!([]));
+    }
 }

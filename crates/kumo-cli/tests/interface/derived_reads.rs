@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 
 use crate::audit::{list_fields, read_all_pages};
 use crate::corrections::{build_count, build_offer, correct_all_groups, start_partitioned};
-use crate::support::{TestNode, build_issue, build_receive, send_request};
+use crate::support::{TestNode, add_empty_state, build_issue, build_receive, send_request};
 
 const CARD: &str = "/v1/stock-card?site=north&item=rice";
 
@@ -215,7 +215,7 @@ fn a_correction_that_took_the_stock_is_a_competitor() {
     );
     assert_eq!(
         hub.get_items(&format!("/v1/conflicts/{id}/competitors"))[0]["operation"],
-        correction
+        add_empty_state(correction)
     );
 }
 
@@ -231,12 +231,15 @@ fn competitors_are_found_at_any_distance_or_reported_as_pruned() {
     let path = format!("/v1/conflicts/{id}/competitors?view=latest");
     assert_eq!(
         list_fields(&read_all_pages(&hub, &path), "operation"),
-        json!([issue_rice(1), issue_rice(60)])
+        json!([1, 60].map(issue_rice).map(add_empty_state))
     );
 
     let tablet = hub.start_member("tablet", &["writer"]);
     let page = tablet.get(&path).expect_ok();
-    assert_eq!(page["items"][0]["operation"], issue_rice(1));
+    assert_eq!(
+        page["items"][0]["operation"],
+        add_empty_state(issue_rice(1))
+    );
     tablet
         .get(&format!("{path}&after={}", page["next"].as_str().unwrap()))
         .assert_error(410, "pruned", "a hub");
@@ -293,7 +296,7 @@ fn a_competitor_is_found_behind_more_bytes_than_one_history_page_has() {
     );
     assert_eq!(
         list_fields(&read_all_pages(&hub, &path), "operation"),
-        json!([issue_rice(60)])
+        json!([add_empty_state(issue_rice(60))])
     );
 }
 
@@ -377,6 +380,6 @@ fn the_correction_of_a_pruned_conflict_competes_only_for_its_own_stock() {
     );
     assert_eq!(
         list_fields(&competitors, "operation"),
-        json!([related, issue_rice(1)])
+        json!([related, issue_rice(1)].map(add_empty_state))
     );
 }

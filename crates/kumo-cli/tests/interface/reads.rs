@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::support::{TestNode, build_receive};
+use crate::support::{TestNode, add_empty_state, build_receive};
 
 fn start_with_ledger() -> TestNode {
     let node = TestNode::start_founder();
@@ -142,7 +142,7 @@ fn history_and_checkpoints_describe_the_order() {
     let log = item["log"].as_str().unwrap();
     assert_eq!(receipt["id"], format!("{log}:{}", item["index"]));
     let expected = json!({"position": receipt["position"], "id": receipt["id"], "writer": "hub", "kind": "operation",
-        "operation": operation, "writer_outcome": "applied", "outcome": "applied", "reason": null});
+        "operation": add_empty_state(operation), "writer_outcome": "applied", "outcome": "applied", "reason": null});
     for (field, value) in expected.as_object().unwrap() {
         assert_eq!(item.get(field), Some(value), "{field}");
     }

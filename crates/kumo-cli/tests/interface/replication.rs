@@ -2,7 +2,9 @@
 
 use serde_json::{Value, json};
 
-use crate::support::{TestNode, build_issue, build_receive, copy_directory, wait_until};
+use crate::support::{
+    TestNode, add_empty_state, build_issue, build_receive, copy_directory, wait_until,
+};
 
 /// A hub and a device that have both issued the last pallet, the device while the hub was down.
 /// Returns the device's receipt too. The device is stopped.
@@ -58,7 +60,7 @@ fn contested_pallet_becomes_a_conflict_on_both_nodes() {
     );
     device.wait_for_same_view(&hub);
     let goods = json!({"type": "stock.issue", "from": "north", "to": null, "item": "pallet", "lot": "", "quantity": 1});
-    let conflict = json!({"id": id, "writer": "truck", "operation": build_issue("north", "pallet", 1), "reason": "insufficient_stock", "goods": [goods], "tasks": []});
+    let conflict = json!({"id": id, "writer": "truck", "operation": add_empty_state(build_issue("north", "pallet", 1)), "reason": "insufficient_stock", "goods": [goods], "tasks": []});
     for node in [&hub, &device] {
         assert_eq!(
             node.get_items("/v1/conflicts?writer=truck&site=north"),

@@ -387,6 +387,12 @@ pub fn build_issue(site: &str, item: &str, quantity: u64) -> Value {
     json!({"type": "stock.issue", "site": site, "item": item, "quantity": quantity})
 }
 
+/// Returns `operation` as history shows it, if its writer had seen no count of its rows.
+pub fn add_empty_state(mut operation: Value) -> Value {
+    operation["observed_state"] = "00".repeat(7).into();
+    operation
+}
+
 pub fn copy_directory(source: &Path, target: &Path) {
     assert!(
         Command::new("cp")

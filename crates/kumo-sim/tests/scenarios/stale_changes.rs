@@ -164,8 +164,7 @@ fn a_request_for_the_reader_role_ends_a_pending_promotion() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "a delayed change reverted a promotion")]
-fn known_issue_a_delayed_change_demotes_a_confirmer() {
+fn a_delayed_change_does_not_demote_a_confirmer() {
     let mut cluster = start_with_laptop().unwrap();
     let change = cluster.build_change(SPARE, &[Role::Writer]);
     save_delayed_change(&mut cluster, change).unwrap();
@@ -288,8 +287,7 @@ fn known_issue_a_restart_drops_a_pending_promotion() {
 }
 
 #[test]
-#[should_panic(expected = "the revoked invitation enrolled its holder")]
-fn known_issue_a_pending_enrolment_survives_the_revocation_of_its_invitation() {
+fn a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation() {
     let mut cluster = start_with_laptop().unwrap();
     save_delayed_change(&mut cluster, Change::Put(build_guest(2))).unwrap();
     // Another key with the invited name revokes the invitation.
