@@ -1,6 +1,6 @@
 # embedding-4: a correction batch creates stock at a site with over 256 rows
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** An untracked row always seemed unchanged.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. That of [ledger-23](ledger-23.md). Every row is tracked.

@@ -1,6 +1,6 @@
 # K14: a retry after a wipe or a restore counts twice
 
-Found in the project's records. It stays open under rules version 2, which is frozen.
+Found in the project's records. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** Only the lost disk had the idempotency key. See also [older rules](k14-older-rules.md).
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. Entries carry their request, and a repeat is rejected as `duplicate`.

@@ -1,6 +1,6 @@
 # K20: an operation acts on another instance of its name
 
-Found in the project's records. It stays open under rules version 2, which is frozen.
+Found in the project's records. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** Instances had hashes of 5 to 21 bits, or none.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. They have 128-bit identities, also with UUID names.

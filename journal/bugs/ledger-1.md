@@ -1,6 +1,6 @@
 # ledger-1: a correction rejects a guaranteed issue
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** A correction drew on the reservation as the conflict's writer.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. Corrections leave reservations alone.

@@ -1,6 +1,6 @@
 # ledger-19: every corrected inflow repays one shortfall
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** The unseen part of the shortfall never fell.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. Corrections add up as signed integers, after older shortfalls are written off.

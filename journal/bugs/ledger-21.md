@@ -1,6 +1,6 @@
 # ledger-21: correcting a duplicate acceptance delivers a later shipment
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** The handoff was looked up at the correction.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The match is stored at the rejection, and a legacy entry never means an offer of version 3.

@@ -1,6 +1,6 @@
 # ledger-22: an inflow that precedes a correction hides its shortfall
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** Only an inflow after the shortfall flagged.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The row remembers that reported outflows exceeded inflows, and the correction flags.

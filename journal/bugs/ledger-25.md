@@ -1,6 +1,6 @@
 # ledger-25: a saved count below the reserved quantity leaves no flag
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** The rules never saw an entry that its writer saw rejected.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. `Application::record_expected_rejection` flags its row.

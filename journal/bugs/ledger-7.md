@@ -1,6 +1,6 @@
 # ledger-7: a movement in a rejected resolving batch disappears
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** Only the conflict's rows were flagged.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The batch's own rows are flagged too.

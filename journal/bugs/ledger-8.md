@@ -1,6 +1,6 @@
 # ledger-8: an acceptance that is corrected before a removed writer's offer credits nothing
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** A revoked offer left no record.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. Every rejected offer has a row, and an acceptance records the whole route.

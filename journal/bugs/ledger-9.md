@@ -1,6 +1,6 @@
 # ledger-9: a returned load is booked as lost
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** An acceptance of 0 reversed the cancellation.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. The cancellation wins, and the source is flagged.

@@ -1,6 +1,6 @@
 # record-3: an old rejected offer makes an unchecked acceptance fail
 
-A model tester found it on real processes. It stays open under rules version 2, which is frozen.
+A model tester found it on real processes. Rules version 3, the default, has the fix. Version 2 is frozen, and keeps the bug until the raise.
 
 - **Cause.** An entry that saw no handoff looked like one of version 1.
 - **Fix, in [rules version 3](../ledger-rules-3.md),** which has the costs. It records that it saw none.
