@@ -400,10 +400,13 @@ impl<'a> StockCard<'a> {
         writes: Vec<(String, Balance)>,
         movements: &mut Vec<Movement>,
     ) {
-        let mut needs_movement = matches!(
-            operation,
-            Operation::Count(_) | Operation::AcceptHandoff(..)
-        );
+        let mut needs_movement = match operation {
+            // At its source, an acceptance by content may only set a flag.
+            Operation::AcceptHandoff(_, acceptance) => acceptance
+                .route
+                .is_none_or(|route| route.to == self.site.as_bytes()),
+            _ => matches!(operation, Operation::Count(_)),
+        };
         let steps = self.split_shortfalls(operation.type_name(), writes);
         let step_count = steps.len();
         for (index, (operation_type, lot, lot_balance)) in steps.into_iter().enumerate() {

@@ -12,7 +12,8 @@ use crate::{MAX_QUANTITY, tag};
 /// What the writer of one operation saw under rules version 3.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(crate) struct ObservedState<'a> {
-    /// The counts of the row that the operation debits or counts.
+    /// The counts of the row that the operation debits or counts. For an acceptance by content, the recorded
+    /// steps of all handoffs with its name and destination.
     pub source_counts: Identity,
     /// The counts of the row that it credits. For a count, the row's refused counts.
     pub destination_counts: Identity,
@@ -20,7 +21,8 @@ pub(crate) struct ObservedState<'a> {
     pub history: Identity,
     /// The task, handoff or reservation that had the operation's name, if there was one.
     pub instance: Option<Identity>,
-    /// Whether a withdrawal's reservation covered it, or a correction's conflict was closed.
+    /// Whether a withdrawal's reservation covered it, a correction's conflict was closed, or the end of a
+    /// handoff fitted no other offer of its waybill.
     pub is_settled: bool,
     /// For an adjustment in a batch with `conflict.resolve`, the row's unreserved quantity.
     pub unreserved_quantity: u64,

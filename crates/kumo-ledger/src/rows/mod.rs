@@ -30,7 +30,9 @@ pub(crate) type RowBuffer = SmallVec<[u8; 128]>;
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
-    /// By the identity of a rejected acceptance by content: the offer that it means.
+    /// By the identity of a rejected legacy acceptance or cancellation: the offer that it means.
+    LegacyMatch = b'a',
+    /// By a hash of a rejected acceptance by content: the offer that it means.
     ContentMatch = b'b',
     /// By stock key: the id of the last applied count. It outlives the stock row.
     LastCount = b'c',
@@ -38,6 +40,8 @@ pub(crate) enum Table {
     Deliveries = b'd',
     /// By name and destination: the source, item and lot of each unmatched early receipt.
     UnmatchedSources = b'e',
+    /// By a hash of a handoff's name and destination: the routes of its latest offers.
+    OfferedRoutes = b'f',
     /// By name: a [`Handoff`].
     Handoff = b'h',
     /// By site: its [`Inflows`].
@@ -46,6 +50,8 @@ pub(crate) enum Table {
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].
     Loss = b'l',
+    /// By a hash of an import marker and one of its receipts: the [`Delivery`] that a correction credited.
+    CorrectedImport = b'm',
     /// By base name of a handoff: its [`LegacyOffer`] records.
     LegacyOffers = b'n',
     /// By the identity of an offer: an [`OfferRow`].
@@ -58,7 +64,7 @@ pub(crate) enum Table {
     Stock = b's',
     /// By name: a [`Task`].
     Task = b't',
-    /// By name: a row for every reservation, open or ended. Version 3 stores its identity there.
+    /// By name: a row for every reservation, open or ended. Version 3 stores what its holder may issue there.
     UsedReservationName = b'u',
     /// By base name of a handoff: a list of [`Shipment`] records. Under version 3, by name, source,
     /// destination, item, lot and number: the [`Delivery`] of an early receipt.

@@ -19,7 +19,7 @@ pub(crate) struct StockRow {
 pub(crate) struct StockHistory {
     pub movements: Identity,
     pub counts: Identity,
-    /// The counts that their own writer saw rejected. They affect `needs_recount`, and never a quantity.
+    /// The counts and acceptances that their own writer saw rejected. They affect `needs_recount`, and never a quantity.
     pub refused_counts: Identity,
     /// The quantities of the open conflicts since the last count.
     pub pending_inflow: u64,
@@ -31,6 +31,10 @@ pub(crate) struct StockHistory {
     /// Whether the reported outflows have exceeded the stock without `pending_inflow`.
     pub depends_on_pending_inflow: bool,
     pub has_correction: bool,
+    /// Whether an earlier version wrote the row after its last count. That may have ended handoffs without a record.
+    pub has_legacy_quantity: bool,
+    /// With `has_legacy_quantity`, the unmatched early receipts from or to the row. Each sets `needs_recount`.
+    pub unmatched_receipt_count: u64,
 }
 
 impl StockRow {
@@ -39,6 +43,7 @@ impl StockRow {
         let history = match Balance::skip_fields(value)? {
             [] => StockHistory {
                 is_recount_requested: balance.needs_recount,
+                has_legacy_quantity: true,
                 ..StockHistory::default()
             },
             rest => codec::decode("stock history", rest)?,
@@ -47,7 +52,9 @@ impl StockRow {
     }
 
     pub fn encode(mut self) -> Vec<u8> {
-        self.balance.needs_recount = self.history.is_recount_requested || self.get_shortfall() > 0;
+        self.balance.needs_recount = self.history.is_recount_requested
+            || self.get_shortfall() > 0
+            || self.history.unmatched_receipt_count > 0;
         self.balance.is_disputed &= self.balance.reserved > 0;
         self.balance.is_disputed |= self.balance.reserved > self.balance.quantity;
         codec::encode(&(

@@ -14,7 +14,7 @@ pub(crate) enum OfferState {
     Recorded,
 }
 
-/// An acceptance that credited the destination.
+/// An acceptance, or the receipt of a corrected import.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub quantity: u64,
@@ -22,6 +22,8 @@ pub(crate) struct Delivery {
     pub counts: Identity,
     /// Whether its writer saw no open offer.
     pub is_by_content: bool,
+    /// Whether `conflict.correct` recorded it.
+    pub is_corrected: bool,
 }
 
 /// The steps of one handoff. Its effects follow from them, whatever their order.
@@ -33,6 +35,7 @@ pub(crate) struct OfferRow {
     pub alias: Option<(Vec<u8>, Vec<u8>)>,
     /// The counts of the source that the cancellation's writer saw.
     pub cancellation: Option<Identity>,
+    pub is_cancellation_corrected: bool,
     pub delivery: Option<Delivery>,
 }
 
@@ -74,14 +77,25 @@ pub(crate) struct WaybillRow {
     /// Every offer, acceptance and cancellation, applied or rejected.
     pub history: Identity,
     pub offer_count: u64,
+    /// Applied or rejected.
+    pub last_offer: Option<Identity>,
     /// The last offer, if it is cancelled.
     pub cancelled_offer: Option<Identity>,
-    /// Oldest first.
+    /// Oldest first. Each has its own alias, which bounds their number.
     pub open_offers: Vec<Identity>,
     pub last_delivery: Option<Delivery>,
+    pub last_cancelled_quantity: Option<u64>,
     /// The early receipts are numbered, and offers match them in that order.
     pub early_receipt_count: u64,
     pub matched_receipt_count: u64,
+    /// Whether, since `last_delivery`, a writer saved an acceptance that it saw rejected. It never affects a quantity.
+    pub has_refused_acceptance: bool,
+}
+
+impl WaybillRow {
+    pub fn has_unmatched_receipt(&self) -> bool {
+        self.matched_receipt_count < self.early_receipt_count
+    }
 }
 
 /// An offer that was written under an earlier rules version.

@@ -142,10 +142,10 @@ impl Device {
             parse_recorded_operation(json.get().as_bytes()).as_ref(),
             Ok(&bytes)
         );
-        // Only a count can change a row although its writer sees it rejected.
-        let previous_replay = json
-            .get()
-            .contains("stock.count")
+        // Only these can change a row although their writer sees them rejected.
+        let previous_replay = ["stock.count", "handoff.accept"]
+            .iter()
+            .any(|name| json.get().contains(name))
             .then(|| self.replay.clone());
         let outcome = self.replay.apply_operation(&context, &bytes, false);
         if let Some(reason) = outcome.reason().filter(|_| !options.skips_precheck) {

@@ -1,5 +1,6 @@
 //! The ledger through its public API: JSON in, outcomes and query results out.
 
+mod ambiguities;
 mod corrections;
 mod counts;
 mod device;

@@ -6,13 +6,13 @@ use serde::{Deserialize, Serialize};
 use super::offer::{Offer, Waybill};
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
-use crate::identity::Identity;
 use crate::operation::Acceptance;
 use crate::reason::{EXCESS_QUANTITY, NOT_FOUND};
-use crate::rows::{Delivery, Handoff, Route, Table};
+use crate::rows::{Delivery, Handoff, OfferState, Route, Table};
 use crate::rules::{Mode, Verdict, decode_row, ensure};
 
 /// An owned [`Offer`].
+#[derive(Serialize, Deserialize)]
 pub(super) struct OfferBuffer {
     pub name: Vec<u8>,
     pub handoff: Vec<u8>,
@@ -25,14 +25,6 @@ impl OfferBuffer {
             handoff: decode_row(Some(&self.handoff), Handoff::decode)?,
         })
     }
-}
-
-/// What an acceptance means if its writer saw no open offer.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-enum ContentMatch {
-    Offer(Identity),
-    Duplicate,
-    EarlyReceipt,
 }
 
 /// Returns the waybill and the quantity of an acceptance whose writer saw no open offer.
@@ -75,7 +67,8 @@ impl ExactExecutor<'_, '_> {
         if report.mode == Mode::Normal {
             // An acceptance by content may belong to a later offer, which then needs this cancellation.
             let row = self.read_offer(offer.compute_identity())?;
-            let is_cancellable = row.cancellation.is_none()
+            let is_cancellable = row.state == OfferState::Recorded
+                && row.cancellation.is_none()
                 && row.delivery.is_some_and(|delivery| delivery.is_by_content);
             ensure(
                 row.is_open() || (acceptance.is_none() && is_cancellable),
@@ -143,7 +136,7 @@ impl ExactExecutor<'_, '_> {
         Ok(Some(OfferBuffer { name, handoff }))
     }
 
-    fn build_delivery(
+    pub(super) fn build_delivery(
         &mut self,
         route: Route<'_>,
         quantity: u64,
@@ -155,31 +148,45 @@ impl ExactExecutor<'_, '_> {
             quantity,
             counts,
             is_by_content,
+            is_corrected: report.mode == Mode::Correction,
         })
     }
 
-    fn accept_offer(
+    pub(super) fn accept_offer(
         &mut self,
         offer: Offer<'_>,
         delivery: Delivery,
         report: Report<'_>,
     ) -> Verdict {
         let (waybill, destination) = (offer.get_waybill(), offer.handoff.route.destination());
-        self.match_early_receipt(offer)?;
+        if report.may_match_receipts() {
+            self.match_early_receipt(offer)?;
+        }
+        self.record_route_step(waybill, true, report)?;
         let row = self.read_offer(offer.compute_identity())?;
-        if row.delivery.is_some() {
+        if let Some(first) = row.delivery {
             self.compare_deliveries(waybill, row.delivery, delivery)?;
-            return self.skip_credit(&destination, delivery.quantity, report);
+            if delivery.quantity > row.quantity {
+                self.request_recount(&waybill.route.source)?;
+            }
+            let delivery = self.merge_deliveries(&destination, first, delivery, report)?;
+            return self.update_offer(offer, |row| row.delivery = Some(delivery));
         }
         let is_checked = report.mode == Mode::Normal && row.is_open();
         ensure(
             delivery.quantity <= row.quantity || !is_checked,
             EXCESS_QUANTITY,
         )?;
-        self.check_other_open_offers(offer)?;
-        self.check_early_near_matches(waybill, true)?;
+        self.check_other_open_offers(offer, report)?;
         self.update_offer(offer, |row| row.delivery = Some(delivery))?;
-        self.update_waybill(waybill, |row| row.last_delivery = Some(delivery))?;
+        let was_refused = self.update_waybill(waybill, |row| {
+            row.last_delivery = Some(delivery);
+            std::mem::take(&mut row.has_refused_acceptance)
+        })?;
+        // A count since the refused acceptance may include these goods.
+        if was_refused {
+            self.request_recount(&destination)?;
+        }
         self.credit_stock(&destination, delivery.quantity, report)
     }
 
@@ -190,33 +197,56 @@ impl ExactExecutor<'_, '_> {
                 route, quantity, ..
             },
         ) = (offer.compute_identity(), offer.handoff);
+        let counts = self.get_observed_counts(&route.source, Direction::Inflow, report)?;
+        let is_corrected = report.mode == Mode::Correction;
         if self.compare_cancellations(offer, report)? {
+            // Of two corrected cancellations, one that precedes the last count prevails in either order.
+            if is_corrected
+                && self.read_offer(id)?.is_cancellation_corrected
+                && counts != self.read_stock(&route.source)?.history.counts
+            {
+                self.update_offer(offer, |row| row.cancellation = Some(counts))?;
+            }
             return self.skip_credit(&route.source, quantity, report);
         }
-        self.check_other_open_offers(offer)?;
-        let counts = self.get_observed_counts(&route.source, Direction::Inflow, report)?;
-        self.update_offer(offer, |row| row.cancellation = Some(counts))?;
-        self.update_waybill(offer.get_waybill(), |row| row.cancelled_offer = Some(id))?;
+        self.check_other_open_offers(offer, report)?;
+        self.record_route_step(offer.get_waybill(), false, report)?;
+        self.update_offer(offer, |row| {
+            (row.cancellation, row.is_cancellation_corrected) = (Some(counts), is_corrected)
+        })?;
+        self.update_waybill(offer.get_waybill(), |row| {
+            (row.cancelled_offer, row.last_cancelled_quantity) = (Some(id), Some(quantity))
+        })?;
         match self.read_offer(id)?.is_returned() {
             true => self.credit_stock(&route.source, quantity, report),
             false => self.skip_credit(&route.source, quantity, report),
         }
     }
 
-    /// While another offer of the waybill is open, the end of `offer` may be that of the other's goods.
-    fn check_other_open_offers(&mut self, offer: Offer<'_>) -> Verdict {
+    /// While the waybill has another open offer or an early receipt, the end of `offer` may be that of
+    /// the other's goods. A correction goes by what its writer saw, because other corrections open offers.
+    fn check_other_open_offers(&mut self, offer: Offer<'_>, report: Report<'_>) -> Verdict {
+        let has_receipt = self
+            .read_waybill(offer.get_waybill())?
+            .has_unmatched_receipt();
+        if report.may_match_receipts() && (has_receipt || self.has_other_open_offer(offer)?) {
+            self.request_route_recounts(offer.handoff.route)?;
+        } else if has_receipt || report.observed.state.is_some_and(|state| !state.is_settled) {
+            self.request_recounts_if_reused(offer.get_waybill())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_other_open_offer(&mut self, offer: Offer<'_>) -> Verdict<bool> {
         let (id, row) = (
             offer.compute_identity(),
             self.read_waybill(offer.get_waybill())?,
         );
-        match row.open_offers.iter().any(|&other| other != id) {
-            true => self.request_route_recounts(offer.handoff.route),
-            false => Ok(()),
-        }
+        Ok(row.open_offers.iter().any(|&other| other != id))
     }
 
     /// Requests recounts unless `second` certainly reports the same goods as `first`, between the same counts.
-    fn compare_deliveries(
+    pub(super) fn compare_deliveries(
         &mut self,
         waybill: Waybill<'_>,
         first: Option<Delivery>,
@@ -243,81 +273,6 @@ impl ExactExecutor<'_, '_> {
         Ok(true)
     }
 
-    /// Returns the oldest open offer of `waybill` with `quantity`, or else with more, or else with less.
-    pub(super) fn find_open_offer(
-        &mut self,
-        waybill: Waybill<'_>,
-        quantity: u64,
-    ) -> Verdict<Option<Identity>> {
-        let mut offers = Vec::new();
-        for id in self.read_waybill(waybill)?.open_offers {
-            offers.push((id, self.read_offer(id)?.quantity));
-        }
-        let best = offers
-            .into_iter()
-            .min_by_key(|&(_, offered)| (offered != quantity, offered < quantity));
-        Ok(best.map(|(id, _)| id))
-    }
-
-    fn match_content(&mut self, waybill: Waybill<'_>, quantity: u64) -> Verdict<ContentMatch> {
-        if let Some(id) = self.find_open_offer(waybill, quantity)? {
-            return Ok(ContentMatch::Offer(id));
-        }
-        let row = self.read_waybill(waybill)?;
-        Ok(match (row.cancelled_offer, row.last_delivery) {
-            (Some(id), _) if self.read_offer(id)?.delivery.is_none() => ContentMatch::Offer(id),
-            (_, Some(delivery)) if delivery.quantity == quantity => ContentMatch::Duplicate,
-            _ => ContentMatch::EarlyReceipt,
-        })
-    }
-
-    fn accept_content(
-        &mut self,
-        waybill: Waybill<'_>,
-        quantity: u64,
-        report: Report<'_>,
-    ) -> Verdict {
-        let destination = &waybill.route.destination();
-        let mut content_match = self.match_content(waybill, quantity)?;
-        if report.mode == Mode::Normal {
-            ensure(content_match != ContentMatch::Duplicate, NOT_FOUND)?;
-            self.record_waybill_step(waybill, report)?;
-        } else {
-            content_match = self.take_content_match(report)?.unwrap_or(content_match);
-        }
-        self.request_recounts_if_reused(waybill)?;
-        let last_delivery = self.read_waybill(waybill)?.last_delivery;
-        let delivery = self.build_delivery(waybill.route, quantity, true, report)?;
-        if self.may_repeat_legacy_delivery(waybill, report)? {
-            self.request_recount(destination)?;
-        }
-        match content_match {
-            ContentMatch::Offer(id) => {
-                let offer = self.load_offer(waybill, id)?;
-                self.accept_offer(offer, delivery, report)
-            }
-            ContentMatch::Duplicate => {
-                self.compare_deliveries(waybill, last_delivery, delivery)?;
-                self.skip_credit(destination, quantity, report)
-            }
-            ContentMatch::EarlyReceipt => {
-                // It may instead be the last delivery, with another quantity.
-                if last_delivery.is_some() {
-                    self.request_recount(destination)?;
-                }
-                self.push_early_receipt(waybill, delivery)?;
-                self.credit_stock(destination, quantity, report)
-            }
-        }
-    }
-
-    fn take_content_match(&mut self, report: Report<'_>) -> Verdict<Option<ContentMatch>> {
-        let slot = self.resolve_record(Table::ContentMatch, report.id);
-        let content_match = self.read_record(slot)?;
-        self.base.transaction.delete(slot);
-        Ok(content_match)
-    }
-
     /// Records a rejected acceptance or cancellation, so that its correction cannot end a later offer.
     pub(super) fn record_rejected_end(
         &mut self,
@@ -327,13 +282,12 @@ impl ExactExecutor<'_, '_> {
     ) -> Verdict {
         self.convert_legacy_rows(name)?;
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            let content_match = self.match_content(waybill, quantity)?;
-            if content_match != ContentMatch::EarlyReceipt {
-                let slot = self.resolve_record(Table::ContentMatch, report.id);
-                self.write_record(slot, &content_match);
-            }
+            self.store_content_match(waybill, quantity, report)?;
             self.record_waybill_step(waybill, report)?;
         } else if let Some(buffer) = self.find_offer(name, report)? {
+            if report.is_legacy() {
+                self.store_legacy_match(&buffer, report);
+            }
             self.record_waybill_step(buffer.decode_offer()?.get_waybill(), report)?;
         }
         Ok(())
@@ -347,7 +301,7 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            self.take_content_match(report)?;
+            self.take_content_match(waybill, report)?;
             if let first @ Some(_) = self.read_waybill(waybill)?.last_delivery {
                 let second = self.build_delivery(waybill.route, quantity, true, report)?;
                 self.compare_deliveries(waybill, first, second)?;

@@ -52,6 +52,8 @@ impl ExactExecutor<'_, '_> {
             is_recount_deferred: false,
             depends_on_pending_inflow: false,
             has_correction: false,
+            has_legacy_quantity: false,
+            unmatched_receipt_count: 0,
             ..row.history
         };
         push_count(&mut row, report);

@@ -14,10 +14,15 @@ use crate::application::contains_operation;
 use crate::observed::Fact;
 use crate::operation::{Operation, count_operations};
 use crate::reason::{NOT_FOUND, OVERFLOW};
-use crate::rows::{OfferState, StockKey, StockRow, Table, decode_key, get_base_name};
+use crate::rows::{StockKey, StockRow, Table, decode_key, get_base_name};
 use crate::rules::import::{MarkerState, find_marker};
 use crate::rules::resolution::{Decision, Tombstone};
 use crate::rules::{Executor, Mode, Verdict, decode_row, ensure};
+
+/// The most stock rows that one operation reports on: two for each offer that a legacy one may mean.
+const MAX_ROWS_PER_OPERATION: usize = 2 * super::legacy::MAX_CANDIDATE_COUNT;
+/// The most stock rows in a tombstone or a `conflict.resolve`. Only a legacy conflict can report on more.
+const MAX_RECORDED_ROW_COUNT: usize = 2 * MAX_LIST_LENGTH;
 
 /// The row keys of stock rows.
 pub(super) type StockKeys = BTreeSet<Vec<u8>>;
@@ -66,6 +71,12 @@ impl ExactExecutor<'_, '_> {
         ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)
     }
 
+    /// Like [`count_decided_operations`](Self::count_decided_operations), for a conflict of which only `keys` are known.
+    pub(super) fn count_decided_rows(&mut self, keys: &StockKeys) -> Verdict {
+        self.base.corrected_count += keys.len().div_ceil(MAX_ROWS_PER_OPERATION);
+        ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)
+    }
+
     fn close_conflict(&mut self, id: EntryId, decision: Decision) -> Verdict {
         let stock_keys = self.find_conflict_keys(id)?;
         if !stock_keys.is_empty() {
@@ -111,29 +122,25 @@ impl ExactExecutor<'_, '_> {
         if self.has_unknown_goods(bytes)? {
             return Ok(false);
         }
-        let mut marker_state = MarkerState::Absent;
+        let (mut marker_state, mut import_position) = (MarkerState::Absent, None);
         self.visit_reports(bytes, Mode::Correction, |executor, operation, report| {
             marker_state = marker_state.advance(operation, executor.base.transaction);
             executor.mark_rows_corrected(operation, report)?;
-            match (marker_state, operation, find_marker(operation)) {
-                (MarkerState::Absent, _, Some((key, value))) => {
+            if let (Operation::Receive(stock, quantity), Some(position)) =
+                (operation, &mut import_position)
+            {
+                executor.correct_import(position, marker_state, stock, *quantity, report)?;
+                position.1 += 1;
+                return Ok(());
+            }
+            import_position = find_marker(operation).map(|(key, value)| {
+                if marker_state == MarkerState::Absent {
                     let slot = executor.base.transaction.resolve_key(&key);
                     executor.base.transaction.put(slot, value);
-                    Ok(())
                 }
-                (MarkerState::Absent, ..) => executor.move_goods(operation, report),
-                (_, Operation::Receive(stock, quantity), _) => {
-                    // The other import may have followed a count that includes these goods.
-                    let counts = executor.get_observed_counts(stock, Direction::Inflow, report)?;
-                    if marker_state == MarkerState::OtherQuantity
-                        || counts != executor.read_stock(stock)?.history.counts
-                    {
-                        executor.request_recount(stock)?;
-                    }
-                    executor.skip_credit(stock, *quantity, report)
-                }
-                _ => Ok(()),
-            }
+                (key, 0)
+            });
+            executor.move_goods(operation, report)
         })?;
         Ok(true)
     }
@@ -145,7 +152,13 @@ impl ExactExecutor<'_, '_> {
     ) -> Verdict {
         let mut keys = StockKeys::new();
         self.collect_stock_keys(operation, report, &mut keys)?;
-        self.update_rows(&keys, |row| mark_corrected(row, report))
+        self.update_rows(&keys, |row| {
+            mark_corrected(row, report);
+            // Whether this operation changes the row may depend on the order of the corrections.
+            if report.mode == Mode::Correction {
+                row.repay_shortfall();
+            }
+        })
     }
 
     /// Whether the entry `bytes` ends a handoff that it only names, and of which no row is left. Such a
@@ -174,7 +187,11 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn dispute_resolution(&mut self, id: EntryId, report: Report<'_>) -> Verdict {
         let has_seen_decision =
             report.get_state().is_settled || report.observed.get(Fact::Revision).is_some();
-        match self.base.read_tombstone(id)? {
+        let tombstone = self.base.read_tombstone(id)?;
+        if let Some(tombstone) = &tombstone {
+            self.count_decided_rows(&tombstone.stock_keys)?;
+        }
+        match tombstone {
             Some(tombstone) if tombstone.decision == Decision::Resolved && !has_seen_decision => {
                 self.request_recounts(&tombstone.stock_keys)?;
                 self.base.set_decision(id, Decision::Disputed)
@@ -221,20 +238,17 @@ impl ExactExecutor<'_, '_> {
             if follows_counts && direction == Direction::Inflow {
                 row.discard_inflow();
             }
-            // The batch may replace a movement that a count already includes.
-            if !follows_counts && repetitions.has_other_movement(&stock) {
+            // This entry or another may replace a movement that a count already includes.
+            if !follows_counts
+                && (!operation.is_handoff_end() || repetitions.has_other_movement(&stock))
+            {
                 row.request_recount();
             }
             self.write_stock(&stock, row)?;
         }
         match *operation {
             Operation::OfferHandoff(name, transfer) => {
-                self.convert_legacy_rows(name)?;
-                self.update_offer(self.build_offer(name, &transfer, report), |row| {
-                    if row.state == OfferState::Conflict {
-                        row.state = OfferState::Discarded;
-                    }
-                })
+                self.discard_offer(self.build_offer(name, &transfer, report))
             }
             Operation::AcceptHandoff(name, acceptance) => {
                 self.discard_end(name, Some(acceptance), report)
@@ -255,7 +269,8 @@ impl ExactExecutor<'_, '_> {
         };
         match decode_conflict(id, &row)? {
             Some(conflict) => self.run_as_conflict(&conflict, |executor| {
-                executor.list_stock_keys(conflict.operation)
+                let keys = executor.list_stock_keys(conflict.operation)?;
+                Ok(keys.into_iter().take(MAX_RECORDED_ROW_COUNT).collect())
             }),
             None => Ok(StockKeys::new()),
         }

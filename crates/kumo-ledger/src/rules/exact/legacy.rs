@@ -16,6 +16,8 @@ use crate::rules::{Mode, Verdict, decode_row};
 
 /// The legacy offers that are indexed for one name. Each change copies them all.
 const MAX_LEGACY_OFFER_COUNT: usize = 256;
+/// A legacy acceptance or cancellation means one of this many latest offers that match its recorded fields.
+pub(super) const MAX_CANDIDATE_COUNT: usize = 32;
 
 impl ExactExecutor<'_, '_> {
     /// Converts the shipment records of `name`, and the handoff that an earlier version opened under it.
@@ -50,6 +52,7 @@ impl ExactExecutor<'_, '_> {
             quantity: handoff.quantity,
             counts: Identity::UNKNOWN,
             is_by_content: false,
+            is_corrected: false,
         };
         let mut row = OfferRow {
             state: OfferState::Recorded,
@@ -135,6 +138,7 @@ impl ExactExecutor<'_, '_> {
             );
         }
         offers.retain(|offer| target.matches(&offer.handoff));
+        offers.drain(..offers.len().saturating_sub(MAX_CANDIDATE_COUNT));
         let build_candidate =
             |LegacyOffer {
                  name,
@@ -144,26 +148,41 @@ impl ExactExecutor<'_, '_> {
         Ok(offers.into_iter().map(build_candidate).collect())
     }
 
+    /// Stores the offer that the rejected `report` means at its position, which no other correction then changes.
+    pub(super) fn store_legacy_match(&mut self, buffer: &OfferBuffer, report: Report<'_>) {
+        let slot = self.resolve_record(Table::LegacyMatch, report.id);
+        self.write_record(slot, buffer);
+    }
+
     pub(super) fn find_legacy_offer(
         &mut self,
         name: &[u8],
         report: Report<'_>,
     ) -> Verdict<Option<OfferBuffer>> {
+        if report.mode != Mode::Normal {
+            let slot = self.resolve_record(Table::LegacyMatch, report.id);
+            if let Some(buffer) = self.read_record(slot)? {
+                self.base.transaction.delete(slot);
+                return Ok(Some(buffer));
+            }
+        }
         let mut candidates = self.list_legacy_candidates(name, report.observed)?;
         if candidates.len() == 1 {
             return Ok(candidates.pop().map(|(buffer, _)| buffer));
         }
-        let mut open = None;
+        let (mut own, mut open) = (None, None);
         for (buffer, is_own) in candidates {
             let row = self.read_offer(buffer.decode_offer()?.compute_identity())?;
             if is_own && row.state != OfferState::Discarded && !row.has_ended() {
-                return Ok(Some(buffer));
-            }
-            if row.is_open() && report.mode == Mode::Normal {
+                if report.mode != Mode::Normal {
+                    return Ok(Some(buffer));
+                }
+                own = Some(buffer);
+            } else if row.is_open() && report.mode == Mode::Normal {
                 open = Some(buffer);
             }
         }
-        Ok(open)
+        Ok(own.or(open))
     }
 
     /// Requests recounts for every offer that `report` may mean, unless it recorded a stamp that only one has.

@@ -4,14 +4,17 @@
 //! A **legacy** operation was written under an earlier version, and has no [`ObservedState`].
 
 mod closing;
+mod content;
 mod count;
 mod decision;
+mod import;
 mod legacy;
 mod near_match;
 mod observe;
 mod offer;
 mod rejection;
 mod repetition;
+mod reservation;
 mod stock;
 
 use kumo_log::codec;
@@ -48,6 +51,12 @@ struct Report<'a> {
 impl<'a> Report<'a> {
     fn is_legacy(&self) -> bool {
         self.observed.state.is_none()
+    }
+
+    /// Offers and early receipts are matched at their own positions, so that the order of corrections has no
+    /// effect. An earlier version has not done that for its conflicts.
+    fn may_match_receipts(&self) -> bool {
+        self.mode != Mode::Correction || self.is_legacy()
     }
 
     fn get_state(&self) -> ObservedState<'a> {
@@ -111,7 +120,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
                 holder,
                 ..
             } => self.reserve_stock(stock, quantity, holder, report),
-            Operation::ReleaseReservation(_) => self.release_reservation(report),
+            Operation::ReleaseReservation(name) => self.release_reservation(name, report),
             Operation::CreateTask { site, title, .. } if !report.is_legacy() => {
                 let slot = self.base.take_unused_slot()?;
                 let task = Task {

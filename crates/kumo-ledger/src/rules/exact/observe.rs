@@ -5,7 +5,7 @@ use kumo_log::field::write_integer;
 use kumo_view::{KeyList, Reason};
 
 use super::closing::OfferBuffer;
-use super::offer::Waybill;
+use super::offer::{Offer, Waybill};
 use super::repetition::Repetitions;
 use super::{ExactExecutor, Report};
 use crate::goods::GoodsMovement;
@@ -109,12 +109,17 @@ impl ExactExecutor<'_, '_> {
                 });
                 (state.instance, waybill) =
                     (Some(offer.compute_identity()), Some(offer.get_waybill()));
+                state.is_settled = !self.has_other_open_offer(offer)?
+                    && !self.matches_earlier_offer(offer, operation)?;
                 if offer.name != *name {
                     state.names = offer.name;
                 }
             }
             (Operation::AcceptHandoff(name, acceptance), None) => {
-                waybill = acceptance.route.map(|route| Waybill { name, route })
+                waybill = acceptance.route.map(|route| Waybill { name, route });
+                if let Some(waybill) = waybill {
+                    state.source_counts = self.read_offered_routes(waybill)?.1.steps;
+                }
             }
             (Operation::OfferHandoff(name, transfer), _) => {
                 waybill = Some(Waybill {
@@ -151,6 +156,30 @@ impl ExactExecutor<'_, '_> {
         self.observe_reservation(operation, &mut observed, &mut state)?;
         observed.write(output);
         Ok(codec::encode(&state))
+    }
+
+    /// Whether `operation` accepts less than `offer`, and exactly its waybill's last delivery or cancellation.
+    fn matches_earlier_offer(
+        &mut self,
+        offer: Offer<'_>,
+        operation: &Operation<'_>,
+    ) -> Verdict<bool> {
+        let Operation::AcceptHandoff(
+            _,
+            Acceptance {
+                quantity: Some(quantity),
+                ..
+            },
+        ) = *operation
+        else {
+            return Ok(false);
+        };
+        let row = self.read_waybill(offer.get_waybill())?;
+        let earlier_quantities = [
+            row.last_delivery.map(|delivery| delivery.quantity),
+            row.last_cancelled_quantity,
+        ];
+        Ok(quantity < offer.handoff.quantity && earlier_quantities.contains(&Some(quantity)))
     }
 
     fn observe_conflict_keys(&mut self, operation: &Operation<'_>) -> Verdict<Vec<u8>> {

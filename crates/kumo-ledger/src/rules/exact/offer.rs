@@ -1,6 +1,6 @@
 //! Offers, and the effects that follow from the steps of a handoff.
 
-use kumo_view::Slot;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{ExactExecutor, Report};
 use crate::MAX_QUANTITY;
@@ -13,6 +13,10 @@ use crate::rows::{
 };
 use crate::rules::{Mode, Verdict, ensure};
 
+/// A corrected offer tries this many consecutive aliases, and then pseudorandom ones up to `MAX_ALIAS_ATTEMPTS`.
+const CONSECUTIVE_ALIAS_COUNT: u64 = 32;
+const MAX_ALIAS_ATTEMPTS: u64 = 96;
+
 /// A name and a route.
 #[derive(Clone, Copy)]
 pub(super) struct Waybill<'a> {
@@ -21,7 +25,7 @@ pub(super) struct Waybill<'a> {
 }
 
 impl<'a> Waybill<'a> {
-    fn list_names(&self) -> [&'a [u8]; 5] {
+    pub fn list_names(&self) -> [&'a [u8]; 5] {
         let Route { source, to } = self.route;
         [self.name, source.site, to, source.item, source.lot]
     }
@@ -110,7 +114,10 @@ impl ExactExecutor<'_, '_> {
         self.update_offer(offer, |row| {
             (row.state, row.delivery) = (OfferState::Recorded, row.delivery.or(delivery))
         })?;
-        self.match_early_receipt(offer)
+        if report.may_match_receipts() {
+            self.match_early_receipt(offer)?;
+        }
+        self.record_route_step(waybill, false, report)
     }
 
     pub(super) fn record_rejected_offer(
@@ -129,26 +136,61 @@ impl ExactExecutor<'_, '_> {
             },
         };
         self.insert_offer(offer, row, self.base.writer)?;
+        if state == OfferState::Conflict {
+            self.match_early_receipt(offer)?;
+        }
         self.record_waybill_step(offer.get_waybill(), report)
     }
 
-    /// An acceptance by content that met a cancelled offer more probably means the concurrent offer `report`.
+    /// An acceptance by content more probably means the new offer `report` than a rejected one, or than a
+    /// cancelled one if `report` is concurrent.
     fn take_misassigned_delivery(
         &mut self,
         waybill: Waybill<'_>,
         report: Report<'_>,
     ) -> Verdict<Option<Delivery>> {
-        let (row, mut delivery) = (self.read_waybill(waybill)?, None);
-        if let Some(id) = row
+        let row = self.read_waybill(waybill)?;
+        let cancelled_offer = row
             .cancelled_offer
-            .filter(|_| row.history != report.get_state().history)
-        {
-            let offer = self.load_offer(waybill, id)?;
-            self.update_offer(offer, |row| {
-                delivery = row.delivery.take_if(|delivery| delivery.is_by_content)
-            })?;
+            .filter(|_| row.history != report.get_state().history);
+        let Some(id) = self.find_rejected_offer(&row)?.or(cancelled_offer) else {
+            return Ok(None);
+        };
+        let offer = self.load_offer(waybill, id)?;
+        let delivery = self.take_content_delivery(offer)?;
+        if delivery.is_some() {
+            self.request_route_recounts(waybill.route)?;
         }
         Ok(delivery)
+    }
+
+    fn take_content_delivery(&mut self, offer: Offer<'_>) -> Verdict<Option<Delivery>> {
+        let mut delivery = None;
+        self.update_offer(offer, |row| {
+            delivery = row.delivery.take_if(|delivery| delivery.is_by_content)
+        })?;
+        Ok(delivery)
+    }
+
+    /// Returns the last offer in `row` if it is an open conflict.
+    pub(super) fn find_rejected_offer(&mut self, row: &WaybillRow) -> Verdict<Option<Identity>> {
+        Ok(match row.last_offer {
+            Some(id) if self.read_offer(id)?.state == OfferState::Conflict => Some(id),
+            _ => None,
+        })
+    }
+
+    /// Closes the conflict of `offer` without its goods. Its acceptance by content becomes an early receipt.
+    pub(super) fn discard_offer(&mut self, offer: Offer<'_>) -> Verdict {
+        self.convert_legacy_rows(offer.name)?;
+        if self.read_offer(offer.compute_identity())?.state != OfferState::Conflict {
+            return self.update_offer(offer, |_| {});
+        }
+        if let Some(delivery) = self.take_content_delivery(offer)? {
+            self.push_early_receipt(offer.get_waybill(), delivery)?;
+            self.request_recounts_if_reused(offer.get_waybill())?;
+        }
+        self.update_offer(offer, |row| row.state = OfferState::Discarded)
     }
 
     fn has_offer(&mut self, offer: Offer<'_>) -> bool {
@@ -177,6 +219,7 @@ impl ExactExecutor<'_, '_> {
         }
         self.update_waybill(offer.get_waybill(), |waybill| {
             waybill.offer_count += 1;
+            waybill.last_offer = Some(id);
             waybill.cancelled_offer = row.cancellation.map(|_| id);
             waybill.open_offers.retain(|&other| other != id);
             waybill.open_offers.extend(row.is_open().then_some(id));
@@ -201,7 +244,6 @@ impl ExactExecutor<'_, '_> {
                 .open_handoff(offer)?
                 .map(|alias| (offer.name.to_vec(), alias));
             self.update_waybill(offer.get_waybill(), |row| row.open_offers.push(id))?;
-            self.check_early_near_matches(offer.get_waybill(), false)?;
         } else if old.is_open() && !new.is_open() {
             let name = old.alias.as_ref().map_or(offer.name, |(_, alias)| alias);
             let slot = self.base.resolve_row(Table::Handoff, &[name]);
@@ -219,19 +261,20 @@ impl ExactExecutor<'_, '_> {
             loss.quantity = MAX_QUANTITY.min(other_losses + new.get_lost_quantity());
             self.base.write_balance(slot, loss)?;
         }
-        if let Some(counts) = old
-            .cancellation
-            .filter(|_| old.is_returned() != new.is_returned())
-        {
-            self.update_stock(&route.source, |row| {
-                match (row.history.counts == counts, new.is_returned()) {
-                    (true, true) => row.balance.quantity += new.quantity,
-                    (true, false) => row.subtract_goods(new.quantity),
-                    // A later count shows whether the goods came back.
-                    (false, _) => {}
-                }
-                row.repay_shortfall();
-            })?;
+        if old.cancellation.is_some() {
+            // A later count shows whether the goods came back.
+            let counts = self.read_stock(&route.source)?.history.counts;
+            let is_credited =
+                |row: &OfferRow| row.is_returned() && row.cancellation == Some(counts);
+            if is_credited(&old) != is_credited(&new) {
+                self.update_stock(&route.source, |row| {
+                    match is_credited(&new) {
+                        true => row.balance.quantity += new.quantity,
+                        false => row.subtract_goods(new.quantity),
+                    }
+                    row.repay_shortfall();
+                })?;
+            }
         }
         if new.is_contradictory() {
             self.request_recount(&route.source)?;
@@ -243,7 +286,14 @@ impl ExactExecutor<'_, '_> {
 
     /// Opens `offer` under its name, or else under the returned alias.
     fn open_handoff(&mut self, offer: Offer<'_>) -> Verdict<Option<Vec<u8>>> {
-        for alias_number in 1..=MAX_ALIAS_NUMBER {
+        for attempt in 1..=MAX_ALIAS_ATTEMPTS {
+            let alias_number = match attempt {
+                ..=CONSECUTIVE_ALIAS_COUNT => attempt,
+                _ => {
+                    1 + xxh3_64_with_seed(&offer.compute_identity().to_bytes(), attempt)
+                        % MAX_ALIAS_NUMBER
+                }
+            };
             let name = format_alias(offer.name, alias_number);
             let slot = self.base.resolve_row(Table::Handoff, &[&name]);
             if self.base.transaction.get(slot).is_none() {
@@ -298,51 +348,5 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn request_route_recounts(&mut self, route: Route<'_>) -> Verdict {
         self.request_recount(&route.source)?;
         self.request_recount(&route.destination())
-    }
-
-    fn resolve_early_receipt(&mut self, waybill: Waybill<'_>, number: u64) -> Slot {
-        let number = format!("{number:016x}");
-        let names = [&waybill.list_names()[..], &[number.as_bytes()]].concat();
-        self.base.resolve_row(Table::Shipments, &names)
-    }
-
-    pub(super) fn push_early_receipt(
-        &mut self,
-        waybill: Waybill<'_>,
-        delivery: Delivery,
-    ) -> Verdict {
-        let number = self.update_waybill(waybill, |row| {
-            row.last_delivery = Some(delivery);
-            row.early_receipt_count += 1;
-            row.early_receipt_count - 1
-        })?;
-        let slot = self.resolve_early_receipt(waybill, number);
-        self.write_record(slot, &delivery);
-        self.set_unmatched(waybill, true)?;
-        self.check_open_near_match(waybill)
-    }
-
-    /// Gives `offer` the oldest early receipt of its waybill, unless it is delivered.
-    pub(super) fn match_early_receipt(&mut self, offer: Offer<'_>) -> Verdict {
-        let waybill = offer.get_waybill();
-        let row = self.read_waybill(waybill)?;
-        if row.matched_receipt_count == row.early_receipt_count
-            || self
-                .read_offer(offer.compute_identity())?
-                .delivery
-                .is_some()
-        {
-            return Ok(());
-        }
-        let slot = self.resolve_early_receipt(waybill, row.matched_receipt_count);
-        let delivery = self.read_record(slot)?;
-        self.base.transaction.delete(slot);
-        self.update_waybill(waybill, |row| row.matched_receipt_count += 1)?;
-        self.set_unmatched(
-            waybill,
-            row.matched_receipt_count + 1 < row.early_receipt_count,
-        )?;
-        self.update_offer(offer, |row| row.delivery = delivery)?;
-        self.request_recounts_if_reused(waybill)
     }
 }

@@ -4,20 +4,16 @@ use kumo_log::codec;
 use kumo_view::Reason;
 
 use super::decision::StockKeys;
+use super::offer::Waybill;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
-use crate::MAX_LIST_LENGTH;
 use crate::application::contains_operation;
 use crate::goods::GoodsMovement;
 use crate::operation::{Operation, visit_operations};
 use crate::prefix::Prefix;
-use crate::reason::OVERFLOW;
 use crate::rows::{OfferState, StockKey};
 use crate::rules::import::MarkerState;
-use crate::rules::{Mode, Verdict, ensure};
-
-/// This many rows of a rejected `conflict.resolve` count as one operation in the bound on an entry's work.
-const MAX_ROWS_PER_OPERATION: usize = 16;
+use crate::rules::{Mode, Verdict};
 
 /// Lists the rows that `operation` changes, each with the direction and the quantity.
 pub(super) fn list_changes<'a>(
@@ -107,7 +103,23 @@ impl ExactExecutor<'_, '_> {
             self.request_recounts(&keys)?;
             self.visit_reports(bytes, Mode::Normal, Self::record_rejected_resolution)?;
         }
-        Ok(is_conflict)
+        Ok(is_conflict || self.resolves_unknown_entry(bytes)?)
+    }
+
+    /// Whether a legacy `conflict.resolve` in `bytes` names an entry that may be applied. No row has that
+    /// entry's goods, so only a conflict can show that its writer wanted them discarded.
+    fn resolves_unknown_entry(&mut self, bytes: &[u8]) -> Verdict<bool> {
+        let mut is_unknown = false;
+        self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
+            if let Operation::ResolveConflict(id) = *operation
+                && report.is_legacy()
+            {
+                is_unknown |= executor.read_conflict_row(id).is_none()
+                    && executor.base.read_tombstone(id)?.is_none();
+            }
+            Ok(())
+        })?;
+        Ok(is_unknown)
     }
 
     /// The first entry of the request has recorded the goods. Either one may tell when they moved.
@@ -141,24 +153,39 @@ impl ExactExecutor<'_, '_> {
             }
             None => self.find_conflict_keys(id)?,
         };
-        self.base.corrected_count += keys.len().div_ceil(MAX_ROWS_PER_OPERATION);
-        ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)?;
+        self.count_decided_rows(&keys)?;
         self.request_recounts(&keys)
     }
 
-    /// Records the counts of the entry `bytes`, which its own writer saw rejected and saved anyway.
+    /// Records the counts and the acceptances by content of the entry `bytes`, which its own writer saw rejected
+    /// and saved anyway. An acceptance that equals the last delivery may be that of the next shipment.
     pub fn record_refused_counts(&mut self, bytes: &[u8], reason: Reason) -> Verdict {
         self.defers_recounts = reason == Reason::WRITER_REVOKED;
-        self.visit_reports(
-            bytes,
-            Mode::Normal,
-            |executor, operation, report| match operation {
-                Operation::Count(count) => executor.update_stock(&count.stock, |row| {
-                    row.history.refused_counts += report.id;
-                    row.request_recount();
-                }),
-                _ => Ok(()),
-            },
-        )
+        self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
+            let stock = match *operation {
+                Operation::Count(ref count) => count.stock,
+                Operation::AcceptHandoff(name, acceptance) if !executor.defers_recounts => {
+                    let Some(waybill) = acceptance.route.map(|route| Waybill { name, route })
+                    else {
+                        return Ok(());
+                    };
+                    executor.update_waybill(waybill, |row| row.has_refused_acceptance = true)?;
+                    // It may also contradict the cancellation of an earlier offer.
+                    if executor.read_waybill(waybill)?.offer_count > 1 {
+                        executor.record_refusal(&waybill.route.source, report)?;
+                    }
+                    waybill.route.destination()
+                }
+                _ => return Ok(()),
+            };
+            executor.record_refusal(&stock, report)
+        })
+    }
+
+    fn record_refusal(&mut self, stock: &StockKey<'_>, report: Report<'_>) -> Verdict {
+        self.update_stock(stock, |row| {
+            row.history.refused_counts += report.id;
+            row.request_recount();
+        })
     }
 }

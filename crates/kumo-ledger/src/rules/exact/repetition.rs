@@ -7,6 +7,7 @@ use kumo_log::EntryId;
 use kumo_view::Reason;
 
 use super::decision::decode_conflict;
+use super::rejection::list_changes;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
 use crate::application::contains_operation;
@@ -72,6 +73,8 @@ pub(super) struct Repetitions<'a> {
     originals: BTreeMap<usize, Original<'a>>,
     /// The rows of the batch's other movements.
     other_rows: Vec<StockKey<'a>>,
+    /// Whether those may replace a legacy movement, which does not show the counts that it preceded.
+    has_legacy_original: bool,
 }
 
 impl<'a> Repetitions<'a> {
@@ -120,6 +123,9 @@ impl<'a> Repetitions<'a> {
             index += 1;
             Ok(())
         })?;
+        repetitions.has_legacy_original = unmatched
+            .iter()
+            .any(|original| original.get_report().is_legacy());
         Ok(repetitions)
     }
 
@@ -164,6 +170,11 @@ impl ExactExecutor<'_, '_> {
         index: usize,
         repetitions: &Repetitions<'_>,
     ) -> Verdict {
+        if repetitions.has_legacy_original {
+            for (stock, ..) in list_changes(operation, report) {
+                self.request_recount(&stock)?;
+            }
+        }
         match (repetitions.originals.get(&index), operation) {
             (Some(original), _) => self.repeat_movement(operation, original),
             (None, &Operation::Adjust(stock, delta @ 0..)) => {

@@ -1,16 +1,11 @@
-//! Movements and reservations of stock.
+//! Movements of stock.
 
 use super::{ExactExecutor, Report};
 use crate::MAX_QUANTITY;
 use crate::identity::Identity;
 use crate::observed::Fact;
-use crate::operation::Withdrawal;
-use crate::reason::{INSUFFICIENT_STOCK, NOT_OWNER, OVERFLOW};
-use crate::rows::{Reservation, StockKey, StockRow, Table};
-use crate::rules::instance::compute_stamp;
-use crate::rules::stock::{
-    check_reservation, check_reserved_withdrawal, decode_observed_reservation,
-};
+use crate::reason::{INSUFFICIENT_STOCK, OVERFLOW};
+use crate::rows::{Delivery, StockKey, StockRow, Table};
 use crate::rules::{Mode, Verdict, decode_row_or_default, ensure};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -76,6 +71,13 @@ impl ExactExecutor<'_, '_> {
         Ok(counts)
     }
 
+    /// A count that was ordered under version 1 has no stamp, so only its own log is known to have seen it.
+    fn may_miss_version_1_count(&mut self, stock: &StockKey<'_>, row: &StockRow) -> Verdict<bool> {
+        let slot = self.base.resolve_row(Table::LastCount, &stock.names());
+        let count_id = self.base.read_count_id(slot)?;
+        Ok(row.balance.count_stamp == 0 && count_id.is_some_and(|id| id.log != self.base.id.log))
+    }
+
     /// Returns the row with a new movement in its history, or without a conflict's pending `quantity`, and
     /// whether the movement follows every count. If not, a count includes it or the row needs a recount.
     pub(super) fn begin_movement(
@@ -90,7 +92,8 @@ impl ExactExecutor<'_, '_> {
             self.get_observed_counts(stock, direction, report)? == row.history.counts;
         if report.mode == Mode::Normal {
             row.history.movements += report.id;
-            row.history.is_recount_requested |= !follows_counts;
+            row.history.is_recount_requested |= !follows_counts
+                || (report.is_legacy() && self.may_miss_version_1_count(stock, &row)?);
             if direction == Direction::Inflow {
                 row.limit_shortfall();
             }
@@ -102,7 +105,7 @@ impl ExactExecutor<'_, '_> {
     }
 
     /// Like [`begin_movement`](Self::begin_movement), and returns whether the quantity is to change.
-    fn begin_change(
+    pub(super) fn begin_change(
         &mut self,
         stock: &StockKey<'_>,
         direction: Direction,
@@ -166,6 +169,30 @@ impl ExactExecutor<'_, '_> {
         self.write_stock(stock, row)
     }
 
+    /// Runs the inflow `second`, whose goods `first` has recorded, and returns the one that prevails. Of two
+    /// corrections, in either order, that is one that precedes the last count, or else the larger.
+    pub(super) fn merge_deliveries(
+        &mut self,
+        stock: &StockKey<'_>,
+        first: Delivery,
+        second: Delivery,
+        report: Report<'_>,
+    ) -> Verdict<Delivery> {
+        self.skip_credit(stock, second.quantity, report)?;
+        let mut row = self.read_stock(stock)?;
+        let [first_rank, second_rank] = [first, second]
+            .map(|delivery| (delivery.counts != row.history.counts, delivery.quantity));
+        if !(first.is_corrected && second.is_corrected && second_rank > first_rank) {
+            return Ok(first);
+        }
+        let get_credit = |(is_counted, quantity)| if is_counted { 0 } else { quantity };
+        row.balance.quantity += get_credit(second_rank);
+        row.subtract_goods(get_credit(first_rank));
+        row.repay_shortfall();
+        self.write_stock(stock, row)?;
+        Ok(second)
+    }
+
     pub(super) fn debit_unreserved_stock(
         &mut self,
         stock: &StockKey<'_>,
@@ -188,146 +215,6 @@ impl ExactExecutor<'_, '_> {
             Mode::Repetition => {}
         }
         self.write_stock(stock, row)
-    }
-
-    /// An issue that its writer saw covered by a reservation applies even if that has since been released
-    /// or used, for example by the same device before a restore.
-    pub(super) fn issue_stock(
-        &mut self,
-        withdrawal: &Withdrawal<'_>,
-        report: Report<'_>,
-    ) -> Verdict {
-        let state = report.get_state();
-        if let Some((name, id)) = withdrawal.reservation.zip(state.instance)
-            && state.is_settled
-            && report.mode == Mode::Normal
-        {
-            let slot = self.base.resolve_row(Table::UsedReservationName, &[name]);
-            // The row of an earlier version is empty. Its reservation was confirmed before this entry was written.
-            if self
-                .base
-                .transaction
-                .get(slot)
-                .is_some_and(|row| row.is_empty() || row == id.to_bytes())
-            {
-                return self.draw_from_reservation(name, withdrawal, report);
-            }
-        }
-        self.withdraw_stock(withdrawal, report)
-    }
-
-    /// A correction leaves the reservation alone, because the holder's guarantees rely on all of it.
-    pub(super) fn withdraw_stock(
-        &mut self,
-        withdrawal: &Withdrawal<'_>,
-        report: Report<'_>,
-    ) -> Verdict {
-        let Some(name) = withdrawal
-            .reservation
-            .filter(|_| report.mode != Mode::Correction)
-        else {
-            return self.debit_unreserved_stock(&withdrawal.stock, withdrawal.quantity, report);
-        };
-        if !self.base.is_known_applied {
-            let slot = self.base.resolve_row(Table::Reservation, &[name]);
-            check_reserved_withdrawal(
-                self.base.transaction.get(slot),
-                withdrawal,
-                report.observed,
-                self.base.writer,
-            )?;
-            let is_on_hand =
-                withdrawal.quantity <= self.read_stock(&withdrawal.stock)?.balance.quantity;
-            ensure(
-                is_on_hand || report.observed.get(Fact::Shortage).is_none(),
-                INSUFFICIENT_STOCK,
-            )?;
-        }
-        self.draw_from_reservation(name, withdrawal, report)
-    }
-
-    /// Draws what the writer's reservation has left, and the rest from other stock.
-    fn draw_from_reservation(
-        &mut self,
-        name: &[u8],
-        withdrawal: &Withdrawal<'_>,
-        report: Report<'_>,
-    ) -> Verdict {
-        let Withdrawal {
-            stock, quantity, ..
-        } = *withdrawal;
-        let (slot, mut drawn_quantity) = (self.base.resolve_row(Table::Reservation, &[name]), 0);
-        let value = self.base.transaction.get(slot);
-        if let Ok(mut reservation) =
-            check_reservation(value, withdrawal, report.observed, self.base.writer)
-        {
-            drawn_quantity = quantity.min(reservation.quantity);
-            reservation.quantity -= drawn_quantity;
-            match (reservation.quantity, reservation.encode()) {
-                (0, _) => self.base.transaction.delete(slot),
-                (_, value) => self.base.transaction.put(slot, &value),
-            }
-        }
-        let (mut row, is_effective) =
-            self.begin_change(&stock, Direction::Outflow, quantity, report)?;
-        if is_effective {
-            if quantity > row.balance.quantity
-                || quantity - drawn_quantity > row.get_unreserved_quantity()
-            {
-                row.request_recount();
-            }
-            row.subtract_goods(quantity);
-            row.check_reported_outflows();
-        }
-        row.balance.reserved = row.balance.reserved.saturating_sub(drawn_quantity);
-        self.write_stock(&stock, row)
-    }
-
-    pub(super) fn reserve_stock(
-        &mut self,
-        stock: StockKey<'_>,
-        quantity: u64,
-        holder: Option<&[u8]>,
-        report: Report<'_>,
-    ) -> Verdict {
-        let (name_slot, slot) = (self.base.take_unused_slot()?, self.base.take_slot());
-        let mut row = self.read_stock(&stock)?;
-        ensure(
-            quantity <= row.get_unreserved_quantity(),
-            INSUFFICIENT_STOCK,
-        )?;
-        row.balance.reserved += quantity;
-        let (stamp, id) = match report.is_legacy() {
-            true => (compute_stamp(self.base.id), Identity::ZERO),
-            false => (0, report.id),
-        };
-        let holder = holder.unwrap_or(self.base.writer);
-        let reservation = Reservation {
-            stock,
-            holder,
-            quantity,
-            stamp,
-            id,
-        };
-        self.base
-            .transaction
-            .put(name_slot, &reservation.compute_identity().to_bytes());
-        self.base.transaction.put(slot, &reservation.encode());
-        self.write_stock(&stock, row)
-    }
-
-    pub(super) fn release_reservation(&mut self, report: Report<'_>) -> Verdict {
-        let slot = self.base.take_slot();
-        let value = self.base.transaction.get(slot).map(<[u8]>::to_vec);
-        let reservation = decode_observed_reservation(value.as_deref(), report.observed)?;
-        ensure(
-            reservation.holder == self.base.writer || self.base.is_admin,
-            NOT_OWNER,
-        )?;
-        self.base.transaction.delete(slot);
-        self.update_stock(&reservation.stock, |row| {
-            row.balance.reserved = row.balance.reserved.saturating_sub(reservation.quantity);
-        })
     }
 }
 

@@ -48,10 +48,10 @@ impl World {
         self.device_index = 0;
         for index in 0..self.trucks.len() {
             if self.trucks[index].state == TruckState::CancelledInError {
+                if let Some(next_index) = self.find_indistinguishable_truck(index) {
+                    self.accept_truck(next_index);
+                }
                 self.accept_truck(index);
-            }
-            if self.trucks[index].state == TruckState::CancelledInError {
-                self.unverifiable_keys.insert(self.trucks[index].source);
             }
         }
         self.merge_all();
@@ -103,13 +103,6 @@ impl World {
         for hub in &hubs {
             self.check_books(hub, coverage)?;
         }
-        // With these features, the figure of a flagged row is a guess that the first correction makes.
-        let has_guesses = [ReusedWaybills, Upgrade, Imports]
-            .iter()
-            .any(|feature| self.features.contains(feature));
-        // So is that of a row whose count only one of two reports of a truck has seen.
-        let has_duplicate_end = self.features.contains(&Counts)
-            && self.trucks.iter().any(|truck| truck.has_duplicate_end());
         let [first, second] = hubs.each_ref().map(|hub| {
             let mut rows = hub.list_stock();
             rows.retain(|row| {
@@ -118,10 +111,10 @@ impl World {
             rows
         });
         assert!(
-            has_guesses || first == second,
+            first == second,
             "a row without a shelf depends on the order"
         );
-        for &key in self.shelves.keys().filter(|_| !has_guesses) {
+        for &key in self.shelves.keys() {
             let [first, second] = hubs.each_ref().map(|hub| {
                 let rows = query::list_stock(&hub.replay, Some(key.0), Some(key.1), ALL)
                     .unwrap()
@@ -129,20 +122,7 @@ impl World {
                 rows.first()
                     .map_or((0, false), |row| (row.quantity, row.needs_recount))
             });
-            // An early receipt is flagged if it meets a similar handoff before its own offer.
-            let has_near_match = self
-                .trucks
-                .iter()
-                .filter(|truck| truck.destination == key)
-                .any(|truck| {
-                    self.trucks.iter().any(|other| {
-                        truck.is_similar(other)
-                            && (truck.has_early_acceptance || other.has_early_acceptance)
-                    })
-                });
-            let is_quantity_valid =
-                first.0 == second.0 || (has_duplicate_end && first.1 && second.1);
-            if !is_quantity_valid || (first.1 != second.1 && !has_near_match) {
+            if first != second {
                 return Err(Violation::OrderDependence(key, [first, second]));
             }
         }
@@ -151,7 +131,7 @@ impl World {
 
     /// Lists the shelves whose records are wrong or incomplete through no fault of the rules.
     fn list_unverifiable_keys(&self, hub: &Device) -> BTreeSet<ShelfKey> {
-        let mut keys = self.unverifiable_keys.clone();
+        let mut keys = BTreeSet::new();
         for movement in self
             .movements
             .values()
@@ -161,9 +141,6 @@ impl World {
         }
         let conflicts = hub.list_conflicts();
         for truck in &self.trucks {
-            if self.has_exemptions && self.trucks.iter().any(|other| truck.may_seem_ended(other)) {
-                keys.insert(truck.source);
-            }
             let has_conflict = conflicts
                 .iter()
                 .any(|conflict| truck.has_end(conflict.id.parse().unwrap()));

@@ -48,16 +48,11 @@ impl World {
     /// Returns the entries that resolve the conflict `id`, and record what really moved.
     fn build_resolution(&mut self, id: EntryId, movement: &Movement) -> Option<Vec<Value>> {
         let mut operations = vec![build_decision("resolve", id)];
-        // No rules can know that a movement in a new operation preceded a count.
-        let is_counted = movement
-            .changes
-            .iter()
-            .any(|(key, _)| self.shelves[key].counted_at >= movement.step);
         if let Some(replacement) = &movement.replacement {
             operations.extend(replacement.clone());
-            return (replacement.is_empty() || !is_counted).then(|| vec![build_batch(operations)]);
+            return Some(vec![build_batch(operations)]);
         }
-        if !is_counted && !self.is_enabled(UnrecordedGoods) && self.random.random_bool(0.3) {
+        if !self.is_enabled(UnrecordedGoods) && self.random.random_bool(0.3) {
             operations.push(movement.operation.clone());
             return Some(operations);
         }

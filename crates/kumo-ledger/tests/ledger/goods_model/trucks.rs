@@ -31,8 +31,6 @@ pub struct Truck {
     cancellation_ids: Vec<EntryId>,
     /// An acceptance by name that was saved although its writer saw no handoff.
     pub unchecked_id: Option<EntryId>,
-    /// Whether a device that saw no handoff has accepted it.
-    pub has_early_acceptance: bool,
 }
 
 impl Truck {
@@ -41,22 +39,8 @@ impl Truck {
             == (&other.waybill, other.source, other.destination)
     }
 
-    /// Whether this truck is under way, and `other` has its waybill and a false cancellation. The records
-    /// can then equal those of a history in which one truck returned and the other arrived.
-    pub fn may_seem_ended(&self, other: &Self) -> bool {
-        self.has_same_waybill(other)
-            && self.state == TruckState::InTransit
-            && other.state != TruckState::Returned
-            && !other.cancellation_ids.is_empty()
-    }
-
-    pub fn is_similar(&self, other: &Self) -> bool {
-        (&self.waybill, self.destination.0) == (&other.waybill, other.destination.0)
-            && (self.source.0 == other.source.0) != (self.source.1 == other.source.1)
-    }
-
-    pub fn has_duplicate_end(&self) -> bool {
-        self.acceptance_ids.len() > 1 || self.cancellation_ids.len() > 1
+    fn list_end_ids(&self) -> Vec<EntryId> {
+        [&self.acceptance_ids[..], &self.cancellation_ids].concat()
     }
 
     pub fn has_end(&self, id: EntryId) -> bool {
@@ -114,8 +98,31 @@ impl World {
                 acceptance_ids: Vec::new(),
                 cancellation_ids: Vec::new(),
                 unchecked_id: None,
-                has_early_acceptance: false,
             });
+        }
+    }
+
+    /// Returns the next truck with the waybill of the truck `index`, if the device has seen all their records,
+    /// and only the next one's handoff is open. A report of either truck then writes the same bytes, and for
+    /// the next one that history must have no flag. So no rules can flag a report of the truck `index`.
+    pub fn find_indistinguishable_truck(&self, index: usize) -> Option<usize> {
+        let mut open_indexes = Vec::new();
+        for (other_index, other) in self.trucks.iter().enumerate() {
+            if other.has_same_waybill(&self.trucks[index]) {
+                let end_ids = other.list_end_ids();
+                if !end_ids
+                    .iter()
+                    .chain([&other.offer_id])
+                    .all(|&id| self.has_seen_write(id))
+                {
+                    return None;
+                }
+                open_indexes.extend(end_ids.is_empty().then_some(other_index));
+            }
+        }
+        match open_indexes[..] {
+            [next_index] if next_index != index => Some(next_index),
+            _ => None,
         }
     }
 
@@ -125,9 +132,11 @@ impl World {
             .trucks
             .len()
             .saturating_sub(self.random.random_range(1..4));
-        let Some(truck) = self.trucks.get(index).cloned() else {
+        if self.trucks.is_empty() {
             return;
-        };
+        }
+        let index = self.find_indistinguishable_truck(index).unwrap_or(index);
+        let truck = self.trucks[index].clone();
         if self.is_enabled(Sequential) && truck.state != TruckState::InTransit {
             return;
         }
@@ -141,22 +150,12 @@ impl World {
             TruckState::Delivered(_) if !self.is_enabled(DisputedHandoffs) => true,
             _ => self.random.random_bool(0.6),
         };
-        // Entered again after its own retry, the end of a reused waybill looks like that of the next truck.
-        let is_reused = self
-            .trucks
-            .iter()
-            .filter(|other| truck.has_same_waybill(other))
-            .count()
-            > 1;
         let ids = if is_acceptance {
             &truck.acceptance_ids
         } else {
             &truck.cancellation_ids
         };
-        if !ids.iter().any(|&id| {
-            self.device().has_entry(id)
-                || (self.has_exemptions && is_reused && self.has_seen_write(id))
-        }) {
+        if !ids.iter().any(|&id| self.device().has_entry(id)) {
             match is_acceptance {
                 true => self.accept_truck(index),
                 false => self.cancel_truck(index),
@@ -200,8 +199,16 @@ impl World {
             TruckState::Delivered(quantity) => (quantity, 0),
             TruckState::Returned => (0, 0),
             _ => {
-                let quantity =
-                    truck.quantity - u64::from(truck.quantity > 1 && self.random.random_bool(0.2));
+                // A loss that leaves exactly the load of an earlier truck is a discrepancy that rules can flag.
+                let rest = truck.quantity - 1;
+                let is_excluded = self.is_enabled(Sequential)
+                    && self.trucks.iter().any(|other| {
+                        truck.has_same_waybill(other)
+                            && (other.state == TruckState::Delivered(rest)
+                                || (other.state, other.quantity) == (TruckState::Returned, rest))
+                    });
+                let quantity = truck.quantity
+                    - u64::from(rest > 0 && self.random.random_bool(0.2) && !is_excluded);
                 (quantity, quantity)
             }
         };
@@ -237,11 +244,29 @@ impl World {
                 &changes,
             ),
         };
+        // The crew insists on goods that have arrived. Only version 3 records that.
+        let is_insistent = change > 0
+            && self.device().rules_version >= 3
+            && !(self.features.contains(&Removal) && self.device().name == "cy");
+        let id = id.or_else(|| {
+            let acceptance = build_waybill(
+                "handoff.accept",
+                &truck.waybill,
+                truck.source,
+                truck.destination.0,
+                quantity,
+            );
+            let options = WriteOptions {
+                skips_precheck: true,
+                ..WriteOptions::default()
+            };
+            let id = is_insistent.then(|| self.write_entry(&acceptance, options))??;
+            self.shelves.get_mut(&truck.destination).unwrap().quantity += change;
+            Some(id)
+        });
         if let Some(id) = id {
             self.trace.push(format!("truck {index} delivers {change}"));
             self.trucks[index].acceptance_ids.push(id);
-            self.trucks[index].has_early_acceptance |=
-                !handoffs.iter().any(|handoff| truck.matches(handoff));
             if truck.state != TruckState::Returned {
                 self.trucks[index].state = TruckState::Delivered(quantity);
             }

@@ -1,6 +1,6 @@
 //! Crews that act on real shelves, and record it on partitioned devices.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use kumo_ledger::query;
 use kumo_log::EntryId;
@@ -26,8 +26,6 @@ pub struct Shelf {
     pub quantity: u64,
     /// The goods of which the records give no evidence. The books may be lower by this much.
     pub hidden_quantity: u64,
-    /// The step of the last count.
-    pub counted_at: usize,
     imported_quantity: Option<i64>,
 }
 
@@ -36,7 +34,6 @@ pub struct Shelf {
 pub struct Movement {
     pub operation: Value,
     pub changes: Vec<(ShelfKey, i64)>,
-    pub step: usize,
     /// Present if the entry is wrong: the operations that it should have had.
     pub replacement: Option<Vec<Value>>,
     pub is_resolved: bool,
@@ -55,11 +52,6 @@ pub struct World {
     pub guaranteed_ids: Vec<EntryId>,
     /// The retry of each write that has one.
     retry_ids: BTreeMap<EntryId, EntryId>,
-    /// The shelves with a movement that a crew was told the ledger has not recorded.
-    pub unverifiable_keys: BTreeSet<ShelfKey>,
-    /// Whether the two ambiguous cases of a reused waybill are exempt: see `journal/ledger-rules-3.md`.
-    /// The default seeds run without these exemptions.
-    pub has_exemptions: bool,
     pub trace: Vec<String>,
 }
 
@@ -93,8 +85,6 @@ impl World {
             movements: BTreeMap::new(),
             guaranteed_ids: Vec::new(),
             retry_ids: BTreeMap::new(),
-            unverifiable_keys: BTreeSet::new(),
-            has_exemptions: seed >= super::SEED_COUNT,
             trace: vec![format!("rules version {rules_version}")],
         }
     }
@@ -294,7 +284,6 @@ impl World {
                 Movement {
                     operation,
                     changes,
-                    step: self.step,
                     replacement: None,
                     is_resolved: false,
                 },
@@ -326,7 +315,6 @@ impl World {
                 Movement {
                     operation,
                     changes,
-                    step: self.step,
                     replacement,
                     is_resolved: false,
                 },
@@ -450,7 +438,7 @@ impl World {
             .is_some()
         {
             let shelf = self.shelves.get_mut(&key).unwrap();
-            (shelf.quantity, shelf.hidden_quantity, shelf.counted_at) = (counted, 0, self.step);
+            (shelf.quantity, shelf.hidden_quantity) = (counted, 0);
         }
     }
 

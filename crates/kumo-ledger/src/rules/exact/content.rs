@@ -1,0 +1,240 @@
+//! Acceptances by content, whose writer saw no open offer, and the early receipts that they leave.
+
+use kumo_view::Slot;
+use serde::{Deserialize, Serialize};
+
+use super::offer::{Offer, Waybill};
+use super::{ExactExecutor, Report};
+use crate::identity::Identity;
+use crate::reason::NOT_FOUND;
+use crate::rows::{Delivery, OfferState, Route, Table};
+use crate::rules::{Mode, Verdict, ensure};
+
+/// An acceptance is compared with this many open offers or early receipts of its waybill. Two already
+/// request a recount.
+const MAX_CANDIDATE_COUNT: usize = 32;
+
+/// What an acceptance by content means.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum ContentMatch {
+    Offer(Identity),
+    Duplicate,
+    EarlyReceipt,
+}
+
+impl ExactExecutor<'_, '_> {
+    /// Returns the oldest open offer of `waybill` with `quantity`, or else with more, or else with less.
+    pub(super) fn find_open_offer(
+        &mut self,
+        waybill: Waybill<'_>,
+        quantity: u64,
+    ) -> Verdict<Option<Identity>> {
+        let (ids, mut offers) = (self.read_waybill(waybill)?.open_offers, Vec::new());
+        for id in ids.into_iter().take(MAX_CANDIDATE_COUNT) {
+            offers.push((id, self.read_offer(id)?.quantity));
+        }
+        let best = offers
+            .into_iter()
+            .min_by_key(|&(_, offered)| (offered != quantity, offered < quantity));
+        Ok(best.map(|(id, _)| id))
+    }
+
+    fn match_content(&mut self, waybill: Waybill<'_>, quantity: u64) -> Verdict<ContentMatch> {
+        if let Some(id) = self.find_open_offer(waybill, quantity)? {
+            return Ok(ContentMatch::Offer(id));
+        }
+        let row = self.read_waybill(waybill)?;
+        for id in [self.find_rejected_offer(&row)?, row.cancelled_offer]
+            .into_iter()
+            .flatten()
+        {
+            if self.read_offer(id)?.delivery.is_none() {
+                return Ok(ContentMatch::Offer(id));
+            }
+        }
+        Ok(match row.last_delivery {
+            Some(delivery) if delivery.quantity == quantity => ContentMatch::Duplicate,
+            _ => ContentMatch::EarlyReceipt,
+        })
+    }
+
+    /// Stores what the rejected acceptance `report` means at its position.
+    pub(super) fn store_content_match(
+        &mut self,
+        waybill: Waybill<'_>,
+        quantity: u64,
+        report: Report<'_>,
+    ) -> Verdict {
+        let record = (
+            self.match_content(waybill, quantity)?,
+            self.read_waybill(waybill)?.offer_count,
+        );
+        let slot = self.resolve_content_match(waybill, report);
+        self.write_record(slot, &record);
+        Ok(())
+    }
+
+    /// The key includes `waybill`, because a forged request can give two operations one identity.
+    fn resolve_content_match(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Slot {
+        self.resolve_record(
+            Table::ContentMatch,
+            Identity::from_value(&(report.id, waybill.list_names())),
+        )
+    }
+
+    /// Removes the stored match of `report`. One without a valid offer means the only offer since, if any.
+    pub(super) fn take_content_match(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict<Option<ContentMatch>> {
+        let slot = self.resolve_content_match(waybill, report);
+        let Some((stored_match, offer_count)) = self.read_record::<(ContentMatch, u64)>(slot)?
+        else {
+            return Ok(None);
+        };
+        self.base.transaction.delete(slot);
+        let stored_offer = match stored_match {
+            ContentMatch::Duplicate => return Ok(Some(stored_match)),
+            ContentMatch::Offer(id) => Some(id),
+            ContentMatch::EarlyReceipt => None,
+        };
+        let row = self.read_waybill(waybill)?;
+        let next_offer = row
+            .last_offer
+            .filter(|_| row.offer_count == offer_count + 1);
+        for id in [stored_offer, next_offer].into_iter().flatten() {
+            if self.read_offer(id)?.state != OfferState::Discarded {
+                return Ok(Some(ContentMatch::Offer(id)));
+            }
+        }
+        Ok(Some(ContentMatch::EarlyReceipt))
+    }
+
+    pub(super) fn accept_content(
+        &mut self,
+        waybill: Waybill<'_>,
+        quantity: u64,
+        report: Report<'_>,
+    ) -> Verdict {
+        let destination = &waybill.route.destination();
+        let mut content_match = self.match_content(waybill, quantity)?;
+        if report.mode == Mode::Normal {
+            ensure(content_match != ContentMatch::Duplicate, NOT_FOUND)?;
+            self.record_waybill_step(waybill, report)?;
+        } else {
+            content_match = self
+                .take_content_match(waybill, report)?
+                .unwrap_or(content_match);
+        }
+        self.request_recounts_if_reused(waybill)?;
+        let delivery = self.build_delivery(waybill.route, quantity, true, report)?;
+        if self.may_repeat_legacy_delivery(waybill, report)? {
+            self.request_recount(destination)?;
+        }
+        match content_match {
+            ContentMatch::Offer(id) => {
+                let offer = self.load_offer(waybill, id)?;
+                self.accept_offer(offer, delivery, report)
+            }
+            ContentMatch::Duplicate => {
+                let last_delivery = self.read_waybill(waybill)?.last_delivery;
+                self.compare_deliveries(waybill, last_delivery, delivery)?;
+                self.skip_credit(destination, quantity, report)
+            }
+            ContentMatch::EarlyReceipt => self.accept_before_offer(waybill, delivery, report),
+        }
+    }
+
+    fn accept_before_offer(
+        &mut self,
+        waybill: Waybill<'_>,
+        delivery: Delivery,
+        report: Report<'_>,
+    ) -> Verdict {
+        let (row, destination) = (self.read_waybill(waybill)?, &waybill.route.destination());
+        self.check_offered_routes(waybill, report)?;
+        if report.mode != Mode::Normal {
+            for number in
+                (row.matched_receipt_count..row.early_receipt_count).take(MAX_CANDIDATE_COUNT)
+            {
+                let slot = self.resolve_early_receipt(waybill, number);
+                if let Some(first) = self.read_record::<Delivery>(slot)?
+                    && first.quantity == delivery.quantity
+                {
+                    self.compare_deliveries(waybill, Some(first), delivery)?;
+                    let delivery = self.merge_deliveries(destination, first, delivery, report)?;
+                    self.write_record(slot, &delivery);
+                    return Ok(());
+                }
+            }
+        }
+        // It may instead be the last delivery, with another quantity.
+        if row.last_delivery.is_some() {
+            self.request_recount(destination)?;
+        }
+        self.push_early_receipt(waybill, delivery)?;
+        self.credit_stock(destination, delivery.quantity, report)
+    }
+
+    fn resolve_early_receipt(&mut self, waybill: Waybill<'_>, number: u64) -> Slot {
+        let number = format!("{number:016x}");
+        let names = [&waybill.list_names()[..], &[number.as_bytes()]].concat();
+        self.base.resolve_row(Table::Shipments, &names)
+    }
+
+    pub(super) fn push_early_receipt(
+        &mut self,
+        waybill: Waybill<'_>,
+        delivery: Delivery,
+    ) -> Verdict {
+        let number = self.update_waybill(waybill, |row| {
+            row.last_delivery = Some(delivery);
+            row.early_receipt_count += 1;
+            row.early_receipt_count - 1
+        })?;
+        let slot = self.resolve_early_receipt(waybill, number);
+        self.write_record(slot, &delivery);
+        self.set_unmatched(waybill, true)?;
+        self.count_unmatched_receipts(waybill.route, 1)?;
+        self.check_open_near_match(waybill)
+    }
+
+    /// Gives `offer` the oldest early receipt of its waybill, unless it is delivered.
+    pub(super) fn match_early_receipt(&mut self, offer: Offer<'_>) -> Verdict {
+        let waybill = offer.get_waybill();
+        let row = self.read_waybill(waybill)?;
+        if !row.has_unmatched_receipt()
+            || self
+                .read_offer(offer.compute_identity())?
+                .delivery
+                .is_some()
+        {
+            return Ok(());
+        }
+        let slot = self.resolve_early_receipt(waybill, row.matched_receipt_count);
+        let delivery = self.read_record(slot)?;
+        self.base.transaction.delete(slot);
+        self.update_waybill(waybill, |row| row.matched_receipt_count += 1)?;
+        self.set_unmatched(
+            waybill,
+            row.matched_receipt_count + 1 < row.early_receipt_count,
+        )?;
+        self.count_unmatched_receipts(waybill.route, -1)?;
+        self.update_offer(offer, |row| row.delivery = delivery)?;
+        self.request_recounts_if_reused(waybill)
+    }
+
+    /// Until its offer arrives, an early receipt may mean a handoff that an earlier version ended without a record.
+    fn count_unmatched_receipts(&mut self, route: Route<'_>, change: i64) -> Verdict {
+        for stock in [route.source, route.destination()] {
+            let mut row = self.read_stock(&stock)?;
+            if row.history.has_legacy_quantity {
+                let count = &mut row.history.unmatched_receipt_count;
+                *count = count.saturating_add_signed(change);
+                self.write_stock(&stock, row)?;
+            }
+        }
+        Ok(())
+    }
+}
