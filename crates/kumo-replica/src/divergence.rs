@@ -16,7 +16,10 @@ use kumo_view::{Digest, ViewHandle};
 use serde::{Deserialize, Serialize};
 
 use self::view_comparison::ViewComparison;
-use crate::{environment::Environment, event::Event, storage::ChainStorage};
+use crate::{
+    environment::Environment, event::Event, history_repair::gap_survey::HistoryAnswer,
+    removed_upload::find_lost_position, storage::ChainStorage,
+};
 
 /// How long a fault stays in the status after the link that showed it has closed.
 const FAULT_LIFETIME: Duration = Duration::from_secs(600);
@@ -48,6 +51,10 @@ pub(crate) enum Comparison {
         proof: kumo_log::ForkProof,
         hop_count: u8,
     },
+    /// Asks for the receiver's newest stored checkpoint before the index `end`. Earlier releases ignore it.
+    HistoryQuery { end: u64 },
+    /// The answer to a `HistoryQuery`.
+    HistoryAnswer(HistoryAnswer),
 }
 
 #[derive(Default)]
@@ -156,6 +163,10 @@ impl DivergenceMonitor {
         let report = (self.faults.keys().next().map(|(fault, _)| *fault)).filter(|_| {
             peers.local_status().quorum_distance.is_none() && !storage.is_confirmer(&env.key())
         });
+        let (count, hash) = match find_lost_position(storage, &env.key()) {
+            Some(position) => (position.checkpoint_count, position.last_hash),
+            None => (storage.checkpoint_count(), storage.chain().last_hash()),
+        };
         let mut messages = Vec::new();
         for (link, peer) in peers.iter().filter(|(_, peer)| peer.protocol_version >= 2) {
             let state = self.links.entry(link).or_default();
@@ -165,10 +176,9 @@ impl DivergenceMonitor {
                 }
                 self.record_fault(env.now(), peer, ChainFault::Diverged);
             } else if peer.access == Access::Member {
-                if let Some(index) = storage.checkpoint_count().checked_sub(1)
+                if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)
                 {
-                    let hash = storage.chain().last_hash();
                     messages.push((link, Comparison::Position { index, hash }));
                 }
                 if std::mem::replace(&mut state.sent_report, report) != report {

@@ -34,6 +34,8 @@ pub(crate) enum Event {
     BranchesDiscarded(Vec<Head>),
     /// The members changed, or this node's state that the transport gets with them.
     MembersChanged,
+    /// This node needs a round trip through a majority.
+    ProbeRequested(Probe),
     /// A probe reached this node.
     ProbeArrived(Probe),
     /// This node may answer the probe.

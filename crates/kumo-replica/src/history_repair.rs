@@ -2,10 +2,12 @@
 //!
 //! Ranges are fetched from their end, because the stored checkpoint after a range authenticates it.
 
+pub(crate) mod gap_survey;
+
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use kumo_chain::{ChainState, Checkpoint, ConfirmerSet, Role};
-use kumo_log::PublicKey;
+use kumo_log::{Hash, PublicKey, codec};
 use kumo_store::{BackfillJob, BackfillResult, HistoryRecord, StoreError};
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
@@ -14,9 +16,14 @@ use kumo_sync::{
 };
 use kumo_view::ViewHandle;
 
+use self::gap_survey::{GapSurvey, StoredRange, build_answer};
 use crate::{
-    confirmation::ConfirmerRole, environment::Environment, jobs::JobOutput,
-    replication::checkpoint_intake::IntakeError, snapshots::catalog::Catalog,
+    confirmation::ConfirmerRole,
+    divergence::{Comparison, send_comparison},
+    environment::Environment,
+    jobs::JobOutput,
+    replication::checkpoint_intake::IntakeError,
+    snapshots::catalog::Catalog,
     storage::ChainStorage,
 };
 
@@ -54,6 +61,9 @@ pub(crate) struct HistoryRepair {
     check_at: Duration,
     /// Whether a job is storing a reply. At most one does.
     is_storing: bool,
+    survey: GapSurvey,
+    /// Set if the last request was for a result of `survey`.
+    surveyed_range: Option<StoredRange>,
 }
 
 impl HistoryRepair {
@@ -91,6 +101,8 @@ impl HistoryRepair {
         let mut other_keys = confirmers.keys.iter().filter(|key| **key != env.key());
         self.waived_gap == Some((confirmers.epoch, indexes.end))
             || (self.is_history_unobtainable(storage, peers, env, &indexes)
+                && self.surveyed_range.is_none()
+                && !self.survey.may_find_history(storage)
                 && other_keys.all(|key| {
                     (peers.iter().filter(|(_, peer)| peer.key == *key)).any(has_same_gap)
                 }))
@@ -110,8 +122,7 @@ impl HistoryRepair {
         catalog: &Catalog,
         env: &Environment,
     ) -> Option<String> {
-        let needs_history = storage.is_confirmer(&env.key()) || catalog.is_candidate(env);
-        (needs_history && !self.has_complete_history(storage, peers, env)).then(|| {
+        (needs_all_history(storage, catalog, env) && !self.has_complete_history(storage, peers, env)).then(|| {
             "this node is no complete copy of the history yet, so do not wipe another hub; connect every hub, \
              and only if no node can supply the missing checkpoints, run `kumo confirmer trust-disk` here"
                 .to_owned()
@@ -127,11 +138,20 @@ impl HistoryRepair {
         catalog: &Catalog,
         env: &mut Environment,
     ) {
+        let needs_history = needs_all_history(storage, catalog, env);
+        if needs_history {
+            self.survey.send_queries(storage, peers);
+        }
         let deadline = self.request.get_deadline(peers, REPLY_TIMEOUT);
         if self.is_storing || !env.is_due(deadline.unwrap_or(self.check_at)) {
             return;
         }
         self.request.fail_request();
+        if storage.stop_cause().is_none()
+            && let Err(error) = storage.restore_active_history_file()
+        {
+            tracing::warn!("cannot restore the deleted history file: {error}");
+        }
         self.unverified_indexes = self.scrub_history(storage, env);
         let missing = (catalog.find_missing_history(storage, view, env)).and_then(|indexes| {
             probe_adjacent_damage(storage, &indexes);
@@ -139,7 +159,18 @@ impl HistoryRepair {
         });
         self.empty_replies
             .retain(|&(link, _)| missing.is_some() && peers.get(link).is_some());
-        if let Some(indexes) = missing
+        self.surveyed_range = (needs_history && !peers.is_download_paused())
+            .then(|| {
+                self.survey
+                    .find_stored_range(storage, peers, &env.key(), self.attempt_count)
+            })
+            .flatten();
+        if let Some(StoredRange { link, indexes, .. }) = self.surveyed_range.clone() {
+            self.attempt_count += 1;
+            self.request.start_request(env.now(), link);
+            self.requested_end = indexes.end;
+            peers.send(link, &Message::HistoryRequest(indexes));
+        } else if let Some(indexes) = missing
             && !peers.is_download_paused()
             && let Some(link) =
                 rank_sources(storage, peers, env, &indexes).select_next(&self.request)
@@ -248,6 +279,28 @@ impl HistoryRepair {
         Some(since)
     }
 
+    /// Handles a member's [`Message::ChainComparison`], if it is about the history before a gap.
+    pub fn handle_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        env: &Environment,
+        link: LinkId,
+        bytes: &[u8],
+    ) {
+        match codec::decode("chain comparison", bytes) {
+            Ok(Comparison::HistoryQuery { end }) => send_comparison(
+                peers,
+                link,
+                Comparison::HistoryAnswer(build_answer(storage, end)),
+            ),
+            Ok(Comparison::HistoryAnswer(answer)) if self.survey.record_answer(link, answer) => {
+                self.check_at = self.check_at.min(env.now() + REQUEST_INTERVAL)
+            }
+            _ => {}
+        }
+    }
+
     pub fn handle_history(
         &mut self,
         storage: &mut ChainStorage,
@@ -261,6 +314,9 @@ impl HistoryRepair {
             .find_missing_history(storage, view, env)
             .zip(items.last())
         else {
+            if self.surveyed_range.is_some() && self.request.source() == Some(link) {
+                self.survey.discard_answers(link);
+            }
             let is_new_reply = items.is_empty()
                 && self.request.source() == Some(link)
                 && self.empty_replies.insert((link, self.requested_end));
@@ -272,10 +328,13 @@ impl HistoryRepair {
             return;
         };
         self.empty_replies.retain(|&(source, _)| source != link);
+        let surveyed_range = (self.surveyed_range.clone()).filter(|range| range.link == link);
+        let last_hash = surveyed_range.as_ref().map(|range| range.last_hash);
+        let missing = surveyed_range.map_or(missing, |range| range.indexes);
         let is_requested = !self.is_storing
             && last.checkpoint.index.checked_add(1) == Some(missing.end)
             && items.len() as u64 <= missing.end - missing.start;
-        match is_requested.then(|| prepare_backfill(storage, env, items)) {
+        match is_requested.then(|| prepare_backfill(storage, env, items, last_hash)) {
             Some(Ok(job)) => {
                 self.is_storing = true;
                 return env.start_job(move || JobOutput::Backfill(link, job.run()));
@@ -318,6 +377,10 @@ impl HistoryRepair {
             self.check_at = env.now() + CHECK_INTERVAL;
         }
     }
+}
+
+fn needs_all_history(storage: &ChainStorage, catalog: &Catalog, env: &Environment) -> bool {
+    storage.is_confirmer(&env.key()) || catalog.is_candidate(env)
 }
 
 /// Reads outwards from `indexes` up to an intact checkpoint. Damage usually spans many checkpoints, and a
@@ -404,6 +467,7 @@ fn prepare_backfill(
     storage: &mut ChainStorage,
     env: &Environment,
     items: Vec<CheckpointItem>,
+    last_hash: Option<Hash>,
 ) -> Result<BackfillJob, IntakeError> {
     let chain = storage.chain();
     items
@@ -416,7 +480,7 @@ fn prepare_backfill(
         audit_signatures: Vec::new(),
     };
     let records: Vec<_> = items.into_iter().map(to_record).collect();
-    let result = storage.begin_backfill(&records);
+    let result = storage.begin_backfill_with_hash(&records, last_hash);
     if result.is_err() {
         storage
             .download_backoff_mut()

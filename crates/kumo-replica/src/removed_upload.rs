@@ -14,6 +14,7 @@ use kumo_log::{
     batch::{self, Batch, MAX_BATCH_BYTES},
     codec,
 };
+use kumo_order::recovery::ChainPosition;
 use kumo_store::{RecordChange, StoreError};
 use kumo_sync::{
     fetch::Backoff,
@@ -28,6 +29,9 @@ use crate::{
 
 /// A removed node gets no acknowledgment, so it repeats an upload.
 const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(24 * 3600));
+
+/// The key suffix of the record with the [`ChainPosition`] of the [`WrittenChain`].
+const POSITION_SUFFIX: &[u8] = b"h";
 
 /// The longest chain at which this node has appended an entry.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -97,6 +101,17 @@ pub(crate) fn read_written_checkpoint_count(storage: &kumo_store::Storage) -> Op
     written.map(|chain| chain.checkpoint_count)
 }
 
+/// The position of the [`WrittenChain`] of the device with `key`, if its disk has lost that chain's end and stored
+/// entries wait. An entry names no hash, so any other chain of that length would release them.
+pub(crate) fn find_lost_position(storage: &ChainStorage, key: &PublicKey) -> Option<ChainPosition> {
+    let is_waiting = storage.graph().counts().staged > 0 || storage.get_detached_entry_count() > 0;
+    if !is_waiting || storage.is_confirmer(key) {
+        return None;
+    }
+    (RecordKind::WrittenChain.read::<ChainPosition>(storage, POSITION_SUFFIX))
+        .filter(|position| position.checkpoint_count > storage.checkpoint_count())
+}
+
 /// The record changes that say who may receive the entries that this node appends now.
 pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange> {
     let stored = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
@@ -111,6 +126,12 @@ pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange
         };
         let key = RecordKind::WrittenChain.build_key(&[]);
         changes.push(RecordChange::put(&key, codec::encode(&written)));
+        let position = ChainPosition {
+            checkpoint_count: chain.checkpoint_count(),
+            last_hash: chain.last_hash(),
+        };
+        let key = RecordKind::WrittenChain.build_key(POSITION_SUFFIX);
+        changes.push(RecordChange::put(&key, codec::encode(&position)));
     }
     // WAL damage may lose the newest `Receivers` and keep `WrittenChain`. Only the first field is decoded.
     let key = RecordKind::Receivers.build_key(&[]);

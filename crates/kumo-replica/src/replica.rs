@@ -43,7 +43,9 @@ use crate::{
     removed_upload::RemovedUpload,
     replication::{
         Replicator,
-        bundle::history::{backfill_checkpoints, compare_checkpoints, lacks_checkpoint},
+        bundle::history::{
+            backfill_checkpoints, compare_checkpoints, compare_position, lacks_checkpoint,
+        },
         bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
     rules_support::read_probed_version,
@@ -610,7 +612,11 @@ impl Replica {
                     .run_probe(storage, peers, is_caught_up, env, probe);
                 self.links.check_candidate_link(peers, env, probe);
             }
+            (Event::ProbeRequested(probe), Running(_)) => {
+                self.membership.handle_probe(peers, env, None, probe)
+            }
             (Event::ProbeSucceeded(probe), Running(storage)) => {
+                self.member_updates.proofs.record_quorum(env, &probe);
                 self.membership.answer_probe(storage, peers, env, probe)
             }
             (
@@ -705,6 +711,8 @@ impl Replica {
                 if is_diverged && RecordKind::ChosenChain.is_present(storage) => {}
             (Message::ChainComparison(bytes), Running(storage)) => {
                 if is_member && !is_diverged && !self.is_observer {
+                    self.history_repair
+                        .handle_comparison(storage, peers, env, link, &bytes);
                     self.forks
                         .handle_comparison(storage, peers, env, link, &bytes);
                 }
@@ -776,9 +784,11 @@ impl Replica {
             (Message::Probe(probe), _) if is_member => {
                 self.membership.handle_probe(peers, env, Some(link), probe)
             }
-            (Message::ProbeReply(reply), Running(storage)) if is_member => self
-                .membership
-                .handle_probe_reply(storage, peers, env, reply),
+            (Message::ProbeReply(reply), Running(storage)) if is_member => {
+                (self.member_updates.proofs).handle_quorum_reply(storage, env, &reply);
+                self.membership
+                    .handle_probe_reply(storage, peers, env, reply)
+            }
             (Message::Probe(probe), _) => self.member_updates.proofs.handle_request(link, probe),
             (Message::ProbeReply(reply), _) => self
                 .member_updates
@@ -947,6 +957,7 @@ impl Replica {
                 return export_records(
                     storage,
                     self.replicator.exchange(),
+                    &env.key(),
                     cursor,
                     first_checkpoint,
                 )
@@ -1030,6 +1041,9 @@ impl Replica {
                     .import_checkpoints(storage, peers, env, items.clone())?;
                 needs_backfill =
                     (items.iter()).any(|item| lacks_checkpoint(storage, env, &item.checkpoint));
+            }
+            (BundleRecord::Position(position), Running(storage)) => {
+                compare_position(storage, position)?
             }
             (BundleRecord::Batch(bytes), Running(storage)) => {
                 self.replicator.import_batch(storage, peers, env, bytes)?

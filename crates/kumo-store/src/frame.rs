@@ -112,6 +112,19 @@ impl FrameFile {
         self.sync()
     }
 
+    /// Copies the first `length` bytes to `target`. An unreadable sector becomes zeros, and so stays damaged.
+    pub fn copy_to(&self, target: &Self, length: u64) -> Result<(), StoreError> {
+        for range in split_into_sectors(0..length) {
+            let mut bytes = vec![0; (range.end - range.start) as usize];
+            match self.read_bytes(range.start, &mut bytes) {
+                Err(StoreError::Damaged { .. }) => bytes.fill(0),
+                result => result?,
+            }
+            (target.file.write_at(range.start, &bytes)).context("write", &target.path)?;
+        }
+        Ok(())
+    }
+
     /// Durably makes the frame at `offset` invalid. Its payload stays in the file.
     pub fn invalidate_frame(&self, offset: u64) -> Result<(), StoreError> {
         self.file

@@ -13,6 +13,7 @@ use kumo_log::{
     DatabaseId, EntryId, LogId, PublicKey,
     batch::{Batch, split_runs},
 };
+use kumo_order::recovery::ChainPosition;
 use kumo_store::StoreError;
 use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
 
@@ -20,6 +21,7 @@ use crate::{
     Reply, RequestError,
     readiness::Readiness,
     records::RecordKind,
+    removed_upload::find_lost_position,
     replication::{
         checkpoint_limits::check_message_limits,
         checkpoint_supply::{MESSAGE_BYTES, read_checkpoint_items},
@@ -37,6 +39,8 @@ const PAGE_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug)]
 pub struct ExportCursor {
     next_index: u64,
+    /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
+    position: Option<ChainPosition>,
     /// The unconfirmed entries to export, once the checkpoints have been.
     pending: Option<BTreeMap<LogId, Range<u64>>>,
     /// The batches of the entries that no peer is sent, which come last.
@@ -47,6 +51,7 @@ pub struct ExportCursor {
 pub(crate) enum BundleRecord {
     Genesis(Genesis),
     Checkpoints(Vec<CheckpointItem>),
+    Position(ChainPosition),
     Batch(Bytes),
 }
 
@@ -63,7 +68,9 @@ impl BundleRecord {
                 check_message_limits(&items).map_err(to_invalid_record)?;
                 Ok(Self::Checkpoints(items))
             }
-            Message::Batch(bytes) => Ok(Self::Batch(bytes)),
+            Message::Batch(bytes) => {
+                Ok(ChainPosition::decode_batch(&bytes).map_or(Self::Batch(bytes), Self::Position))
+            }
             _ => Err(to_invalid_record(
                 "the record is not a genesis record, checkpoint or batch",
             )),
@@ -99,6 +106,7 @@ pub(crate) fn check_export(
 pub(crate) fn export_records(
     storage: &mut ChainStorage,
     exchange: &EntryExchange,
+    key: &PublicKey,
     cursor: Option<ExportCursor>,
     first_checkpoint: Option<u64>,
 ) -> Result<Reply, RequestError> {
@@ -111,7 +119,12 @@ pub(crate) fn export_records(
         let count = chain.checkpoint_count();
         let last_index =
             (count.checked_sub(1)).filter(|index| storage.history().read_record(*index).is_ok());
+        let position = (count > 0 && last_index.is_none()).then(|| ChainPosition {
+            checkpoint_count: count,
+            last_hash: chain.last_hash(),
+        });
         ExportCursor {
+            position: find_lost_position(storage, key).or(position),
             next_index: (first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count)),
             pending: None,
             withheld: None,
@@ -128,6 +141,8 @@ pub(crate) fn export_records(
             )?;
             cursor.next_index += items.len() as u64;
             Message::Checkpoints(items)
+        } else if let Some(position) = cursor.position.take() {
+            Message::Batch(position.encode_batch())
         } else {
             match take_entry_batch(storage, &mut cursor)? {
                 Some(batch) => Message::Batch(batch),

@@ -16,6 +16,7 @@ use kumo_sync::{
 use crate::{
     environment::Environment,
     event::Event,
+    removed_upload::find_lost_position,
     replication::{
         coded_fanout::{FanoutDecoder, FanoutIntake},
         decoder_load::DecoderLoad,
@@ -176,7 +177,8 @@ impl CheckpointIntake {
         }
         let chain = storage.chain();
         let is_other_chain = items.iter().any(|CheckpointItem { checkpoint, .. }| {
-            checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash()
+            (checkpoint.index == chain.checkpoint_count() && checkpoint.parent != chain.last_hash())
+                || contradicts_lost_position(storage, env, checkpoint)
         });
         // The link stays open if its peer can be told the cause.
         let keeps_link = is_other_chain
@@ -406,6 +408,18 @@ pub(crate) fn record_received(
     is_source
 }
 
+/// Whether `checkpoint` differs from a lost one that this node's stored entries follow.
+fn contradicts_lost_position(
+    storage: &ChainStorage,
+    env: &Environment,
+    checkpoint: &Checkpoint,
+) -> bool {
+    find_lost_position(storage, &env.key()).is_some_and(|position| {
+        checkpoint.index == position.checkpoint_count - 1
+            && checkpoint.compute_hash() != position.last_hash
+    })
+}
+
 fn receive_item(
     storage: &mut ChainStorage,
     env: &mut Environment,
@@ -431,6 +445,9 @@ fn receive_item(
     stream.is_interrupted = false;
     if index < checkpoint_count {
         return Ok(());
+    }
+    if contradicts_lost_position(storage, env, &checkpoint) {
+        return Err(IntakeError::Conflict(index));
     }
     let pack = if is_partial && !allows_partial_packs {
         return Err(IntakeError::Incomplete(index));

@@ -339,19 +339,25 @@ fn a_hub_that_starts_without_a_history_file_is_not_current() -> TestResult {
     finish_scenario(&mut cluster)
 }
 
-#[test]
-#[should_panic(expected = "the wiped hub lacks the history before the gap")]
-fn known_issue_a_wiped_hub_lacks_the_history_before_a_gap_that_every_hub_has() {
-    check_history_before_common_gap().unwrap();
-}
-
-fn check_history_before_common_gap() -> TestResult {
+/// Stops three hubs, and deletes the segments that start at `indexes` on each.
+fn create_common_gaps(indexes: impl Iterator<Item = u64>) -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(create_snapshot_config(3, 0))?;
     write_history(&mut cluster, 40)?;
     run_seconds(&mut cluster, 310)?;
-    for index in 6..12 {
+    for index in indexes {
         (0..3).for_each(|hub| cluster.delete_file(hub, &format!("history/{index:016x}-")));
     }
+    Ok(cluster)
+}
+
+fn list_stored_indexes(cluster: &Cluster, hub: NodeId) -> Vec<u64> {
+    let history = cluster.get_storage(hub).unwrap().history();
+    Vec::from_iter((0..40).filter(|index| history.read_record(*index).is_ok()))
+}
+
+#[test]
+fn a_wiped_hub_copies_the_history_before_a_gap_that_every_hub_has() -> TestResult {
+    let mut cluster = create_common_gaps(6..12)?;
     cluster.wipe_disk(2);
     (0..3).try_for_each(|hub| cluster.start_node(hub))?;
     run_seconds(&mut cluster, 100)?;
@@ -362,6 +368,46 @@ fn check_history_before_common_gap() -> TestResult {
     );
     assert!((0..3).all(|hub| is_current(&cluster, hub) && !has_all_history(&cluster, hub)));
     Ok(())
+}
+
+#[test]
+fn each_replaced_hub_is_current_only_with_the_history_between_common_gaps() -> TestResult {
+    let mut cluster = create_common_gaps((6..12).chain(20..26))?;
+    (0..3).try_for_each(|hub| cluster.start_node(hub))?;
+    run_seconds(&mut cluster, 100)?;
+    let expected = list_stored_indexes(&cluster, 0);
+    assert!(expected.contains(&0) && expected.contains(&18) && expected.len() < 36);
+    for hub in 0..3 {
+        cluster.wipe_disk(hub);
+        cluster.start_node(hub)?;
+        cluster.run_until(TIMEOUT, |cluster| is_current(cluster, hub))?;
+        assert_eq!(list_stored_indexes(&cluster, hub), expected);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_running_hub_writes_a_deleted_active_history_file_again() -> TestResult {
+    let mut cluster = start_cluster(3, 0)?;
+    write_checkpoints(&mut cluster)?;
+    for hub in 0..3 {
+        let file_system = cluster.get_storage(hub).unwrap().file_system().clone();
+        let count_files = || file_system.list_directory("history").unwrap().len();
+        assert_eq!(count_files(), 1);
+        cluster.unlink_file(hub, FIRST_SEGMENT);
+        assert_eq!(count_files(), 0);
+        write_checkpoints(&mut cluster)?;
+        assert_eq!(count_files(), 1);
+    }
+    write_checkpoints(&mut cluster)?;
+    let checkpoint_count = get_status(&cluster, 2).checkpoint_count;
+    (0..3).for_each(|hub| cluster.stop_node(hub, false));
+    for hub in 0..3 {
+        cluster.start_node(hub)?;
+        let history = cluster.get_storage(hub).unwrap().history();
+        assert!((0..checkpoint_count).all(|index| history.read_record(index).is_ok()));
+    }
+    finish_scenario(&mut cluster)
 }
 
 #[test]

@@ -5,7 +5,6 @@ use kumo_log::{Hash, LogWriter};
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, Violation, WriteState};
 
-use crate::history_repair::{FIRST_SEGMENT, write_checkpoints};
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
 
@@ -211,25 +210,6 @@ fn known_issue_the_chain_state_grows_with_each_restart_of_a_writer() {
         assert!(
             cluster.chain().logs().len() < RESTART_COUNT,
             "the chain keeps a log for each restart"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the deleted history file was not fetched again")]
-fn known_issue_a_running_hub_does_not_notice_a_deleted_active_history_file() {
-    run_scenario(start_cluster(3, 0), |cluster| {
-        write_checkpoints(cluster)?;
-        let file_system = cluster.get_storage(2).unwrap().file_system().clone();
-        let count_files = || file_system.list_directory("history").unwrap().len();
-        assert_eq!(count_files(), 1);
-        cluster.unlink_file(2, FIRST_SEGMENT);
-        assert_eq!(count_files(), 0);
-        run_seconds(cluster, 600)?;
-        assert!(
-            count_files() > 0,
-            "the deleted history file was not fetched again"
         );
         Ok(())
     });

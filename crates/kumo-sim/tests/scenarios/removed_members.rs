@@ -146,3 +146,30 @@ fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> Te
     cluster.heal_network();
     wait_until_confirmed(&mut cluster, write)
 }
+
+#[test]
+fn a_removed_device_uploads_nothing_to_a_hub_that_was_partitioned_just_before_its_removal()
+-> TestResult {
+    let (device, removed_hub) = (3, 4);
+    let mut config = ClusterConfig::new(3, 1);
+    config.spare_count = 1;
+    config.network.lateral_probability = 1.0;
+    let mut cluster = start_cluster_with(config)?;
+    write_history(&mut cluster, 1)?;
+    cluster.isolate_nodes(&[device]);
+    confirm_roles(&mut cluster, 0, &[(removed_hub, ADMIN_ROLES)])?;
+    confirm_roles(&mut cluster, 0, &[(removed_hub, CONFIRMER_ROLES)])?;
+    confirm_roles(&mut cluster, 0, &[(device, &[])])?;
+    let write = save_operations(&mut cluster, device, &[PUT])?;
+    cluster.stop_node(device, false);
+    run_seconds(&mut cluster, 30)?;
+    cluster.heal_network();
+    cluster.isolate_nodes(&[device, removed_hub]);
+    cluster.start_node(device)?;
+    confirm_roles(&mut cluster, 0, &[(removed_hub, &[])])?;
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(get_status(&cluster, removed_hub).peers.len(), 1);
+    assert!(find_receipt(&cluster, removed_hub, write).is_none());
+    cluster.heal_network();
+    wait_until_confirmed(&mut cluster, write)
+}

@@ -11,10 +11,10 @@ mod segment;
 use std::sync::Arc;
 
 use kumo_chain::ChainState;
-use kumo_log::{codec, pack};
+use kumo_log::{Hash, codec, pack};
 use parking_lot::RwLock;
 
-use crate::blob::write_frames_atomically;
+use crate::blob::{TEMPORARY_SUFFIX, write_frames_atomically};
 use crate::error::{IoContext, StoreError};
 use crate::frame::{FrameBuffer, FrameFile};
 use crate::fs::FileSystem;
@@ -126,6 +126,15 @@ impl History {
 
     /// Verifies consecutive `records` that end where a stored checkpoint begins.
     pub fn begin_backfill(&mut self, records: &[HistoryRecord]) -> Result<BackfillJob, StoreError> {
+        self.begin_backfill_with_hash(records, None)
+    }
+
+    /// `last_hash` authenticates the last of `records` if the next checkpoint is not stored.
+    pub fn begin_backfill_with_hash(
+        &mut self,
+        records: &[HistoryRecord],
+        last_hash: Option<Hash>,
+    ) -> Result<BackfillJob, StoreError> {
         assert!(!self.is_backfilling, "two backfills are outstanding");
         let (Some(first), Some(last)) = (records.first(), records.last()) else {
             return Err(StoreError::new_invalid_checkpoint(
@@ -135,7 +144,7 @@ impl History {
         };
         self.reader
             .probe_damage(last.checkpoint.index.saturating_add(1));
-        self.verify_backfill(records)?;
+        self.verify_backfill(records, last_hash)?;
         let slices = pack::decode(&first.pack)
             .map_err(|error| StoreError::new_invalid_checkpoint(first.checkpoint.index, error))?;
         let entry_count: usize = slices.iter().map(|slice| slice.entries.len()).sum();
@@ -249,14 +258,18 @@ impl History {
         self.reader.catalog.lock().durable_checkpoint_count = point.checkpoint_count;
     }
 
-    fn verify_backfill(&self, records: &[HistoryRecord]) -> Result<(), StoreError> {
+    fn verify_backfill(
+        &self,
+        records: &[HistoryRecord],
+        last_hash: Option<Hash>,
+    ) -> Result<(), StoreError> {
         let chain = self.chain.as_ref().ok_or(StoreError::NoGenesis)?;
         let last_index = records.last().map_or(0, |record| record.checkpoint.index);
         let end = last_index.saturating_add(1);
         let mut expected_hash = if end == chain.checkpoint_count() {
             chain.last_hash()
         } else {
-            self.reader.read_parent_hash(end)?
+            (self.reader.read_parent_hash(end)).or_else(|error| last_hash.ok_or(error))?
         };
         for record in records.iter().rev() {
             let checkpoint = &record.checkpoint;
@@ -295,8 +308,31 @@ impl History {
         Ok(())
     }
 
+    /// Writes the active segment again from its open handle, if its file was deleted.
+    pub fn restore_active_file(&mut self) -> Result<(), StoreError> {
+        let Some((info, active)) = self.get_active() else {
+            return Ok(());
+        };
+        let (file_system, path) = (&*self.reader.file_system, info.format_path());
+        if !FrameFile::open(file_system, &path).is_err_and(|error| error.is_not_found()) {
+            return Ok(());
+        }
+        tracing::warn!("{path} was deleted; writing it again");
+        (file_system.create_directory(DIRECTORY)).context("create", DIRECTORY)?;
+        let copy = FrameFile::create(file_system, &format!("{path}{TEMPORARY_SUFFIX}"))?;
+        active.file.copy_to(&copy, info.byte_count)?;
+        copy.sync()?;
+        (file_system.rename_file(copy.get_path(), &path)).context("rename", copy.get_path())?;
+        // From here on, an append to the deleted file would be lost unnoticed.
+        let file = FrameFile::open(file_system, &path).map_err(StoreError::into_stopped)?;
+        let rows = RwLock::new(active.rows.read().clone());
+        self.reader.catalog.lock().active = Some(Arc::new(OpenSegment { file, rows }));
+        (SyncTarget::Directory(DIRECTORY).sync(file_system)).map_err(StoreError::into_stopped)
+    }
+
     /// Makes the active segment durable and immutable.
     fn seal_active(&mut self) -> Result<(), StoreError> {
+        self.restore_active_file()?;
         let Some((mut info, active)) = self.get_active() else {
             return Ok(());
         };

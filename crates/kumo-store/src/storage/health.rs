@@ -1,12 +1,13 @@
 //! What an operator must know about the disk: lost data, and a lack of space.
 
-use kumo_log::{LogId, codec};
+use kumo_log::{Hash, LogId, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
 use crate::error::{IoContext, StoreError};
 use crate::synced_end::PATH as SYNCED_END_PATH;
 use crate::wal::RecordChange;
+use crate::{BackfillJob, HistoryRecord};
 
 /// The record that holds the [`Losses`].
 const LOSSES_KEY: &[u8] = b"\0losses";
@@ -116,6 +117,21 @@ impl Storage {
         if let Err(error) = self.save_losses() {
             tracing::warn!("cannot record the start of a log yet: {error}");
         }
+    }
+
+    /// Like [`begin_backfill`](Self::begin_backfill), but `records` may end before lost history if the last one
+    /// has `last_hash`, which the caller has authenticated.
+    pub fn begin_backfill_with_hash(
+        &mut self,
+        records: &[HistoryRecord],
+        last_hash: Option<Hash>,
+    ) -> Result<BackfillJob, StoreError> {
+        self.run_write(|storage| storage.history.begin_backfill_with_hash(records, last_hash))
+    }
+
+    /// Writes the newest history file again if it was deleted. Call it regularly.
+    pub fn restore_active_history_file(&mut self) -> Result<(), StoreError> {
+        self.run_write(|storage| storage.history.restore_active_file())
     }
 
     /// Writes and removes a file of `byte_count` bytes, to find out whether the disk takes that many.

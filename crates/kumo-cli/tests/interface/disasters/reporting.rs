@@ -89,21 +89,78 @@ fn a_bundle_for_a_receiver_that_needs_no_checkpoint_still_shows_the_other_chain(
 }
 
 #[test]
-#[should_panic(expected = "the issue is confirmed before the receipt that it had seen")]
-fn known_issue_a_device_without_the_lost_checkpoints_carries_a_write_to_the_other_chain() {
-    let (hub, mut tablet, receipt) = create_dependent_write();
-    assert!(tablet.terminate());
-    restore_backup(&tablet, "node/data/history");
-    start_node(&mut tablet, "tablet", &[&hub.listen_address]);
-    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
-    wait_until("the issue is confirmed", || {
-        hub.get(&path).body["status"] == "confirmed"
-    });
-    assert_eq!(
-        hub.get(&path).body["outcome"],
-        "applied",
-        "the issue is confirmed before the receipt that it had seen"
+fn a_device_without_the_lost_checkpoints_keeps_its_write_until_they_are_merged() {
+    for has_intact_bundle in [true, false] {
+        let (hub, mut tablet, receipt) = create_dependent_write();
+        let intact_bundle = hub.get_path("intact.kumo").to_str().unwrap().to_owned();
+        fs::copy(export_bundle(&tablet), &intact_bundle).unwrap();
+        assert!(tablet.terminate());
+        restore_backup(&tablet, "node/data/history");
+        start_node(&mut tablet, "tablet", &[&hub.listen_address]);
+        for node in [&hub, &tablet] {
+            wait_for_problem(node, "another confirmed chain");
+        }
+        let bundle = export_bundle(&tablet);
+        assert_bundle_is_refused(&hub, &bundle, &receipt);
+        tablet.kill();
+        let arguments = ["recover", "follow", "--peer", &hub.listen_address, "--yes"];
+        tablet.assert_command_fails(&arguments, b"", "lacks 1 writes");
+
+        let (argument, expected) = match has_intact_bundle {
+            true => (intact_bundle.as_str(), "applied"),
+            false => ("--allow-missing", "rejected"),
+        };
+        run_recovery(&hub, &["choose-chain", &bundle, argument]);
+        let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+        assert_eq!(hub.get(&path).body["outcome"], expected);
+        tablet.run_json(&arguments);
+        restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+        tablet.wait_for_same_view(&hub);
+    }
+}
+
+/// Asserts that neither an import nor a merge of `bundle` gives `hub` the write of `receipt`.
+fn assert_bundle_is_refused(hub: &TestNode, bundle: &str, receipt: &Value) {
+    hub.assert_command_fails(
+        &["bundle", "import", bundle],
+        b"",
+        "another confirmed chain",
     );
+    let arguments = ["recover", "choose-chain", bundle, "--yes"];
+    hub.assert_command_fails(&arguments, b"", "has not merged");
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    assert_eq!(hub.get(&path).status, 404);
+}
+
+#[test]
+fn the_bundle_of_a_device_with_only_a_snapshot_shows_the_other_chain() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    assert!(tablet.terminate());
+    back_up_hub(&mut hub);
+    for _ in 0..5 {
+        confirm_write(&hub, build_receive("north", "rice", 1));
+    }
+    hub.write_until_snapshot();
+    restart_node(&mut tablet, "tablet", &[&hub.listen_address]);
+    tablet.wait_for_same_view(&hub);
+    tablet.disconnect();
+    let receipt = tablet.write(build_issue("north", "rice", 5));
+    let [bundle, intact_bundle] = [&tablet, &hub].map(export_bundle);
+    tablet.kill();
+    start_second_chain(&mut hub);
+    // The chosen chain is shorter first, and then longer.
+    for _ in 0..2 {
+        assert_bundle_is_refused(&hub, &bundle, &receipt);
+        for _ in 0..30 {
+            confirm_write(&hub, build_receive("south", "salt", 1));
+        }
+    }
+    for path in [&intact_bundle, &bundle] {
+        run_recovery(&hub, &["choose-chain", path]);
+    }
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    assert_eq!(hub.get(&path).body["outcome"], "applied");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use kumo_chain::{ChainState, Checkpoint};
 use kumo_log::Hash;
+use kumo_order::recovery::ChainPosition;
 use kumo_store::HistoryRecord;
 use kumo_sync::replication::CheckpointItem;
 
@@ -41,10 +42,36 @@ pub(crate) fn compare_checkpoints(
     {
         env.emit_event(Event::CertificateConflicted(certificate.clone()));
     }
-    Err(to_invalid_record(format!(
+    Err(build_conflict_error(index))
+}
+
+fn build_conflict_error(index: u64) -> RequestError {
+    to_invalid_record(format!(
         "checkpoint {index} contradicts the confirmed chain, so the bundle has another confirmed chain; \
          merge it with `kumo recover choose-chain` on a hub"
-    )))
+    ))
+}
+
+/// Fails if the chain contradicts `position`, or could yet grow into another one of that length.
+pub(crate) fn compare_position(
+    storage: &ChainStorage,
+    position: ChainPosition,
+) -> Result<(), RequestError> {
+    let ChainPosition {
+        checkpoint_count,
+        last_hash,
+    } = position;
+    let own_count = storage.checkpoint_count();
+    if checkpoint_count > own_count {
+        return Err(to_invalid_record(format!(
+            "the bundle follows {checkpoint_count} checkpoints and lacks the last, and this node has only {own_count}; \
+             import it on a node that has them, or merge it with `kumo recover choose-chain` if the hubs have another confirmed chain"
+        )));
+    }
+    match storage.history().find_last_hash(checkpoint_count) {
+        Some(hash) if hash != last_hash => Err(build_conflict_error(checkpoint_count - 1)),
+        _ => Ok(()),
+    }
 }
 
 fn find_confirmed_hash(storage: &ChainStorage, index: u64) -> Option<Hash> {
