@@ -152,10 +152,10 @@ impl Overlay {
     /// Discards everything, and continues at the end of `confirmed`.
     pub fn reset(&mut self, confirmed: &ConfirmedView) {
         let position = confirmed.point().digest.length;
-        if self.unrecorded.take().is_some() || self.is_spilled() || self.window.has_records() {
-            self.changes.record_undo(position.min(self.window.start()));
-            self.changes.is_incomplete = true;
-        }
+        // Readers may have seen entries that the overlay has already discarded.
+        self.changes.record_undo(0);
+        self.changes.is_incomplete = true;
+        self.unrecorded = None;
         self.spill.clear();
         self.window = self.window.clone_empty(position);
         self.outcomes = OutcomeList::new(position);

@@ -303,11 +303,12 @@ impl ViewWorker {
         let mut events = Vec::new();
         if let Some(position) = changes
             .first_undone
+            .map(|first| first.max(previous.base.point.digest.length))
             .filter(|&first| first < previous.digest.length)
         {
             self.status.reorder_count += 1;
             events.push(Event::Reordered {
-                position: position.max(previous.base.point.digest.length),
+                position,
                 are_changes_listed: !changes.is_incomplete,
             });
         }

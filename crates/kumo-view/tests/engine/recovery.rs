@@ -9,7 +9,8 @@ use std::{
 use kumo_chain::{Change, Checkpoint};
 use kumo_log::EntryId;
 use kumo_view::{
-    CheckpointObserver, ConfirmedCapture, Rows, SnapshotImport, ViewConfig, ViewError, ViewKind,
+    CheckpointObserver, ConfirmedCapture, Event, Rows, SnapshotImport, ViewConfig, ViewError,
+    ViewKind,
 };
 
 use crate::{
@@ -245,6 +246,66 @@ fn a_fast_forward_is_published_at_once_with_the_earlier_tail_and_without_new_bac
     world.now += std::time::Duration::from_secs(1);
     world.run_until_idle();
     assert_eq!(world.read(ViewKind::Latest).length(), 5010);
+}
+
+#[test]
+fn a_fast_forward_reports_that_every_unconfirmed_entry_may_have_changed() {
+    let default_bytes = ViewConfig::default().overlay_bytes;
+    // The tail is spilled, has no undo records, or was discarded for a checkpoint that is not published.
+    for (overlay_bytes, has_quorum, is_discarded) in [
+        (4000, false, false),
+        (default_bytes, true, false),
+        (default_bytes, false, true),
+    ] {
+        let config = ViewConfig {
+            overlay_bytes,
+            step_entry_count: 100,
+            min_deferred_entry_count: 10,
+            ..ViewConfig::default()
+        };
+        let (mut source, mut world) = (World::new(config), World::new(config));
+        let observer = CaptureAtIndex(1, Arc::default());
+        source.handle.set_observer(observer.clone());
+        let confirm_remote_entries = |world: &mut World| {
+            world.append_operations(3, 0, &[[ADD, 1, 1]; 5]);
+            world.confirm_entries(FAR, 5);
+        };
+        confirm_remote_entries(&mut source);
+        confirm_remote_entries(&mut source);
+        source.run_until_published();
+        let capture = observer.1.lock().unwrap().take().unwrap();
+
+        world.append_operations(2, 0, &[[ADD, 2, 1]; 2000]);
+        world.set_quorum(has_quorum);
+        world.now += Duration::from_secs(1);
+        world.set_target();
+        while world.read(ViewKind::Latest).length() < 2000 {
+            world.now = world.run_until_idle().unwrap_or(world.now);
+        }
+        let sequence = world.handle.next_event_sequence();
+        if is_discarded {
+            world.set_quorum(true);
+            confirm_remote_entries(&mut world);
+            world.set_target();
+            while world.handle.get_status().applied_checkpoint_count == 0 {
+                world.run_step();
+            }
+            assert_eq!(world.read(ViewKind::Latest).confirmed_length(), 0);
+        }
+        world.graphs[NEAR].reset(source.chain()).unwrap();
+        world.history.0.lock().unwrap().first_index = 2;
+        world.set_target();
+        install_capture(&mut world, &capture, 0).unwrap();
+        world.run_until_published();
+        assert_eq!(
+            world.handle.read_events(sequence, 1).events,
+            [Event::Reordered {
+                position: 0,
+                are_changes_listed: false
+            }],
+            "overlay_bytes {overlay_bytes}, has_quorum {has_quorum}, is_discarded {is_discarded}"
+        );
+    }
 }
 
 #[test]
