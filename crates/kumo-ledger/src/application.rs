@@ -235,20 +235,8 @@ impl Application for Ledger {
         read_result.map(|()| verdict.is_ok())
     }
 
-    /// One release wrote tombstones under version 1 too. No rule deletes one, so a view without any is right.
-    fn needs_rebuild(&self, confirmed: &dyn Rows) -> Result<bool, ViewError> {
-        let (table, mut has_tombstone) = (Table::ConflictTombstone as u8, false);
-        confirmed.scan(&[table], Some(&[table + 1]), &mut |_, _| {
-            has_tombstone = true;
-            std::ops::ControlFlow::Break(())
-        })?;
-        Ok(has_tombstone)
-    }
-
-    /// No rule reads a tombstone before its conflict is closed, so it may exist from the start.
-    fn derive_initial_value(&self, key: &[u8], value: &[u8]) -> Option<Vec<u8>> {
-        key.starts_with(&[Table::ConflictTombstone as u8])
-            .then(|| crate::rules::reset_tombstone(value))?
+    fn get_legacy_table(&self) -> Option<kumo_view::LegacyTable> {
+        Some(crate::rules::LEGACY_TABLE)
     }
 
     fn may_use_escrow(&self, operation: &[u8]) -> bool {

@@ -6,7 +6,7 @@ use kumo_chain::{ChainState, Genesis, Role};
 use kumo_confirm::ChainSize;
 use kumo_store::{Storage, blob::create_flag_file};
 use kumo_sync::replication::{Access, Peers};
-use kumo_view::{ViewHandle, ViewKind};
+use kumo_view::{LegacyState, ViewHandle, ViewKind};
 
 use crate::{
     OpenError, ReplicaConfig,
@@ -144,7 +144,10 @@ pub(crate) fn advance_readiness(
     if readiness.is_readable() {
         return;
     }
-    let Some(view) = view.read(ViewKind::Confirmed) else {
+    let reader = view.read(ViewKind::Confirmed);
+    let Some(view) =
+        reader.filter(|reader| view.get_legacy_state(reader.chain()) != LegacyState::Pending)
+    else {
         return;
     };
     let iter_peers = || peers.iter().map(|(_, peer)| peer);

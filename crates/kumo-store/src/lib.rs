@@ -28,5 +28,6 @@ pub use removed_files::RemovedFiles;
 pub use report::{DamagedRange, RecoveryReport};
 pub use storage::{Storage, StorageConfig};
 pub use sync_job::{SyncJob, SyncResult};
+pub use synced_end::PreviousRelease;
 pub use tail::{SpillJob, SpillResult};
 pub use wal::RecordChange;

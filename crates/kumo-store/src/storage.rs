@@ -20,7 +20,7 @@ use crate::history::{
 use crate::removed_files::RemovedFiles;
 use crate::report::RecoveryReport;
 use crate::sync_job::{SyncJob, SyncPoint, SyncResult};
-use crate::synced_end::SyncedEndFile;
+use crate::synced_end::{PreviousRelease, SyncedEndFile};
 use crate::tail::{SpillJob, SpillResult, Tail};
 use crate::wal::{RecordChange, Wal, WalScan};
 
@@ -70,6 +70,7 @@ pub struct Storage {
     tail_memory_bytes: usize,
     report: RecoveryReport,
     synced_end: Arc<Mutex<SyncedEndFile>>,
+    previous_release: PreviousRelease,
     losses: health::Losses,
     /// While this is set, nothing else is appended to the WAL: its short length may be the only evidence.
     has_unsaved_losses: bool,
@@ -136,6 +137,7 @@ impl Storage {
             wal,
             history,
             report,
+            previous_release: synced_end.previous_release,
             synced_end: Arc::new(Mutex::new(synced_end)),
             losses: health::Losses::default(),
             has_unsaved_losses: false,
@@ -160,6 +162,11 @@ impl Storage {
     /// sync or [`maintain`](Self::maintain), after which a restart may not report it again.
     pub fn recovery_report(&self) -> &RecoveryReport {
         &self.report
+    }
+
+    /// The release that wrote the data before this one.
+    pub fn get_previous_release(&self) -> PreviousRelease {
+        self.previous_release
     }
 
     /// The file system, for blobs.

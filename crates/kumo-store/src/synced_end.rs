@@ -15,6 +15,8 @@ const DIRECTORY: &str = "integrity";
 pub(crate) const PATH: &str = "integrity/synced-end";
 /// Exists once every slot has been synced. Data of release 0.1.0 has no such slots, and has not lost them.
 const FLAG_PATH: &str = "has-synced-end";
+/// Exists if the slots were once found without that flag, as the 0.2.0 preview leaves them.
+const PREVIEW_FLAG_PATH: &str = "from-preview";
 const SYNCED_END_FRAME: u8 = 6;
 /// The payload is padded to this length, so that an update needs no disk space.
 const PAYLOAD_LENGTH: usize = 30;
@@ -24,6 +26,17 @@ const SLOT_OFFSETS: [[u64; 2]; 2] = [[0, 1024], [512, 1536]];
 
 /// The WAL's durable position and the history's durable checkpoint count.
 pub(crate) type SyncedEnd = (WalPosition, u64);
+
+/// The release that wrote the data before this one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PreviousRelease {
+    /// Release 0.1.0, or none. Only the first opening can tell.
+    First,
+    /// The 0.2.0 preview.
+    Preview,
+    /// A later one.
+    Later,
+}
 
 /// The file that holds the [`SyncedEnd`].
 #[derive(Debug)]
@@ -35,6 +48,7 @@ pub(crate) struct SyncedEndFile {
     pair_index: usize,
     valid_slot_count: usize,
     has_flag: bool,
+    pub previous_release: PreviousRelease,
 }
 
 impl SyncedEndFile {
@@ -57,12 +71,19 @@ impl SyncedEndFile {
         // A partial write to an unreadable sector fails, so such a file is created again.
         let file = file.filter(|_| valid_slot_count > 0);
         file.iter().try_for_each(|file| file.rewrite_and_sync(0))?;
+        let has_flag = open_file(FLAG_PATH)?.is_some();
+        let previous_release = match (has_flag, valid_slot_count) {
+            (false, 0) => PreviousRelease::First,
+            (true, _) if open_file(PREVIEW_FLAG_PATH)?.is_none() => PreviousRelease::Later,
+            _ => PreviousRelease::Preview,
+        };
         Ok(Self {
             file,
             end: first.1.max(second.1).unwrap_or_default(),
             pair_index: usize::from(second < first),
             valid_slot_count,
-            has_flag: open_file(FLAG_PATH)?.is_some(),
+            has_flag,
+            previous_release,
         })
     }
 
@@ -113,6 +134,9 @@ impl SyncedEndFile {
         }
         (self.end, self.valid_slot_count) = (end, slot_count);
         if !self.has_flag {
+            if self.previous_release == PreviousRelease::Preview {
+                create_flag_file(file_system, PREVIEW_FLAG_PATH)?;
+            }
             create_flag_file(file_system, FLAG_PATH)?;
             self.has_flag = true;
         }

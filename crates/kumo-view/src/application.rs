@@ -110,16 +110,9 @@ pub trait Application: Send + Sync + 'static {
         Ok(false)
     }
 
-    /// Returns the value with which the row `key` must start, if a replay cannot otherwise reach its certified
-    /// `value`. See [`needs_rebuild`](Self::needs_rebuild).
-    fn derive_initial_value(&self, _key: &[u8], _value: &[u8]) -> Option<Vec<u8>> {
+    /// The table that the 0.2.0 preview wrote under rules version 1 too. Only the ledger has one.
+    fn get_legacy_table(&self) -> Option<crate::LegacyTable> {
         None
-    }
-
-    /// Whether an earlier release may have computed other `confirmed` rows than a replay would, in a database
-    /// that started at rules version 1. The hubs certify such rows if most have them, and otherwise replay.
-    fn needs_rebuild(&self, _confirmed: &dyn Rows) -> Result<bool, ViewError> {
-        Ok(false)
     }
 }
 

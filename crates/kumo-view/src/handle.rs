@@ -19,6 +19,7 @@ use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
     ReplicationState, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader, WriteGuard,
     execution::OrderedBatch,
+    legacy::{LegacyInput, LegacyState, find_legacy_end},
     published::{LocalWrite, Published},
     visibility::Visibility,
 };
@@ -38,6 +39,8 @@ pub struct ViewStatus {
     pub applied_checkpoint_count: u64,
     /// The checkpoints in the store. A restart reads the history from this index on.
     pub flushed_checkpoint_count: u64,
+    /// The checkpoint count at which the worker last deleted or inserted legacy rows, or 0.
+    pub legacy_change_checkpoint_count: u64,
     /// The memory of the unconfirmed entries' records.
     pub overlay_bytes: usize,
     /// Whether unconfirmed entries are spilled to disk.
@@ -64,9 +67,6 @@ pub(crate) enum Command {
     Rebuild(u64),
     /// Computes the confirmed view again from the first checkpoint.
     ReplayHistory,
-    /// The same, with the rows of a certified snapshot that a replay may not reproduce.
-    ReplayTowards(crate::RowSource),
-    CaptureConfirmed,
 }
 
 #[derive(Default)]
@@ -79,6 +79,7 @@ pub(crate) struct Inbox {
     pub commands: VecDeque<Command>,
     /// See [`ViewHandle::set_snapshot_count`].
     pub snapshot_count: u64,
+    pub legacy_input: LegacyInput,
     /// The sync that makes `target` and every local write so far durable.
     pub sync_number: u64,
     /// Views for the worker to free, since that may take long and delete files.
@@ -92,8 +93,7 @@ pub(crate) struct Shared {
     pub history: Box<dyn CheckpointSource>,
     pub observer: OnceLock<Box<dyn CheckpointObserver>>,
     pub are_guarantees_suspended: AtomicBool,
-    is_disputed: AtomicBool,
-    has_downstream_mismatch: AtomicBool,
+    legacy_state: Mutex<LegacyState>,
     listener: OnceLock<Box<dyn Fn() + Send + Sync>>,
     /// Held while `published` is replaced, and from the start of a local write to its commit.
     pub write_lock: Mutex<()>,
@@ -114,8 +114,7 @@ impl Shared {
             history,
             observer: OnceLock::new(),
             are_guarantees_suspended: AtomicBool::new(false),
-            is_disputed: AtomicBool::new(false),
-            has_downstream_mismatch: AtomicBool::new(false),
+            legacy_state: Mutex::default(),
             listener: OnceLock::new(),
             write_lock: Mutex::default(),
             inbox: Mutex::default(),
@@ -177,6 +176,14 @@ impl Shared {
     /// Whether the application implements the rules for entries that follow `chain`.
     pub fn is_supported(&self, chain: &ChainState) -> bool {
         chain.rules_version() <= self.application.rules_version()
+    }
+
+    /// See [`ViewHandle::may_have_legacy_rows`].
+    pub fn may_have_legacy_rows(&self, checkpoint_count: u64) -> bool {
+        let last_index = checkpoint_count.saturating_sub(1);
+        self.application.get_legacy_table().is_some()
+            && (self.get_published())
+                .is_some_and(|view| view.chain().membership().get_rules_version_at(last_index) == 1)
     }
 
     /// Makes the worker rebuild the view if `result`, read from `published`, says that a store is corrupt.
@@ -364,37 +371,27 @@ impl ViewHandle {
         self.shared.push_command(Command::ReplayHistory);
     }
 
-    /// Like [`replay_history`](Self::replay_history), from the [`Application::derive_initial_value`] of each row
-    /// of a certified snapshot.
-    pub fn replay_history_towards(&self, read_rows: crate::RowSource) {
-        self.shared.push_command(Command::ReplayTowards(read_rows));
+    /// Sets the legacy rows of the checkpoints that the worker has yet to apply.
+    pub fn set_legacy_input(&self, input: LegacyInput) {
+        self.shared.inbox.lock().legacy_input = input;
     }
 
-    /// Passes the confirmed view to the observer, at whichever checkpoint it is.
-    pub fn capture_confirmed(&self) {
-        self.shared.push_command(Command::CaptureConfirmed);
+    /// Sets the result of [`get_legacy_state`](Self::get_legacy_state), and calls the listener if that changes it.
+    pub fn set_legacy_state(&self, state: LegacyState) {
+        let previous = std::mem::replace(&mut *self.shared.legacy_state.lock(), state);
+        if previous != state {
+            self.shared.notify_listener();
+        }
     }
 
-    /// Says whether the nodes that this one follows have other rows for the same confirmed entries.
-    pub fn set_disputed(&self, is_disputed: bool) {
-        self.shared.is_disputed.store(is_disputed, Ordering::SeqCst);
+    /// Whether a snapshot at `checkpoint_count` may have legacy rows that have not affected any outcome yet.
+    pub fn may_have_legacy_rows(&self, checkpoint_count: u64) -> bool {
+        self.shared.may_have_legacy_rows(checkpoint_count)
     }
 
-    /// See [`set_disputed`](Self::set_disputed).
-    pub fn is_disputed(&self) -> bool {
-        self.shared.is_disputed.load(Ordering::SeqCst)
-    }
-
-    /// Says whether a node that follows this one has other rows for the same confirmed entries.
-    pub fn set_downstream_mismatch(&self, has_mismatch: bool) {
-        self.shared
-            .has_downstream_mismatch
-            .store(has_mismatch, Ordering::SeqCst);
-    }
-
-    /// See [`set_downstream_mismatch`](Self::set_downstream_mismatch).
-    pub fn has_downstream_mismatch(&self) -> bool {
-        self.shared.has_downstream_mismatch.load(Ordering::SeqCst)
+    /// Whether the view of `chain` may be shown.
+    pub fn get_legacy_state(&self, chain: &ChainState) -> LegacyState {
+        find_legacy_end(chain).map_or(LegacyState::Usable, |_| *self.shared.legacy_state.lock())
     }
 
     /// Stores the `outcomes` of consecutive confirmed entries from `first` on, which a snapshot skipped.

@@ -21,6 +21,7 @@ mod events;
 mod execution;
 mod handle;
 mod history;
+mod legacy;
 mod outcome;
 mod overlay;
 mod published;
@@ -46,6 +47,9 @@ pub use error::ViewError;
 pub use events::{Event, EventPage};
 pub use handle::{ViewHandle, ViewStatus};
 pub use history::CheckpointSource;
+pub use legacy::{
+    LegacyInput, LegacyRows, LegacyState, LegacyTable, PREVIEW_RULES_VERSION, find_legacy_end,
+};
 pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;

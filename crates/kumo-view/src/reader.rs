@@ -78,6 +78,10 @@ pub struct ViewReader {
 }
 
 impl ViewReader {
+    pub(crate) fn history(&self) -> &dyn crate::CheckpointSource {
+        &*self.shared.history
+    }
+
     pub(crate) fn new(shared: Arc<Shared>, published: Arc<Published>, kind: ViewKind) -> Self {
         let rows = match kind {
             ViewKind::Latest => published.build_latest_stack(),

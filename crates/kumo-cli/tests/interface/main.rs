@@ -19,6 +19,7 @@ mod members;
 mod mock_peer;
 mod names;
 mod operations;
+mod preview_tombstones;
 mod reads;
 mod recipes;
 mod replication;

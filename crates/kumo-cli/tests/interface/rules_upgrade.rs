@@ -5,7 +5,7 @@ use kumo_sync::replication::Message;
 use serde_json::{Value, json};
 
 use crate::corrections::correct_all_groups;
-use crate::formats::{copy_fixture, get_fixture_path, get_hashes, start_with_first_rules};
+use crate::formats::start_with_first_rules;
 use crate::mock_peer::MockPeer;
 use crate::support::{TestNode, wait_until};
 
@@ -93,70 +93,6 @@ fn a_conflict_of_the_first_rules_is_corrected_once_an_admin_upgrades() {
     correct_merged_backlog(&hub, &tablet);
 }
 
-fn start_with_tombstones(name: &str, arguments: &[&str]) -> TestNode {
-    let mut node = copy_fixture(&get_fixture_path("../tombstones").join(name));
-    node.start(arguments);
-    node.wait_until_ready();
-    node
-}
-
-fn restart_without_view(node: &mut TestNode) {
-    std::fs::remove_dir_all(node.data_directory().join("data/view")).unwrap();
-    node.start(&[]);
-    node.wait_until_ready();
-}
-
-fn get_problems(node: &TestNode) -> Value {
-    node.get("/v1/status").expect_ok()["problems"].take()
-}
-
-#[track_caller]
-fn wait_for_view_hash(node: &TestNode, expected: &str) {
-    wait_until("the confirmed view has the expected view_hash", || {
-        node.get("/v1/digest?view=confirmed").body["view_hash"] == expected
-    });
-}
-
-#[test]
-fn a_device_with_a_tombstone_that_its_hub_lacks_gets_the_hash_that_release_0_1_0_computes() {
-    let mut hub = copy_fixture(&get_fixture_path("../tombstones/unsnapshotted"));
-    restart_without_view(&mut hub);
-    let tablet = start_with_tombstones("tablet", &["--peer", &hub.listen_address]);
-    for node in [&hub, &tablet] {
-        wait_for_view_hash(node, "3fa04a46fa6aa58a4b60fb59e4f50d96");
-    }
-}
-
-#[test]
-fn tombstones_that_the_hubs_agree_on_reach_a_new_device_and_survive_a_replay() {
-    for (name, length, expected) in [
-        ("unsnapshotted", 29, "e1562a29102cd582a210ce3c668d165d"),
-        ("snapshotted", 70_032, "ee37489e86b8b0decb81421b663b09b8"),
-    ] {
-        let mut hub = start_with_tombstones(name, &[]);
-        wait_until("the view is certified", || {
-            hub.get("/v1/status").body["snapshot_length"].as_u64() >= Some(length)
-        });
-        assert_eq!(get_hashes(&hub, "confirmed")[1], expected);
-        assert_eq!(get_problems(&hub), json!([]));
-        hub.identity = hub.run_json(&["status"]);
-        hub.run_json(&["confirmer", "trust-disk"]);
-        wait_for_view_hash(&hub.start_member("auditor", &["reader"]), expected);
-        hub.terminate();
-        restart_without_view(&mut hub);
-        wait_for_view_hash(&hub, expected);
-        // A replay writes no tombstones, so the snapshot replaces its view.
-        wait_until("`problems` lists only the view's replacement", || {
-            let problems = get_problems(&hub);
-            problems.as_array().unwrap().iter().all(|problem| {
-                let text = problem.as_str().unwrap();
-                text.starts_with("the view differed from the certified snapshot")
-                    && text.contains("and was replaced;")
-            })
-        });
-    }
-}
-
 #[test]
 fn an_admin_device_learns_the_releases_of_the_hubs_from_its_hub() {
     let hub = start_hub();
@@ -201,87 +137,4 @@ fn the_upgrade_is_refused_while_a_hub_reports_an_old_release() {
     });
     hub.post("/v1/rules/upgrade", &json!({}))
         .assert_error(409, "old_hub", r#""old" (0.1.0)"#);
-}
-
-#[test]
-fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
-    let mut hub = start_with_tombstones("counted", &[]);
-    wait_until("the view is certified", || {
-        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
-    });
-    let (expected, [_, view_hash]) = (
-        hub.get_items("/v1/history?limit=38"),
-        get_hashes(&hub, "confirmed"),
-    );
-    hub.terminate();
-    restart_without_view(&mut hub);
-    wait_for_view_hash(&hub, view_hash.as_str().unwrap());
-    wait_until("history has its outcomes again", || {
-        hub.get("/v1/history?limit=38").body["items"] == expected
-    });
-}
-
-#[test]
-fn a_view_with_tombstones_is_certified_under_steady_writes() {
-    let mut hub = copy_fixture(&get_fixture_path("../tombstones/unsnapshotted"));
-    // The view is idle until the disk is trusted. A dangling link makes the build of that capture fail.
-    let snapshot_directory = hub.data_directory().join("data/snapshot");
-    std::os::unix::fs::symlink(hub.get_path("missing"), &snapshot_directory).unwrap();
-    hub.start(&[]);
-    hub.wait_until_ready();
-    hub.run_json(&["confirmer", "trust-disk"]);
-    let operation = json!({"type": "kv.put", "key": "key", "value": 1});
-    for _ in 0..30 {
-        hub.write_confirmed(std::slice::from_ref(&operation));
-        std::thread::sleep(std::time::Duration::from_millis(100));
-    }
-    std::fs::remove_file(snapshot_directory).unwrap();
-    wait_until("the view is certified", || {
-        hub.post("/v1/operations", &operation).expect_ok();
-        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
-    });
-}
-
-#[test]
-fn certified_tombstones_reach_a_new_device_behind_a_relay() {
-    let mut hub = start_with_tombstones("unsnapshotted", &[]);
-    wait_until("the view is certified", || {
-        hub.get("/v1/status").body["snapshot_length"].as_u64() > Some(0)
-    });
-    hub.identity = hub.run_json(&["status"]);
-    hub.run_json(&["confirmer", "trust-disk"]);
-    let relay = start_with_tombstones("tablet", &["--site", "camp", "--peer", &hub.listen_address]);
-    relay.wait_for_same_view(&hub);
-
-    let mut device = hub.initialize_peer();
-    let settings_path = device.data_directory().join("kumo.toml");
-    std::fs::write(settings_path, "configured_peers_only = true").unwrap();
-    let public_key = &device.identity["public_key"];
-    let member = json!({"name": "auditor", "public_key": public_key, "roles": ["reader"]});
-    hub.post("/v1/members", &member).expect_ok();
-    device.start(&["--site", "camp", "--peer", &relay.listen_address]);
-    device.wait_for_same_view(&hub);
-}
-
-/// A killed hub replays the checkpoints after its stored view. Here, that view is empty.
-#[test]
-#[should_panic(expected = "the upgrade changed confirmed outcomes")]
-fn known_issue_an_upgrade_after_a_crash_changes_an_outcome_that_a_tombstone_decided() {
-    let stopped_hub = start_with_tombstones("counted", &[]);
-    let path = "/v1/history?view=confirmed&limit=38";
-    let expected = stopped_hub.get_items(path);
-    let mut killed_hub = copy_fixture(&get_fixture_path("../tombstones/counted"));
-    restart_without_view(&mut killed_hub);
-    wait_until("the history is replayed", || {
-        let items = killed_hub.get(path).body["items"].take();
-        items.as_array().map(Vec::len) == expected.as_array().map(Vec::len)
-    });
-    let extract_outcomes = |items: &Value| {
-        Vec::from_iter((items.as_array().unwrap().iter()).map(|item| item["outcome"].clone()))
-    };
-    assert_eq!(
-        extract_outcomes(&killed_hub.get_items(path)),
-        extract_outcomes(&expected),
-        "the upgrade changed confirmed outcomes"
-    );
 }

@@ -29,7 +29,7 @@ pub use self::import::IMPORT_MARKER_PREFIX;
 pub(crate) use self::import::{find_marker, is_marker_key};
 pub(crate) use self::instance::{compute_instance_checksum, compute_stock_checksum};
 pub(crate) use self::keys::declare_keys;
-pub(crate) use self::resolution::{Tombstone, reset_tombstone};
+pub(crate) use self::resolution::{LEGACY_TABLE, Tombstone};
 pub(crate) use self::stock::{check_reserved_withdrawal, decode_observed_reservation};
 pub(crate) use self::task::is_observed_task;
 use crate::MAX_LIST_LENGTH;
@@ -57,6 +57,8 @@ pub(crate) struct Executor<'a> {
     /// The writer's member name.
     writer: &'a [u8],
     is_admin: bool,
+    /// Whether `conflict.resolve` leaves a tombstone.
+    writes_tombstones: bool,
     is_version_2: bool,
     is_version_3: bool,
     /// Whether history says that the entry was applied, so that checks on other items' rows are skipped.
@@ -83,6 +85,10 @@ impl<'a> Executor<'a> {
             id: context.id,
             writer: context.writer.name.as_bytes(),
             is_admin: context.writer.is_admin,
+            writes_tombstones: matches!(
+                context.rules_version(),
+                kumo_view::PREVIEW_RULES_VERSION | 2..
+            ),
             is_version_2: context.rules_version() >= 2,
             is_version_3: context.rules_version() >= 3,
             is_known_applied: false,
@@ -101,6 +107,7 @@ impl<'a> Executor<'a> {
             id: conflict.id,
             writer: conflict.writer.as_bytes(),
             is_admin: false,
+            writes_tombstones: true,
             is_version_2: true,
             is_version_3: false,
             is_known_applied: false,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kumo_log::{EntryId, codec};
-use kumo_view::{Conflict, Reason, Slot};
+use kumo_view::{Conflict, LegacyTable, Reason, Slot};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,8 +35,28 @@ pub(crate) struct Tombstone {
     pub movement_hashes: Vec<u32>,
 }
 
+/// The 0.2.0 preview wrote tombstones under rules version 1 too.
+pub(crate) const LEGACY_TABLE: LegacyTable = LegacyTable {
+    key_prefix: Table::ConflictTombstone as u8,
+    list_keys: list_tombstone_keys,
+    reset_value: reset_tombstone,
+};
+
+/// Returns the tombstone key of each conflict that the entry `bytes` resolves.
+fn list_tombstone_keys(bytes: &[u8]) -> Vec<Vec<u8>> {
+    let mut keys = Vec::new();
+    // A malformed entry is not applied.
+    let _ = visit_operations::<false, Reason>(bytes, |operation, _| {
+        if let Operation::ResolveConflict(id) = operation {
+            keys.push(Table::ConflictTombstone.encode_key(&[id.to_string().as_bytes()]));
+        }
+        Ok(())
+    });
+    keys
+}
+
 /// Returns the tombstone `value` as `conflict.resolve` first wrote it.
-pub(crate) fn reset_tombstone(value: &[u8]) -> Option<Vec<u8>> {
+fn reset_tombstone(value: &[u8]) -> Option<Vec<u8>> {
     let tombstone = codec::decode("tombstone", value).ok()?;
     Some(codec::encode(&Tombstone {
         decision: Decision::Resolved,
@@ -60,7 +80,7 @@ impl Executor<'_> {
         let slot = self.take_slot();
         let row = self.transaction.get(slot).ok_or(NOT_FOUND)?.to_vec();
         self.transaction.delete(slot);
-        if !self.is_version_2 {
+        if !self.writes_tombstones {
             return Ok(());
         }
         self.create_tombstone(&decode_conflict(id, &row)?, Decision::Resolved)

@@ -18,7 +18,7 @@ use kumo_sync::snapshot::SharedSnapshot;
 use kumo_view::{CheckpointObserver, ConfirmedCapture, ConfirmedPoint, ViewHandle};
 use rand::RngExt;
 
-use super::get_count;
+use super::{get_count, legacy::LegacyAgreement};
 
 use crate::{environment::Environment, snapshots::catalog::Catalog};
 
@@ -57,8 +57,6 @@ struct Observed {
     previous_length: AtomicU64,
     /// The checkpoint count of the copy target, or else of the committed snapshot.
     target_count: AtomicU64,
-    /// See [`Candidates::set_checkpoint_interval`].
-    checkpoint_interval: AtomicU64,
     captures: Mutex<Vec<(u64, ConfirmedCapture)>>,
 }
 
@@ -72,8 +70,6 @@ impl CheckpointObserver for Observer {
         let interval = self.0.interval.load(Ordering::Relaxed);
         checkpoint.confirmed_length / interval > previous_length / interval
             || checkpoint.index + 1 == self.0.target_count.load(Ordering::Relaxed)
-            || (checkpoint.index + 1)
-                .is_multiple_of(self.0.checkpoint_interval.load(Ordering::Relaxed))
     }
 
     fn handle_capture(&self, capture: ConfirmedCapture) {
@@ -119,7 +115,6 @@ impl Candidates {
             interval: interval.into(),
             previous_length: AtomicU64::new(0),
             target_count: AtomicU64::new(0),
-            checkpoint_interval: AtomicU64::new(0),
             captures: Mutex::default(),
         });
         view.set_observer(Observer(observed.clone()));
@@ -137,13 +132,6 @@ impl Candidates {
         self.observed
             .interval
             .store(interval.max(1), Ordering::Relaxed);
-    }
-
-    /// Also makes a candidate of each checkpoint count that is a multiple of `interval`, unless that is 0.
-    pub fn set_checkpoint_interval(&self, interval: u64) {
-        self.observed
-            .checkpoint_interval
-            .store(interval, Ordering::Relaxed);
     }
 
     /// Whether the view has captured a candidate that is not in `list` yet.
@@ -186,6 +174,12 @@ impl Candidates {
         self.list.retain(|other| other.capture.point != point);
     }
 
+    /// Discards the captures of a view that is computed again.
+    pub fn discard_captures(&mut self) {
+        self.observed.lock_captures().clear();
+        self.list.clear();
+    }
+
     /// Records a build at `checkpoint_count`, which replaces those of earlier candidates.
     pub fn mark_built(&mut self, checkpoint_count: u64) {
         for candidate in &mut self.list {
@@ -213,8 +207,10 @@ impl Candidates {
         self.needs_repair &= self.diverged_count > Some(checkpoint_count);
     }
 
-    pub fn describe_problem(&self) -> Option<String> {
-        let count = self.diverged_count?;
+    pub fn describe_problem(&self, legacy: &LegacyAgreement) -> Option<String> {
+        let count = self
+            .diverged_count
+            .filter(|count| !legacy.explains_divergence(*count, !self.needs_repair))?;
         let action = if self.needs_repair {
             "is being replaced"
         } else {

@@ -309,8 +309,7 @@ impl Downloader {
 
 /// The least checkpoint count of a snapshot that this node needs and cannot build, if it needs one.
 ///
-/// Every node needs one from which its history is complete, and a confirmer needs the newest. So does a
-/// relay, in order to supply a downstream peer whose view differs.
+/// Every node needs one from which its history is complete, and a confirmer needs the newest.
 fn get_required_snapshot_count(
     storage: &ChainStorage,
     view: &ViewHandle,
@@ -323,7 +322,7 @@ fn get_required_snapshot_count(
     if newest_count <= intact_count || candidates.get_buildable().is_some() {
         return None;
     }
-    let has_missed_newest = (storage.is_confirmer(&env.key()) || view.has_downstream_mismatch())
+    let has_missed_newest = storage.is_confirmer(&env.key())
         && view.get_status().applied_checkpoint_count >= newest_count
         && !candidates.has_uncollected();
     let counts = [

@@ -10,12 +10,12 @@ pub(crate) mod certification;
 pub(crate) mod disclosure;
 pub(crate) mod download;
 pub(crate) mod installation;
+mod legacy;
 pub(crate) mod outcomes;
 pub(crate) mod pruning;
 pub(crate) mod rows;
 mod screening;
 pub(crate) mod upload;
-pub(crate) mod view_rebuild;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -46,11 +46,11 @@ use crate::{
         disclosure::{list_disclosable, select_offers},
         download::Downloader,
         installation::Installation,
-        outcomes::{OutcomeJobOutput, OutcomeRepair},
+        legacy::{LegacyAgreement, LegacyJobOutput, parse_page_request},
+        outcomes::{OutcomeJobOutput, OutcomeRepair, send_signed_reply},
         pruning::{Pruning, discard_damaged_history},
         screening::Screening,
         upload::Uploader,
-        view_rebuild::ViewRebuild,
     },
     storage::ChainStorage,
 };
@@ -108,7 +108,7 @@ pub(crate) enum SnapshotJobOutput {
     EncodedRows(Result<RowPiece, StoreError>, EncodingJob),
     DecodedRows(Result<Option<Bytes>, StoreError>, DecodingJob),
     Outcomes(OutcomeJobOutput),
-    ViewChecked(Result<view_rebuild::ViewCheck, kumo_view::ViewError>),
+    Legacy(Result<LegacyJobOutput, kumo_view::ViewError>),
 }
 
 impl From<SnapshotJobOutput> for JobOutput {
@@ -133,7 +133,7 @@ pub(crate) struct SnapshotManager {
     outcome_repair: OutcomeRepair,
     pruning: Pruning,
     screening: Screening,
-    view_rebuild: ViewRebuild,
+    legacy: LegacyAgreement,
 }
 
 impl SnapshotManager {
@@ -155,7 +155,7 @@ impl SnapshotManager {
             outcome_repair: OutcomeRepair::new(view.clone()),
             pruning: Pruning::default(),
             screening: Screening::default(),
-            view_rebuild: ViewRebuild::default(),
+            legacy: LegacyAgreement::open(storage, view),
             catalog,
         }
     }
@@ -213,9 +213,10 @@ impl SnapshotManager {
 
     pub fn describe_problems(&self) -> impl Iterator<Item = String> {
         let problems = [
-            self.candidates.describe_problem(),
+            self.candidates.describe_problem(&self.legacy),
             self.installation.describe_problem(),
             self.outcome_repair.describe_problem(),
+            self.legacy.describe_problem(),
         ];
         problems.into_iter().flatten()
     }
@@ -243,15 +244,15 @@ impl SnapshotManager {
             env,
         );
         self.is_round_due = env.is_due(self.catalog.retry_at());
+        self.legacy.advance(
+            storage,
+            peers,
+            &self.catalog,
+            &mut self.candidates,
+            &mut self.installation,
+            env,
+        );
         if self.is_round_due {
-            self.view_rebuild.advance(
-                storage,
-                &self.view,
-                &self.catalog,
-                &mut self.candidates,
-                &mut self.installation,
-                env,
-            );
             self.installation.advance(
                 storage,
                 &mut self.outcome_repair,
@@ -357,8 +358,13 @@ impl SnapshotManager {
         peers: &mut Peers,
         env: &mut Environment,
     ) {
-        self.outcome_repair
-            .advance(storage, peers, &self.catalog, env);
+        self.outcome_repair.advance(
+            storage,
+            peers,
+            &self.catalog,
+            env,
+            self.config.retained_entry_count,
+        );
     }
 
     /// Signs the manifest with `hash`, whose history is durable.
@@ -481,21 +487,32 @@ impl SnapshotManager {
             OutcomeRequest {
                 return_path,
                 ranges,
-            } if is_member => self.outcome_repair.handle_outcome_request(
-                storage,
-                peers,
-                env,
-                link,
-                return_path,
-                ranges,
-            ),
-            OutcomeReply { .. } if is_member => self.outcome_repair.handle_outcome_reply(
-                storage,
-                peers,
-                env,
-                message,
-                list_snapshots,
-            ),
+            } if is_member => match parse_page_request(&ranges) {
+                Some(offset) if storage.is_confirmer(&env.key()) => {
+                    let is_for_confirmer = return_path.is_empty() && storage.is_confirmer(&key);
+                    let reply = self.legacy.encode_reply(offset, is_for_confirmer);
+                    send_signed_reply(peers, env, link, return_path, reply);
+                }
+                _ => self.outcome_repair.handle_outcome_request(
+                    storage,
+                    peers,
+                    env,
+                    link,
+                    return_path,
+                    ranges,
+                ),
+            },
+            OutcomeReply { .. } if is_member => {
+                if let Some((signer, reply)) = self.outcome_repair.handle_outcome_reply(
+                    storage,
+                    peers,
+                    env,
+                    message,
+                    list_snapshots,
+                ) {
+                    self.legacy.handle_reply(link, signer, &reply);
+                }
+            }
             _ => {}
         }
     }
@@ -547,7 +564,7 @@ impl SnapshotManager {
                     .finish_decoding(storage, peers, &mut self.catalog, env, result, job)
             }
             Outcomes(output) => self.outcome_repair.finish_job(peers, env, output),
-            ViewChecked(result) => self.view_rebuild.finish_check(env, result),
+            Legacy(result) => self.legacy.finish_job(env, result),
         }
     }
 
@@ -563,6 +580,7 @@ impl SnapshotManager {
                 .uploads()
                 .has_unstored_request(self.catalog.stored_chunks()),
             is_view_incomplete: self.view.get_status().needs_snapshot,
+            is_view_unverified: self.legacy.is_view_unverified(),
         }
     }
 

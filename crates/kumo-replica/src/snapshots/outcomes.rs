@@ -1,6 +1,6 @@
 //! Fetching the positions and outcomes of entries that a snapshot skipped.
 //!
-//! A device needs those of its own entries, for their receipts. A confirmer needs all, because it serves
+//! A device needs those of its own entries, for their receipts, and after a repair those of its recent history. A confirmer needs all, because it serves
 //! the whole history and answers the devices. No progress is stored: after a start or an installation, a
 //! background scan finds what the view lacks.
 
@@ -8,17 +8,20 @@ use std::time::Duration;
 
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
+use kumo_store::HistoryReader;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
     replication::{Access, LogRange, Peers},
     snapshot::{SharedSnapshot, SnapshotMessage, send_message},
     topology::LinkId,
 };
-use kumo_view::{ConfirmedOutcome, OutcomeCode, ViewError, ViewHandle, ViewKind, ViewReader};
+use kumo_view::{
+    CheckpointSource, ConfirmedOutcome, OutcomeCode, ViewError, ViewHandle, ViewKind, ViewReader,
+};
 
 use crate::{
     environment::Environment,
-    snapshots::{SnapshotJobOutput, catalog::Catalog, view_rebuild::may_have_split_views},
+    snapshots::{SnapshotJobOutput, catalog::Catalog},
     storage::ChainStorage,
 };
 
@@ -66,7 +69,6 @@ pub(crate) struct OutcomeRepair {
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
     pending_reply_count: usize,
-    has_replayed: bool,
 }
 
 impl OutcomeRepair {
@@ -81,7 +83,6 @@ impl OutcomeRepair {
             install_at: Duration::ZERO,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
-            has_replayed: false,
         }
     }
 
@@ -129,6 +130,7 @@ impl OutcomeRepair {
         peers: &mut Peers,
         catalog: &Catalog,
         env: &mut Environment,
+        retained_entry_count: u64,
     ) {
         // Only a node with a snapshot has skipped or pruned anything.
         if catalog.committed().is_none() {
@@ -147,41 +149,29 @@ impl OutcomeRepair {
         }
         if self.missing.is_empty() {
             self.progressed_at = env.now();
-            return self.start_outcome_scan(env, (!is_confirmer).then_some(env.key()));
+            return self.start_outcome_scan(storage, env, retained_entry_count);
         }
-        // The only confirmer has nobody to wait for. Later replays keep the delay, in case the first one failed.
-        let is_only_source = !self.has_replayed
-            && may_have_split_views(storage)
-            && storage.chain().confirmers().keys.len() == 1;
         let replay_at = self.progressed_at + REPLAY_DELAY;
         if is_confirmer
-            && (is_only_source || env.is_due(replay_at))
+            && env.is_due(replay_at)
             && catalog
                 .find_missing_history(storage, &self.view, env)
                 .is_none()
         {
             tracing::warn!("no confirmer supplies the skipped outcomes; replaying the history");
-            match catalog
-                .get_intact()
-                .filter(|_| may_have_split_views(storage))
-                .cloned()
-            {
-                Some(snapshot) => {
-                    let store = catalog.store().clone();
-                    self.view.replay_history_towards(Box::new(move |sink| {
-                        let mut hashes = snapshot.manifest.row_chunks.iter();
-                        hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
-                    }));
-                }
-                None => self.view.replay_history(),
-            }
-            (self.missing, self.cursor, self.has_replayed) = (Vec::new(), None, true);
+            self.view.replay_history();
+            (self.missing, self.cursor) = (Vec::new(), None);
         } else {
             self.send_outcome_request(storage, peers, env);
         }
     }
 
-    fn start_outcome_scan(&mut self, env: &mut Environment, writer: Option<PublicKey>) {
+    fn start_outcome_scan(
+        &mut self,
+        storage: &ChainStorage,
+        env: &mut Environment,
+        retained_entry_count: u64,
+    ) {
         if self.is_scanning || self.cursor.is_none() {
             return;
         }
@@ -192,8 +182,12 @@ impl OutcomeRepair {
             return;
         };
         self.is_scanning = true;
+        let writer = Some(env.key()).filter(|key| !storage.is_confirmer(key));
+        let history = storage.history().clone();
         env.start_job(move || {
-            let (missing, next) = find_missing_pages(&view, writer, cursor);
+            let recent_start =
+                writer.and_then(|_| find_recent_start(&view, &history, retained_entry_count));
+            let (missing, next) = find_missing_pages(&view, writer, recent_start.as_ref(), cursor);
             SnapshotJobOutput::Outcomes(OutcomeJobOutput::Scan { missing, next }).into()
         });
     }
@@ -289,20 +283,13 @@ impl OutcomeRepair {
                 outcomes,
             } => {
                 self.pending_reply_count -= 1;
-                let reply = SnapshotMessage::OutcomeReply {
-                    return_path,
-                    signer: env.key(),
-                    signature: env
-                        .keypair()
-                        .sign(Domain::Outcomes, &env.database(), &outcomes),
-                    outcomes: outcomes.into(),
-                };
-                send_outcome_reply(peers, link, reply);
+                send_signed_reply(peers, env, link, return_path, outcomes);
             }
         }
     }
 
-    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link.
+    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link. Returns the signer and
+    /// the content of a valid reply to this node.
     pub fn handle_outcome_reply(
         &mut self,
         storage: &ChainStorage,
@@ -310,7 +297,7 @@ impl OutcomeRepair {
         env: &Environment,
         mut reply: SnapshotMessage,
         list_snapshots: impl Fn(LinkId) -> Vec<SharedSnapshot>,
-    ) {
+    ) -> Option<(PublicKey, bytes::Bytes)> {
         let SnapshotMessage::OutcomeReply {
             return_path,
             signer,
@@ -318,7 +305,7 @@ impl OutcomeRepair {
             signature,
         } = &mut reply
         else {
-            return;
+            return None;
         };
         // `return_path` is not signed, so its length bounds how often a replayed reply is forwarded.
         if return_path.len() < MAX_FORWARDING_HOPS
@@ -330,9 +317,13 @@ impl OutcomeRepair {
                     send_outcome_reply(peers, link, reply)
                 }
                 Some(_) => {}
-                None => self.import_outcomes(env, outcomes),
+                None => {
+                    self.import_outcomes(env, outcomes);
+                    return Some((*signer, outcomes.clone()));
+                }
             }
         }
+        None
     }
 
     fn import_outcomes(&mut self, env: &Environment, mut input: &[u8]) {
@@ -358,6 +349,24 @@ fn rank_sources(storage: &ChainStorage, peers: &Peers) -> SourceSelector {
         .iter()
         .filter(|(link, peer)| storage.is_confirmer(&peer.key) || peers.is_upward(*link));
     SourceSelector::new(peers, sources.map(|(link, _)| link))
+}
+
+pub(super) fn send_signed_reply(
+    peers: &mut Peers,
+    env: &Environment,
+    link: LinkId,
+    return_path: Vec<u64>,
+    outcomes: Vec<u8>,
+) {
+    let reply = SnapshotMessage::OutcomeReply {
+        return_path,
+        signer: env.key(),
+        signature: env
+            .keypair()
+            .sign(Domain::Outcomes, &env.database(), &outcomes),
+        outcomes: outcomes.into(),
+    };
+    send_outcome_reply(peers, link, reply);
 }
 
 /// Drops the reply if the peer is no member, or the link's queue holds many already.
@@ -407,17 +416,50 @@ fn limit_ranges(ranges: &[LogRange]) -> Vec<LogRange> {
         .collect()
 }
 
-/// Checks the logs of `writer`, or all, from `cursor` on. Returns the pages that lack an outcome, and
-/// the next cursor.
+/// The chain before the stored checkpoints that lie within the last `entry_count` entries.
+fn find_recent_start(
+    view: &ViewReader,
+    history: &HistoryReader,
+    entry_count: u64,
+) -> Option<ChainState> {
+    let last_old_position = view
+        .confirmed_length()
+        .checked_sub(entry_count.saturating_add(1));
+    let last_old_index = match last_old_position {
+        Some(position) => history.find_checkpoint(position).ok()?,
+        None => None,
+    };
+    let index = last_old_index.map_or(0, |index| index + 1);
+    history
+        .load_chain(index.max(history.get_first_index()))
+        .ok()
+}
+
+/// Checks the logs of `writer`, or all, and the entries after `recent_start`, from `cursor` on. Returns the pages
+/// that lack an outcome, and the next cursor.
 fn find_missing_pages(
     view: &ViewReader,
     writer: Option<PublicKey>,
+    recent_start: Option<&ChainState>,
     cursor: EntryId,
 ) -> (Vec<LogRange>, Option<EntryId>) {
     let logs = view.chain().logs().range(cursor.log..);
-    let logs = logs.filter(|(_, state)| writer.is_none_or(|writer| writer == state.header.writer));
     let mut pages = logs.flat_map(|(&log, state)| {
-        let first_index = if log == cursor.log { cursor.index } else { 0 };
+        let lacks_outcome = |index| {
+            matches!(
+                view.read_outcomes(log, index..index + 1),
+                Err(ViewError::Pruned(_))
+            )
+        };
+        let needed_index = match recent_start.map(|chain| chain.get_log_length(&log)) {
+            _ if writer.is_none_or(|writer| writer == state.header.writer) => 0,
+            // A repair discards the outcomes of a prefix.
+            Some(index) if index < state.length && lacks_outcome(index) => {
+                index / PAGE_ENTRIES * PAGE_ENTRIES
+            }
+            _ => state.length,
+        };
+        let first_index = needed_index.max(if log == cursor.log { cursor.index } else { 0 });
         let starts = (first_index..state.length).step_by(PAGE_ENTRIES as usize);
         starts.map(move |start| LogRange {
             log,

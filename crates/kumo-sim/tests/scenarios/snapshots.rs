@@ -334,6 +334,29 @@ fn a_confirmer_whose_view_diverged_reports_it_and_adopts_the_certified_snapshot(
 }
 
 #[test]
+fn a_repaired_device_regains_the_outcomes_of_its_recent_history() -> TestResult {
+    let mut config = create_config(0);
+    config.defect = Some(Defect::DivergentApplication);
+    config.snapshots.retained_entry_count = 1000;
+    let mut cluster = start_cluster_with(config)?;
+    confirm_roles(&mut cluster, 1, &[(0, ADMIN_ROLES)])?;
+    let operations = vec![format_stock_operation("receive", 1); 2 * INTERVAL as usize];
+    cluster.write_operations(2, &operations, false)?;
+    for _ in 0..60 {
+        if let Err(violation) = run_seconds(&mut cluster, 1) {
+            assert_eq!(violation.property, Property::IdenticalViews);
+        }
+    }
+    assert!(get_status(&cluster, 0).problems[0].contains("and was replaced"));
+    let [actual, expected] = [0, 1].map(|node| {
+        let items = read_view(&cluster, node).read_history(0, 1000).unwrap();
+        Vec::from_iter(items.iter().map(|item| (item.id, item.outcome)))
+    });
+    assert_eq!(actual, expected);
+    Ok(())
+}
+
+#[test]
 fn empty_devices_know_the_current_members_before_they_have_a_snapshot() -> TestResult {
     let mut cluster = start_cluster_with(ClusterConfig {
         spare_count: 3,

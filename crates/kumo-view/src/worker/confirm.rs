@@ -8,8 +8,9 @@ use kumo_order::TailSnapshot;
 
 use super::{Step, ViewWorker};
 use crate::{
-    OutcomeCode, Reason, ViewError,
+    LegacyInput, LegacyRows, OutcomeCode, PREVIEW_RULES_VERSION, Reason, ViewError,
     execution::{ExecutionLimit, OrderedBatch},
+    find_legacy_end,
 };
 
 /// No further checkpoint is added to a batch whose entries have this size.
@@ -70,13 +71,50 @@ impl ViewWorker {
             self.clear_confirmed_view()?;
             return Ok(Step::Busy);
         }
+        self.set_legacy_rows(&chain)?;
         match batch {
-            Some(batch) => self.apply_checkpoints(&batch, now).map(|()| Step::Busy),
+            Some(batch) => (self.apply_checkpoints(&batch, &chain, now)).map(|()| Step::Busy),
             None => {
                 self.record_new_entries();
                 self.start_tail(now)
             }
         }
+    }
+
+    /// Deletes the legacy rows of a view that has only entries of rules version 1, or sets them if version 2 is next.
+    fn set_legacy_rows(&mut self, chain: &ChainState) -> Result<(), ViewError> {
+        let count = self.confirmed.point().checkpoint_count;
+        let [last_version, next_version] = [count.saturating_sub(1), count]
+            .map(|count| chain.membership().get_rules_version_at(count));
+        if last_version != 1 || self.legacy_rules_version == Some(next_version) {
+            return Ok(());
+        }
+        let input = self.shared.inbox.lock().legacy_input.clone();
+        let table = self.shared.application.get_legacy_table();
+        let (Some(table), LegacyInput::Rows(rows)) = (table, input) else {
+            return Ok(());
+        };
+        let expected = match find_legacy_end(chain) == Some(count) {
+            true => &*rows,
+            false => &LegacyRows::new(),
+        };
+        let changes = table.compute_changes(&self.confirmed.build_stack(), expected)?;
+        if changes.layer.row_count() > 0 {
+            self.status.legacy_change_checkpoint_count = count;
+            self.confirmed.push_changes(changes);
+            self.confirmed.drop_cache();
+            self.overlay.reset(&self.confirmed);
+            self.tracker = None;
+        }
+        self.legacy_rules_version = Some(next_version);
+        Ok(())
+    }
+
+    /// Whether the entries of rules version 1 are replayed as the preview applied them.
+    fn is_replaying_preview(&self) -> bool {
+        let input = &self.shared.inbox.lock().legacy_input;
+        matches!(input, LegacyInput::Inherited { is_preview: true })
+            && self.shared.application.get_legacy_table().is_some()
     }
 
     /// Returns the target's chain. If that pins newer rules, the target becomes its last supported state.
@@ -107,6 +145,8 @@ impl ViewWorker {
         let end = chain
             .checkpoint_count()
             .min(first_index + MAX_BATCH_CHECKPOINTS);
+        let legacy_end = find_legacy_end(chain).filter(|count| *count > first_index);
+        let end = legacy_end.map_or(end, |count| end.min(count));
         let (mut batch, mut byte_count) = (CheckpointBatch::default(), 0);
         for index in first_index..end {
             let (checkpoint, slices) = self.shared.history.load_checkpoint(index)?;
@@ -139,12 +179,19 @@ impl ViewWorker {
                 break;
             }
         }
+        if self.is_replaying_preview() {
+            let writers = batch.entries.writers.iter_mut();
+            for writer in writers.filter(|writer| writer.rules_version == 1) {
+                writer.rules_version = PREVIEW_RULES_VERSION;
+            }
+        }
         Ok(batch)
     }
 
     fn apply_checkpoints(
         &mut self,
         batch: &CheckpointBatch,
+        chain: &ChainState,
         now: Duration,
     ) -> Result<(), ViewError> {
         self.discard_replaced_entries();
@@ -177,6 +224,7 @@ impl ViewWorker {
         if self.overlay.is_spilled() {
             self.maintenance.record_spill_change();
         }
+        self.set_legacy_rows(chain)?;
         if let Some(observer) = self.shared.observer.get().filter(|_| batch.is_capture_due) {
             observer.handle_capture(self.confirmed.capture_rows());
         }

@@ -48,6 +48,7 @@ pub fn open_view(
         confirmed: ConfirmedView::new(application.clone(), stores.confirmed),
         overlay: Overlay::new(application, stores.overlay, stores.file_system),
         needs_reload: true,
+        legacy_rules_version: None,
         store_generation: 0,
         sync_number: 0,
         tracker: None,
@@ -111,6 +112,8 @@ pub struct ViewWorker {
     overlay: Overlay,
     /// Whether `confirmed` and `overlay` must return to the state of the store.
     needs_reload: bool,
+    /// The rules version for which `confirmed` has had its legacy rows set since the last reload.
+    legacy_rules_version: Option<u32>,
     store_generation: u64,
     /// The sync that makes every target taken so far durable.
     sync_number: u64,
@@ -153,7 +156,7 @@ impl ViewWorker {
             self.confirmed.reload()?;
             self.overlay.reset(&self.confirmed);
             self.maintenance.record_reload();
-            self.needs_reload = false;
+            (self.needs_reload, self.legacy_rules_version) = (false, None);
         }
         let command = self.shared.inbox.lock().commands.pop_front();
         if let Some(command) = command {
@@ -197,11 +200,14 @@ impl ViewWorker {
         match command {
             Command::StageSnapshot(part) => return self.stage_snapshot_part(part, now),
             Command::InstallSnapshot(import) => {
+                let is_legacy = self
+                    .shared
+                    .may_have_legacy_rows(import.point.checkpoint_count);
                 let result = snapshot::replace_rows(
                     &mut self.confirmed,
                     &import.point,
                     import.read_rows,
-                    import.keeps_outcomes,
+                    import.keeps_outcomes || is_legacy,
                 );
                 if result.is_ok() {
                     self.maintenance.installed_count = import.point.checkpoint_count;
@@ -246,28 +252,6 @@ impl ViewWorker {
                 self.discard_corrupt_data()?
             }
             Command::Rebuild(_) => return Ok(()),
-            Command::CaptureConfirmed => {
-                if let Some(observer) = self.shared.observer.get() {
-                    observer.handle_capture(self.confirmed.capture_rows());
-                    self.shared.notify_listener();
-                }
-                return Ok(());
-            }
-            Command::ReplayTowards(read_rows) => {
-                let (mut rows, mut point) = (Vec::new(), crate::ConfirmedPoint::default());
-                read_rows(&mut |key, value| {
-                    if let Some(value) = self.shared.application.derive_initial_value(key, value) {
-                        point.digest.view_hash += crate::AdditiveHash::from_row(key, &value);
-                        rows.push((key.to_vec(), value));
-                    }
-                    Ok(())
-                })?;
-                let read_rows: crate::RowSource =
-                    Box::new(move |sink| rows.iter().try_for_each(|(key, value)| sink(key, value)));
-                snapshot::replace_rows(&mut self.confirmed, &point, read_rows, false)?;
-                self.store_generation += 1;
-                (self.needs_reload, self.maintenance) = (true, Maintenance::default());
-            }
             Command::ReplayHistory => {
                 self.store_generation += 1;
                 self.clear_confirmed_view()?;
