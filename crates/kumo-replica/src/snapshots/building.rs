@@ -143,7 +143,8 @@ impl Builder {
         let Some(candidate) = candidates.find(manifest.checkpoint_count) else {
             return false;
         };
-        let unpruned_length = manifest
+        // A lagging view keeps an older `manifest` as its target, while its history grows with the newest one.
+        let unpruned_length = (catalog.newest().map_or(manifest, |newest| &newest.manifest))
             .confirmed_length
             .saturating_sub(catalog.get_committed_length());
         let max_unpruned_length = 2 * candidates.get_view_interval(catalog.row_count());

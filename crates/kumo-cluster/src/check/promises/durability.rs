@@ -1,7 +1,7 @@
 //! Every acknowledged write is in the final order exactly once (P1), with the further promises on
 //! idempotency keys, batches and reservations.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use serde::Deserialize;
 
@@ -84,7 +84,7 @@ fn find_new_reservation(operation: &str) -> Option<String> {
 /// Checks that a client sent each operation of the order. Returns how often each line of each write
 /// is there.
 fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usize>> {
-    let mismatched = kumo_ledger::parse_operation(MISMATCHED_OPERATION.as_bytes()).ok();
+    let mut applied_lines = HashSet::new();
     let mut counts: HashMap<u64, Vec<usize>> = HashMap::new();
     let history = index.record.history.iter();
     for entry in history.filter(|entry| entry.kind == EntryKind::Operation) {
@@ -99,10 +99,24 @@ fn count_copies(index: &Index<'_>, report: &mut Report) -> HashMap<u64, Vec<usiz
         };
         match find_request() {
             Some((key, line, line_count)) => {
-                counts.entry(key).or_insert_with(|| vec![0; line_count])[line] += 1;
+                let copy_count =
+                    &mut counts.entry(key).or_insert_with(|| vec![0; line_count])[line];
+                *copy_count += 1;
+                // From rules version 3 on, an entry records its request, so no disk loss lets it count twice.
+                let is_applied_request =
+                    entry.reason.is_none() && json.contains("\"observed_request\"");
+                if is_applied_request && !applied_lines.insert((key, line)) {
+                    report.add_violation(Promise::Idempotency, format!("applied twice: {entry:?}"));
+                } else if *copy_count == 1 && entry.reason.as_deref() == Some("duplicate") {
+                    report.add_violation(
+                        Promise::Idempotency,
+                        format!("no earlier copy of {entry:?}"),
+                    );
+                }
             }
             // `check_later_requests` checks whether the node was allowed to save it.
-            None if recorded.map(|(bytes, _)| bytes) == mismatched => {}
+            None if recorded.map(|(_, fingerprint)| fingerprint)
+                == fingerprint_written(&entry.writer, MISMATCHED_OPERATION).ok() => {}
             None => report.add_violation(Promise::P1, format!("no client sent {entry:?}")),
         }
     }

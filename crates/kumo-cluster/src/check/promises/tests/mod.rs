@@ -507,6 +507,33 @@ fn retry_that_saves_again_violates_idempotency_unless_the_disk_was_lost() {
 }
 
 #[test]
+fn recorded_request_counts_once_even_after_a_disk_loss() {
+    for (reasons, is_violation) in [
+        ([None, None], true),
+        ([Some("duplicate"), None], true),
+        ([None, Some("duplicate")], false),
+    ] {
+        let violated = list_violated(|record| {
+            let mut operation = create_operation(0, 0);
+            operation["observed_request"] = "00".repeat(16).into();
+            operation["observed_request_index"] = 0.into();
+            record.history = Vec::from_iter((0..).zip(reasons).map(|(index, reason)| Entry {
+                reason: reason.map(Into::into),
+                ..create_entry(create_id(OTHER_HUB, index), index, operation.clone())
+            }));
+            record.confirm_history();
+            record.add_fault(FaultKind::Wipe, 0.2, 0.4);
+            record.faults[0].nodes = vec![NAMES[OTHER_HUB].into()];
+        });
+        assert_eq!(
+            violated.contains(&Promise::Idempotency),
+            is_violation,
+            "{reasons:?}"
+        );
+    }
+}
+
+#[test]
 fn refused_or_partly_saved_write_violates_atomicity() {
     assert_violates(Promise::Atomicity, |record| {
         record.events[1].response = Err(create_failure(Some(409), "not_found"));
