@@ -7,4 +7,4 @@
 - **Test.** `stale_changes::an_inviter_that_lacks_a_revocation_enrols_nobody` (simulator).
 - **Cost.** One empty entry, one confirmation and one more round trip per `join`. An inviter that is over 7 s behind refuses.
 - **Left.** An enrolment that was saved before the revocation, and reaches the hubs after it, still applies under rules 1 and 2. See
-  [consensus-6](consensus-6.md), and `known_issue_a_pending_enrolment_survives_the_revocation_of_its_invitation`.
+  [consensus-6](consensus-6.md). Version 3 rejects it: `a_pending_enrolment_does_not_survive_the_revocation_of_its_invitation`.

@@ -6,5 +6,5 @@
   it alters a confirmer set that has changed since. No combination of the existing changes states "this key is no confirmer", and hubs of
   earlier releases must derive the same effects, so rules 1 and 2 keep the bug.
 - **Tests.** `concurrent_changes` compares rules 3 with a sequential model.
-  `stale_changes::known_issue_a_delayed_change_demotes_a_confirmer` shows the bug while the ledger is at version 2.
+  `stale_changes::a_delayed_change_does_not_demote_a_confirmer` runs it in the simulator.
 - **Cost.** Of two concurrent changes of one member or of the hubs, the second is `invalid_change`.
