@@ -4,9 +4,9 @@ use kumo_ledger::query::{self, PageRequest};
 use kumo_ledger::{Ledger, format_operation, parse_operation, parse_recorded_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Application, Context, Outcome, Reason, Writer};
+use kumo_view::{Application, Context, Outcome, Reason, RequestPart, Writer};
 
-use crate::split_steps;
+use crate::{encode_step, split_steps};
 
 const ALL: PageRequest<'static> = PageRequest {
     after: None,
@@ -38,25 +38,125 @@ pub fn check_ledger_json(input: &[u8]) {
     check_rows(&replay);
 }
 
-/// Applies any bytes, as a stolen key could sign them.
+/// The bits of a step's opcode in [`check_ledger_operations`]. The lowest two select the writer.
+pub(crate) mod step {
+    /// The writer's node records its fields, from the rows at the last step without [`OFFLINE`].
+    pub const PREPARED: u8 = 1 << 2;
+    pub const OFFLINE: u8 = 1 << 3;
+    pub const REVOKED: u8 = 1 << 4;
+    /// Its writer saw it rejected.
+    pub const UNCHECKED: u8 = 1 << 5;
+    /// It has the idempotency key that all such steps share.
+    pub const KEYED: u8 = 1 << 6;
+    /// It is written under rules version 1 or 2, and ordered under that until the first step without this bit.
+    pub const LEGACY: u8 = 1 << 7;
+}
+
+/// Applies any bytes, as a stolen key could sign them, among concurrent and legacy entries.
 pub fn check_ledger_operations(input: &[u8]) {
     let mut replay = Replay::new(&Ledger);
+    let (mut offline_replay, mut is_raised) = (replay.clone(), false);
+    let legacy_version = 1 + u32::from(
+        input
+            .first()
+            .is_some_and(|opcode| opcode & step::PREPARED != 0),
+    );
     for (index, (opcode, bytes)) in (0..).zip(split_steps(input)) {
-        let (writer, id) = create_writer(opcode, index);
+        let has_bit = |bit: u8| opcode & bit != 0;
+        let (mut writer, id) = create_writer(opcode & 3, index);
+        match has_bit(step::LEGACY) {
+            true => writer.rules_version = legacy_version,
+            false => is_raised = true,
+        }
+        if !has_bit(step::OFFLINE) {
+            offline_replay = replay.clone();
+        }
+        let request = RequestPart {
+            request_hash: [1; 16],
+            index: 0,
+        };
+        let keyed = Ledger
+            .attach_request(bytes, request, &writer)
+            .filter(|_| has_bit(step::KEYED));
+        let bytes = keyed.as_deref().unwrap_or(bytes);
+        let prepared = offline_replay.prepare_operation(
+            &Context {
+                id,
+                writer: &writer,
+            },
+            bytes,
+        );
+        let bytes = if has_bit(step::PREPARED) {
+            &prepared
+        } else {
+            bytes
+        };
+        writer.is_revoked = has_bit(step::REVOKED);
+        if is_raised {
+            writer.rules_version = Ledger.rules_version();
+        }
         let context = Context {
             id,
             writer: &writer,
         };
-        replay.prepare_operation(&context, bytes);
         Ledger.may_use_escrow(bytes);
         Ledger.is_guaranteed(bytes, &context, &replay).unwrap();
-        let outcome = replay.apply_operation(&context, bytes, true);
+        let outcome = replay.apply_operation(&context, bytes, !has_bit(step::UNCHECKED));
         let is_malformed = format_operation(bytes)
             .get()
             .starts_with(r#"{"type":"malformed""#);
         assert!(!(is_malformed && outcome.is_applied()));
     }
     check_rows(&replay);
+}
+
+/// Returns inputs in which `operations` are applied, and then become conflicts that are corrected and resolved.
+pub(crate) fn generate_ledger_steps(operations: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let mut inputs = Vec::new();
+    for verb in ["correct", "resolve"] {
+        let decisions = (operations.len()..2 * operations.len()).map(|index| {
+            let id = create_writer(0, index as u64).1;
+            parse_operation(format!(r#"{{"type":"conflict.{verb}","id":"{id}"}}"#).as_bytes())
+                .unwrap()
+        });
+        let steps = [0, step::REVOKED]
+            .into_iter()
+            .flat_map(|opcode| operations.iter().map(move |bytes| (opcode, bytes.clone())));
+        let steps = Vec::from_iter(steps.chain(decisions.map(|bytes| (0, bytes))));
+        for bits in [
+            0,
+            step::PREPARED,
+            step::LEGACY,
+            step::LEGACY | step::PREPARED,
+        ] {
+            inputs.push(Vec::from_iter(steps.iter().enumerate().flat_map(
+                |(index, (opcode, bytes))| {
+                    let bits = if index < 2 * operations.len() {
+                        bits
+                    } else {
+                        step::PREPARED
+                    };
+                    encode_step(opcode | bits, bytes)
+                },
+            )));
+        }
+        // This input contains the recorded fields, so that mutations forge them.
+        let mut replay = Replay::new(&Ledger);
+        inputs.push(Vec::from_iter((0..).zip(&steps).flat_map(
+            |(index, (opcode, bytes))| {
+                let (mut writer, id) = create_writer(0, index);
+                writer.is_revoked = *opcode == step::REVOKED;
+                let context = Context {
+                    id,
+                    writer: &writer,
+                };
+                let bytes = replay.prepare_operation(&context, bytes);
+                replay.apply_operation(&context, &bytes, true);
+                encode_step(*opcode, &bytes)
+            },
+        )));
+    }
+    inputs
 }
 
 fn create_writer(selector: u8, index: u64) -> (Writer, EntryId) {
@@ -83,7 +183,15 @@ fn check_rows(replay: &Replay<'_>) {
     query::list_losses(replay, None, Some("rice"), ALL).unwrap();
     query::list_values(replay, "", ALL).unwrap();
     query::list_conflicts(replay, None, Some("north"), ALL).unwrap();
-    query::list_conflict_groups(replay, Ledger.rules_version(), None, None, ALL).unwrap();
+    query::list_conflict_groups(
+        replay,
+        Ledger.rules_version(),
+        &query::EndedOffers::new(replay).unwrap(),
+        None,
+        None,
+        ALL,
+    )
+    .unwrap();
     query::list_early_receipts(replay, ALL).unwrap();
     let mut reservations = query::list_reservations(replay, ALL).unwrap().items;
     for row in query::list_stock(replay, None, None, ALL).unwrap().items {

@@ -14,6 +14,7 @@ use kumo_sync::replication::{Envelope, Message};
 
 use crate::compression::{generate_entry_streams, generate_row_actions, generate_row_streams};
 use crate::encode_step;
+use crate::ledger::generate_ledger_steps;
 use crate::network::{DEFAULT_CONFIRMER_COUNT, NODE_COUNT, Network, create_genesis, get_keypair};
 use crate::peers::{ACTION_COUNT, action};
 
@@ -106,15 +107,7 @@ pub fn generate_seeds() -> BTreeMap<&'static str, Vec<Vec<u8>>> {
                 .chain([OPERATIONS.join("\n").into()])
                 .collect(),
         ),
-        (
-            "ledger_operations",
-            vec![
-                operations
-                    .iter()
-                    .flat_map(|bytes| encode_step(0, bytes))
-                    .collect(),
-            ],
-        ),
+        ("ledger_operations", generate_ledger_steps(&operations)),
         ("records", generate_records(&network, &messages)),
         ("replica", generate_scripts(&operations, &messages)),
         ("bundle", vec![export_bundle(&mut network)]),

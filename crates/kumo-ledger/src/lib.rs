@@ -15,6 +15,7 @@
 
 mod application;
 pub mod audit;
+mod entry_keys;
 mod goods;
 mod identity;
 mod json;

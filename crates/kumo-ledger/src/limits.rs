@@ -8,6 +8,8 @@ pub const MAX_TEXT_BYTES: usize = 1024;
 pub const MAX_QUANTITY: u64 = (1 << 53) - 1;
 /// The largest value, in bytes of JSON without whitespace and unnecessary escapes.
 pub const MAX_VALUE_BYTES: usize = 64 << 10;
+/// From rules version 3 on, the most bytes of stored values under the keys that one entry names.
+pub const MAX_NAMED_VALUE_BYTES: usize = 128 << 20;
 /// The most arrays and objects around any part of a value.
 pub const MAX_VALUE_DEPTH: usize = 64;
 /// The most operations in a batch, and the most conditions or mutations in a transaction.

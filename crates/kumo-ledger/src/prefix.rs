@@ -27,11 +27,19 @@ pub(crate) struct ObservedState<'a> {
     /// For an adjustment in a batch with `conflict.resolve`, the row's unreserved quantity.
     pub unreserved_quantity: u64,
     /// For `conflict.resolve`, the encoded keys of the conflict's stock rows. For the end of a handoff that
-    /// was open under an alias, the name in its offer.
+    /// was open under an alias, the name in its offer. For `conflict.correct`, any encoded [`EndedOffer`]s.
     pub names: &'a [u8],
 }
 
-#[derive(Default)]
+/// A handoff that rules version 1 ended, as the writer of a correction found it in history.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndedOffer<'a> {
+    /// The bytes of its `handoff.offer`.
+    pub operation: &'a [u8],
+    pub is_cancelled: bool,
+}
+
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Prefix<'a> {
     /// Present if the write had an idempotency key.
     pub request: Option<RequestPart>,

@@ -3,7 +3,7 @@
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode};
-use kumo_ledger::query::{self, ConflictGroupItem, GroupAction, GroupError};
+use kumo_ledger::query::{self, ConflictGroupItem, EndedOffers, GroupAction, GroupError};
 use kumo_ledger::reason::{CONDITION_FAILED, NOT_FOUND};
 use kumo_log::{EntryId, Hash, codec};
 use kumo_node::{Idempotency, Node, NodeError, RequestError, WriteOptions};
@@ -98,9 +98,17 @@ pub async fn list_conflict_groups(
     parameters: Parameters<GroupFilter>,
 ) -> ApiResult {
     respond_with_page(&state, parameters, true, |rows, filter, request| {
+        let ended_offers = EndedOffers::search_history(rows)?;
         let mut page = search_list(filter.search.as_deref(), request, |request| {
             filter_by_names([&filter.writer, &filter.site], |[writer, site]| {
-                query::list_conflict_groups(rows, rows.rules_version(), writer, site, request)
+                query::list_conflict_groups(
+                    rows,
+                    rows.rules_version(),
+                    &ended_offers,
+                    writer,
+                    site,
+                    request,
+                )
             })
         })?;
         for group in &mut page.items {
@@ -243,6 +251,7 @@ fn build_operations(
     }
     let mut operations = query::build_group_operations(
         reader,
+        &EndedOffers::search_history(reader)?,
         id,
         action,
         fields.note.as_deref(),

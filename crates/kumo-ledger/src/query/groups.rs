@@ -2,17 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use kumo_log::EntryId;
+use kumo_log::{EntryId, codec};
 use kumo_view::{Rows, ViewError};
 use serde_json::{Value, json};
 
 use super::conflicts::{ConflictFilter, describe_conflict, parse_id_cursor};
+use super::ended_offers::EndedOffers;
 use super::grouping::{ConflictRecord, read_groups};
 use super::items::{ConflictGroupItem, OtherChangeItem, StockChangeItem};
 use super::other_changes::list_other_changes;
 use super::page::{MAX_PAGE_BYTES, Page, PageBuilder, PageRequest, QueryError};
 use crate::operation::{Malformed, Operation, count_operations, visit_operations};
 use crate::overlay::RowOverlay;
+use crate::prefix::{ObservedState, Prefix};
 use crate::rows::{Balance, Table, decode_key};
 use crate::rules::{apply_correction, preview_exact_correction};
 use crate::{MAX_LIST_LENGTH, ParseError, parse_operation};
@@ -45,6 +47,7 @@ pub enum GroupError {
 pub fn list_conflict_groups(
     rows: &dyn Rows,
     rules_version: u32,
+    ended_offers: &EndedOffers,
     writer: Option<&str>,
     site: Option<&str>,
     request: PageRequest<'_>,
@@ -78,8 +81,12 @@ pub fn list_conflict_groups(
             other_changes: Vec::new(),
             instance: Some(hash_conflict_ids(&group)),
         };
-        (item.changes, item.other_changes) =
-            preview_correction(rows, rules_version, &sort_for_correction(group))?;
+        (item.changes, item.other_changes) = preview_correction(
+            rows,
+            rules_version,
+            ended_offers,
+            &sort_for_correction(group),
+        )?;
         if page.push(item, byte_count, || id.to_string()).is_break() {
             break;
         }
@@ -89,7 +96,7 @@ pub fn list_conflict_groups(
 
 fn hash_conflict_ids(group: &[ConflictRecord]) -> u64 {
     let ids: BTreeSet<_> = group.iter().map(|record| record.id).collect();
-    xxhash_rust::xxh3::xxh3_64(&kumo_log::codec::encode(&ids)) & crate::MAX_QUANTITY
+    xxhash_rust::xxh3::xxh3_64(&codec::encode(&ids)) & crate::MAX_QUANTITY
 }
 
 fn find_group(rows: &dyn Rows, id: EntryId) -> Result<Option<Vec<ConflictRecord>>, ViewError> {
@@ -107,6 +114,7 @@ pub fn compute_group_instance(rows: &dyn Rows, id: EntryId) -> Result<Option<u64
 /// `id` is no unresolved conflict.
 pub fn build_group_operations(
     rows: &dyn Rows,
+    ended_offers: &EndedOffers,
     id: EntryId,
     action: GroupAction,
     note: Option<&str>,
@@ -125,17 +133,37 @@ pub fn build_group_operations(
             batches.push(std::mem::take(&mut batch));
             corrected_count = operation_count;
         }
-        batch.push(json!({"type": operation_type, "id": record.id.to_string()}));
+        batch.push(record.id);
     }
     batches.extend((!batch.is_empty()).then_some(batch));
-    let encode_batch = |operations: Vec<Value>| {
+    let encode_batch = |ids: Vec<EntryId>| {
+        let operations: Value = ids
+            .iter()
+            .map(|id| json!({"type": operation_type, "id": id.to_string()}))
+            .collect();
         let mut batch = json!({"type": "batch", "operations": operations});
         for (name, text) in [("note", note), ("operator", operator)] {
             if let Some(text) = text {
                 batch[name] = text.into();
             }
         }
-        Ok(parse_operation(batch.to_string().as_bytes())?)
+        let bytes = parse_operation(batch.to_string().as_bytes())?;
+        let offers = Vec::from_iter(ids.into_iter().map(|id| ended_offers.list_offers(id)));
+        if action == GroupAction::Resolve || offers.iter().all(Vec::is_empty) {
+            return Ok(bytes);
+        }
+        let encode_state = |offers| {
+            codec::encode(&ObservedState {
+                names: &codec::encode(offers),
+                ..ObservedState::default()
+            })
+        };
+        let states = Vec::from_iter(offers.iter().flat_map(encode_state));
+        Ok(Prefix {
+            request: None,
+            states: Some(&states),
+        }
+        .encode_entry(&bytes))
     };
     batches.into_iter().map(encode_batch).collect()
 }
@@ -169,6 +197,7 @@ fn sort_for_correction(mut group: Vec<ConflictRecord>) -> Vec<ConflictRecord> {
 fn preview_correction(
     rows: &dyn Rows,
     rules_version: u32,
+    ended_offers: &EndedOffers,
     group: &[ConflictRecord],
 ) -> Result<(Vec<StockChangeItem>, Vec<OtherChangeItem>), ViewError> {
     let mut overlay = RowOverlay::new(rows);
@@ -177,7 +206,11 @@ fn preview_correction(
         // The write reports a correction that is rejected.
         let _ = match rules_version {
             ..3 => apply_correction(&record.as_conflict(), &mut overlay),
-            _ => preview_exact_correction(&record.as_conflict(), &mut overlay),
+            _ => preview_exact_correction(
+                &record.as_conflict(),
+                &ended_offers.list_offers(record.id),
+                &mut overlay,
+            ),
         };
     }
     overlay.failure.map_or(Ok(()), Err)?;

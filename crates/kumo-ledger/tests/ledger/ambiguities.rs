@@ -224,3 +224,23 @@ fn replacement_of_a_legacy_conflict_requests_a_recount() {
     ]));
     assert_eq!(hub.format_stock(), ["north rice 82?"]);
 }
+
+#[test]
+fn correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes() {
+    let other_offer = build_transfer(
+        "handoff.offer",
+        json!({"handoff": "h", "to": "east", "quantity": 5}),
+    );
+    let (mut hub, mut tablet) = create_devices(1, &[build_offer(10)]);
+    let id = tablet.write(build_acceptance("h", 10));
+    hub.write(build_batch([
+        build_cancellation(),
+        other_offer,
+        build_cancellation(),
+    ]));
+    hub.pull_entries(&tablet);
+    hub.confirm_change(3, None);
+    hub.correct_group(id);
+    assert_eq!(hub.format_stock(), ["north rice 100"]);
+    assert_eq!(hub.list_conflicts().len(), 1);
+}

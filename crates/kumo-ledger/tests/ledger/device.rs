@@ -290,12 +290,28 @@ impl Device {
         self.write(json!({"type": "conflict.correct", "id": id.to_string()}));
     }
 
+    fn find_ended_offers(&self) -> query::EndedOffers {
+        let mut offers = query::EndedOffers::new(&self.replay).unwrap();
+        for (position, (entry, _, outcome)) in
+            (0..).zip(&self.order).filter(|_| self.rules_version >= 3)
+        {
+            offers.record_entry(entry.id, position, &entry.bytes, outcome.is_applied());
+        }
+        offers
+    }
+
     /// Returns the number of entries written.
     pub fn correct_group(&mut self, id: impl ToString) -> usize {
         let id = id.to_string().parse().unwrap();
-        let operations =
-            query::build_group_operations(&self.replay, id, GroupAction::Correct, None, None)
-                .unwrap();
+        let operations = query::build_group_operations(
+            &self.replay,
+            &self.find_ended_offers(),
+            id,
+            GroupAction::Correct,
+            None,
+            None,
+        )
+        .unwrap();
         for bytes in &operations {
             self.write_bytes(bytes, WriteOptions::default()).unwrap();
         }
@@ -328,9 +344,16 @@ impl Device {
     }
 
     pub fn list_groups(&self) -> Vec<ConflictGroupItem> {
-        query::list_conflict_groups(&self.replay, self.rules_version, None, None, ALL)
-            .unwrap()
-            .items
+        query::list_conflict_groups(
+            &self.replay,
+            self.rules_version,
+            &self.find_ended_offers(),
+            None,
+            None,
+            ALL,
+        )
+        .unwrap()
+        .items
     }
 
     /// Returns the sum of the changes on the stock card. Checks that the card has the same lines after each of

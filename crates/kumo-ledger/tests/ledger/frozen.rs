@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use kumo_ledger::{Ledger, parse_operation};
 use kumo_log::{EntryId, LogId, PublicKey};
 use kumo_view::reference::Replay;
-use kumo_view::{Conflict, Context, Writer};
+use kumo_view::{Application, Conflict, Context, RequestPart, Writer};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -171,6 +171,14 @@ impl History {
         let writer = &build_writer(id, author.rules_version, false);
         let context = Context { id, writer };
         let bytes = parse_operation(operation.to_string().as_bytes()).unwrap();
+        // Few keys, so that some writes are duplicates.
+        let request = (author.rules_version >= 3 && random.random_bool(0.2)).then(|| RequestPart {
+            request_hash: [writer_index as u8; 16],
+            index: random.random_range(0..200),
+        });
+        let bytes = request
+            .and_then(|request| Ledger.attach_request(&bytes, request, writer))
+            .unwrap_or(bytes);
         let mut bytes = author.replay.prepare_operation(&context, &bytes);
         summary.checksum.update(&bytes);
         let writer_applied = author
@@ -273,8 +281,13 @@ fn run_histories(rules_version: u32, final_rules_version: u32) -> Summary {
             }
         }
     }
-    // `applied`, `malformed`, `writer_revoked` and the 9 reasons of the ledger.
-    assert_eq!(summary.outcomes.len(), 12, "{:?}", summary.outcomes);
+    // `applied`, `malformed`, `writer_revoked` and the 9 reasons of the ledger. Version 3 adds `duplicate`.
+    assert_eq!(
+        summary.outcomes.len(),
+        12 + usize::from(final_rules_version >= 3),
+        "{:?}",
+        summary.outcomes
+    );
     summary
 }
 
@@ -297,10 +310,29 @@ fn raise_from_version_1_to_2_matches_release_0_2_0() {
     assert_eq!(run_histories(1, 2).checksum.digest(), 15295807142408711203);
 }
 
-/// Version 3 is not pinned until a release uses it.
+/// Until a release has version 3, this command replaces its checksums:
+/// `KUMO_LEDGER_UPDATE_CHECKSUMS=1 cargo test --workspace --test ledger frozen::version_3`
 #[test]
-fn version_3_applies_every_operation_type_among_damaged_and_legacy_entries() {
-    for rules_version in 1..=3 {
-        assert_eq!(run_histories(rules_version, 3).applied_types.len(), 21);
+fn version_3_and_the_raises_to_it_match_their_checksums() {
+    let format_line = |rules_version| {
+        let summary = run_histories(rules_version, 3);
+        assert_eq!(summary.applied_types.len(), 21);
+        format!(
+            "from version {rules_version}: {}\n",
+            summary.checksum.digest()
+        )
+    };
+    let actual = [1, 2, 3].map(format_line).concat();
+    if std::env::var_os("KUMO_LEDGER_UPDATE_CHECKSUMS").is_some() {
+        let path = concat!(
+            env!("CARGO_MANIFEST_DIR"),
+            "/tests/ledger/frozen_version_3.txt"
+        );
+        return std::fs::write(path, actual).unwrap();
     }
+    let expected = include_str!("frozen_version_3.txt");
+    assert_eq!(
+        Vec::from_iter(actual.lines()),
+        Vec::from_iter(expected.lines())
+    );
 }

@@ -270,7 +270,7 @@ fn returned_load_of_which_none_was_accepted_is_not_lost() {
 }
 
 #[test]
-fn correction_of_a_conflict_of_version_1_requests_a_recount_or_leaves_it_open() {
+fn correction_of_a_conflict_of_version_1_requests_recounts() {
     let mut hub = Device::new("hub", 1);
     hub.write(build_batch([build_receipt(70), build_offer(30)]));
     let mut tablet = hub.create_peer("tablet", 0);
@@ -280,9 +280,31 @@ fn correction_of_a_conflict_of_version_1_requests_a_recount_or_leaves_it_open() 
     synchronize_device(&mut hub, &mut tablet);
     hub.write(build_count(60));
     hub.confirm_change(RULES_VERSION, None);
+    // Without history, no row has the goods of the acceptance.
+    let mut pruned = hub.clone();
+    hub.list_conflicts()
+        .iter()
+        .for_each(|conflict| pruned.correct_conflict(&conflict.id));
+    assert_books(&pruned, "north rice 20", "north rice 20?");
+    assert_eq!(pruned.list_conflicts().len(), select_by_version(0, 1));
+    let previews = Vec::from_iter(
+        hub.list_groups()
+            .into_iter()
+            .flat_map(|group| group.changes),
+    );
+    assert_eq!(
+        previews
+            .iter()
+            .any(|change| (&*change.site, change.quantity_after) == ("south", 30)),
+        RULES_VERSION >= 3
+    );
     correct_all_groups(&mut hub);
-    assert_books(&hub, "north rice 20", "north rice 20?");
-    assert_eq!(hub.list_conflicts().len(), select_by_version(0, 1));
+    assert_books(&hub, "north rice 20", "north rice 0?, south rice 30?");
+    assert!(hub.list_conflicts().is_empty());
+    assert_eq!(
+        hub.compute_card_balance("south", "rice"),
+        select_by_version(0, 30)
+    );
 }
 
 #[test]

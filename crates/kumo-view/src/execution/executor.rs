@@ -1,6 +1,6 @@
 //! Runs one entry against a slot table.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use kumo_log::Payload;
 
@@ -12,6 +12,8 @@ use crate::{
 
 /// A transaction frees the values that it has replaced once it has written this much.
 const MIN_COMPACTION_BYTES: usize = 64 << 10;
+/// A transaction searches this many accesses linearly, and indexes the later ones.
+const MAX_SCANNED_ACCESS_COUNT: usize = 256;
 
 /// A slot that an entry used, and its value before the entry.
 #[derive(Clone, Copy, Debug)]
@@ -235,6 +237,9 @@ impl Executor {
 struct SlotTransaction<'a> {
     table: &'a mut SlotTable,
     accesses: &'a mut Vec<Access>,
+    /// The first index of each slot in `accesses[MAX_SCANNED_ACCESS_COUNT..indexed_end]`.
+    access_indexes: BTreeMap<SlotId, usize>,
+    indexed_end: usize,
     base: &'a RowStack,
     /// The table's value bytes before the transaction, and those at which it is compacted next.
     start_bytes: usize,
@@ -252,6 +257,8 @@ impl<'a> SlotTransaction<'a> {
             compaction_bytes: table.value_bytes() + MIN_COMPACTION_BYTES,
             table,
             accesses,
+            access_indexes: BTreeMap::new(),
+            indexed_end: MAX_SCANNED_ACCESS_COUNT,
             base,
             failure: None,
             is_malformed: false,
@@ -270,6 +277,19 @@ impl<'a> SlotTransaction<'a> {
             Outcome::Applied if self.is_escrowed => OutcomeCode::APPLIED_FROM_ESCROW,
             Outcome::Applied => OutcomeCode::APPLIED,
         })
+    }
+
+    fn find_access(&mut self, slot: SlotId) -> Option<usize> {
+        while let Some(access) = self.accesses.get(self.indexed_end) {
+            self.access_indexes
+                .entry(access.slot)
+                .or_insert(self.indexed_end);
+            self.indexed_end += 1;
+        }
+        let mut scanned = self.accesses.iter().take(MAX_SCANNED_ACCESS_COUNT);
+        scanned
+            .position(|access| access.slot == slot)
+            .or_else(|| self.access_indexes.get(&slot).copied())
     }
 
     /// The table's slot for `slot`, if `is_permitted` accepts the kind of its key.
@@ -291,7 +311,7 @@ impl Transaction for SlotTransaction<'_> {
                 return Slot(usize::MAX);
             }
         };
-        let known = self.accesses.iter().position(|access| access.slot == slot);
+        let known = self.find_access(slot);
         Slot(known.unwrap_or_else(|| {
             let before = self.table.get_value(slot);
             self.accesses.push(Access { slot, before });

@@ -102,6 +102,10 @@ impl ExactExecutor<'_, '_> {
         } else {
             state.names
         };
+        ensure(
+            name.len() <= crate::MAX_NAME_BYTES && str::from_utf8(name).is_ok(),
+            Reason::MALFORMED,
+        )?;
         let row = self.read_offer(id)?;
         // Only forged fields name an offer of another waybill.
         let is_consistent = !row.is_open()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kumo_log::EntryId;
+use kumo_log::{EntryId, codec};
 use kumo_view::{Conflict, Transaction};
 
 use super::rejection::list_changes;
@@ -13,6 +13,7 @@ use crate::MAX_LIST_LENGTH;
 use crate::application::contains_operation;
 use crate::observed::Fact;
 use crate::operation::{Operation, count_operations};
+use crate::prefix::EndedOffer;
 use crate::reason::{NOT_FOUND, OVERFLOW};
 use crate::rows::{StockKey, StockRow, Table, decode_key, get_base_name};
 use crate::rules::import::{MarkerState, find_marker};
@@ -38,11 +39,12 @@ pub(super) fn decode_conflict(id: EntryId, row: &[u8]) -> Verdict<Option<Conflic
 /// Makes the changes of a correction of `conflict` to the stock and the handoffs.
 pub(crate) fn preview_exact_correction(
     conflict: &Conflict<'_>,
+    ended_offers: &[EndedOffer<'_>],
     transaction: &mut dyn Transaction,
 ) -> Verdict {
     if count_operations(conflict.operation).is_some() {
         ExactExecutor::new(&mut Executor::from_conflict(conflict, transaction))
-            .apply_correction(conflict.operation)?;
+            .apply_correction(conflict.operation, ended_offers)?;
     }
     Ok(())
 }
@@ -54,10 +56,19 @@ impl ExactExecutor<'_, '_> {
         conflict: &Conflict<'_>,
         run: impl FnOnce(&mut ExactExecutor<'_, '_>) -> T,
     ) -> T {
-        run(&mut ExactExecutor::new(&mut Executor::from_conflict(
-            conflict,
-            self.base.transaction,
-        )))
+        let mut executor = Executor::from_conflict(conflict, self.base.transaction);
+        executor.corrected_count = self.base.corrected_count;
+        let result = run(&mut ExactExecutor::new(&mut executor));
+        self.base.corrected_count = executor.corrected_count;
+        result
+    }
+
+    /// Whether a correction leaves `conflict` open unless it has an [`EndedOffer`].
+    pub fn needs_history(conflict: &Conflict<'_>, transaction: &mut dyn Transaction) -> bool {
+        count_operations(conflict.operation).is_some()
+            && ExactExecutor::new(&mut Executor::from_conflict(conflict, transaction))
+                .has_unknown_goods(conflict.operation)
+                == Ok(true)
     }
 
     pub(super) fn read_conflict_row(&mut self, id: EntryId) -> Option<Vec<u8>> {
@@ -73,7 +84,7 @@ impl ExactExecutor<'_, '_> {
 
     /// Like [`count_decided_operations`](Self::count_decided_operations), for a conflict of which only `keys` are known.
     pub(super) fn count_decided_rows(&mut self, keys: &StockKeys) -> Verdict {
-        self.base.corrected_count += keys.len().div_ceil(MAX_ROWS_PER_OPERATION);
+        self.base.corrected_count += keys.len() / MAX_ROWS_PER_OPERATION;
         ensure(self.base.corrected_count <= MAX_LIST_LENGTH, OVERFLOW)
     }
 
@@ -101,8 +112,10 @@ impl ExactExecutor<'_, '_> {
         };
         if let Some(conflict) = decode_conflict(id, &row)? {
             self.count_decided_operations(&conflict)?;
+            let ended_offers: Vec<EndedOffer<'_>> =
+                codec::decode("ended offers", report.get_state().names).unwrap_or_default();
             if !self.run_as_conflict(&conflict, |executor| {
-                executor.apply_correction(conflict.operation)
+                executor.apply_correction(conflict.operation, &ended_offers)
             })? {
                 return Ok(());
             }
@@ -111,7 +124,7 @@ impl ExactExecutor<'_, '_> {
     }
 
     /// Records the goods of the executor's rejected entry `bytes`. Returns whether the conflict may be closed.
-    fn apply_correction(&mut self, bytes: &[u8]) -> Verdict<bool> {
+    fn apply_correction(&mut self, bytes: &[u8], ended_offers: &[EndedOffer<'_>]) -> Verdict<bool> {
         if contains_operation(bytes, |operation| operation.is_decision()) {
             // Its movements may repeat those of the conflict that it names.
             let keys = self.list_stock_keys(bytes)?;
@@ -119,6 +132,7 @@ impl ExactExecutor<'_, '_> {
             self.visit_reports(bytes, Mode::Correction, Self::record_rejected_resolution)?;
             return Ok(true);
         }
+        self.restore_ended_offers(bytes, ended_offers)?;
         if self.has_unknown_goods(bytes)? {
             return Ok(false);
         }
@@ -315,7 +329,13 @@ impl ExactExecutor<'_, '_> {
                 .into_iter()
                 .for_each(insert_key);
         } else if report.is_legacy() {
-            for (buffer, _) in self.list_legacy_candidates(name, report.observed)? {
+            let candidates = self
+                .list_legacy_candidates(name, report.observed)?
+                .into_iter();
+            for buffer in candidates
+                .map(|(buffer, _)| buffer)
+                .chain(self.read_legacy_match(report)?)
+            {
                 let route = buffer.decode_offer()?.handoff.route;
                 [route.source, route.destination()]
                     .into_iter()

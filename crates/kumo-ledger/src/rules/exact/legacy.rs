@@ -1,12 +1,16 @@
 //! Handoffs that were written under rules version 1 or 2.
 
-use kumo_view::Slot;
+use std::collections::BTreeMap;
+
+use kumo_view::{Reason, Slot};
 
 use super::closing::OfferBuffer;
 use super::offer::{Offer, Waybill};
 use super::{ExactExecutor, Report};
 use crate::identity::Identity;
 use crate::observed::Observed;
+use crate::operation::{Operation, visit_operations};
+use crate::prefix::EndedOffer;
 use crate::rows::{
     Delivery, Handoff, LegacyOffer, OfferRow, OfferState, Shipment, ShipmentState, Table,
     format_alias, get_base_name,
@@ -154,17 +158,76 @@ impl ExactExecutor<'_, '_> {
         self.write_record(slot, buffer);
     }
 
+    pub(super) fn read_legacy_match(&mut self, report: Report<'_>) -> Verdict<Option<OfferBuffer>> {
+        let slot = self.resolve_record(Table::LegacyMatch, report.id);
+        self.read_record(slot)
+    }
+
+    /// Creates a row for each of `ended_offers` that an operation in `bytes` names, and matches that with it.
+    pub(super) fn restore_ended_offers(
+        &mut self,
+        bytes: &[u8],
+        ended_offers: &[EndedOffer<'_>],
+    ) -> Verdict {
+        let mut transfers = BTreeMap::new();
+        for offer in ended_offers {
+            visit_operations::<true, Reason>(offer.operation, |operation, _| {
+                if let Operation::OfferHandoff(name, transfer) = *operation {
+                    transfers.insert(name, (transfer, offer.is_cancelled));
+                }
+                Ok(())
+            })?;
+        }
+        self.visit_reports(bytes, Mode::Correction, |executor, operation, report| {
+            if let Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) = *operation
+                && let Some(&(transfer, is_cancelled)) = transfers.get(name)
+                && report.is_legacy()
+                && executor.read_legacy_match(report)?.is_none()
+            {
+                let quantity = transfer.source.quantity;
+                // Its end preceded every count under version 3.
+                let delivery = Delivery {
+                    quantity,
+                    counts: Identity::ZERO,
+                    is_by_content: false,
+                    is_corrected: false,
+                };
+                let row = OfferRow {
+                    state: OfferState::Recorded,
+                    quantity,
+                    cancellation: is_cancelled.then_some(Identity::ZERO),
+                    delivery: (!is_cancelled).then_some(delivery),
+                    ..OfferRow::default()
+                };
+                let slot = executor.resolve_record(Table::Offer, report.id);
+                executor.write_record(slot, &row);
+                let handoff = Handoff {
+                    route: transfer.route(),
+                    quantity,
+                    stamp: 0,
+                    id: report.id,
+                };
+                executor.store_legacy_match(
+                    &OfferBuffer {
+                        name: name.to_vec(),
+                        handoff: handoff.encode().to_vec(),
+                    },
+                    report,
+                );
+            }
+            Ok(())
+        })
+    }
+
     pub(super) fn find_legacy_offer(
         &mut self,
         name: &[u8],
         report: Report<'_>,
     ) -> Verdict<Option<OfferBuffer>> {
-        if report.mode != Mode::Normal {
-            let slot = self.resolve_record(Table::LegacyMatch, report.id);
-            if let Some(buffer) = self.read_record(slot)? {
-                self.base.transaction.delete(slot);
-                return Ok(Some(buffer));
-            }
+        if report.mode != Mode::Normal
+            && let Some(buffer) = self.read_legacy_match(report)?
+        {
+            return Ok(Some(buffer));
         }
         let mut candidates = self.list_legacy_candidates(name, report.observed)?;
         if candidates.len() == 1 {

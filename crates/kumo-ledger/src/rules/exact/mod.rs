@@ -17,6 +17,8 @@ mod repetition;
 mod reservation;
 mod stock;
 
+use std::collections::BTreeSet;
+
 use kumo_log::codec;
 use kumo_view::{KeyList, Reason, RequestPart, Slot};
 use serde::Serialize;
@@ -25,11 +27,13 @@ use serde::de::DeserializeOwned;
 pub(crate) use self::decision::preview_exact_correction;
 use self::repetition::Repetitions;
 use super::{Executor, Mode, Step, Verdict, declare_keys, decode_row, ensure};
+use crate::MAX_NAMED_VALUE_BYTES;
+use crate::entry_keys::{list_entry_keys, may_exceed_value_limit};
 use crate::identity::Identity;
 use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, visit_operations};
 use crate::prefix::{ObservedState, Prefix};
-use crate::reason::NOT_FOUND;
+use crate::reason::{NOT_FOUND, OVERFLOW};
 use crate::rows::{Table, Task};
 
 /// Executes operations under rules version 3.
@@ -83,6 +87,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
     ) -> Verdict {
         let (prefix, _) = Prefix::split_entry(bytes)?;
         ensure(self.insert_request(prefix.request)?, Reason::DUPLICATE)?;
+        self.check_value_bytes(bytes)?;
         let conflict_rows = self.read_resolved_conflicts(bytes)?;
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows)?;
         let (mut index, mut keys) = (0, KeyList::default());
@@ -165,6 +170,20 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
             Operation::CancelHandoff(name) => self.end_handoff(name, None, report),
             _ => Ok(()),
         }
+    }
+
+    /// Bounds the stored values that the entry `bytes` names, which every node holds in memory together.
+    fn check_value_bytes(&mut self, bytes: &[u8]) -> Verdict {
+        if self.base.is_known_applied || !may_exceed_value_limit(bytes) {
+            return Ok(());
+        }
+        let (keys, mut byte_count) = (list_entry_keys(bytes), 0);
+        for key in BTreeSet::from_iter(keys.iter().filter(|key| key[0] == Table::Value as u8)) {
+            let slot = self.base.transaction.resolve_key(key);
+            byte_count += self.base.transaction.get(slot).map_or(0, <[u8]>::len);
+            ensure(byte_count <= MAX_NAMED_VALUE_BYTES, OVERFLOW)?;
+        }
+        Ok(())
     }
 
     /// Records `request` as ordered, and returns whether it is new. One row has the bits of 64 indexes.

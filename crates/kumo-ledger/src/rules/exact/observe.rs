@@ -21,16 +21,21 @@ use crate::tag;
 
 impl ExactExecutor<'_, '_> {
     /// Returns a client's entry `bytes` with what each operation sees after the earlier ones of its batch. It
-    /// fails if the entry is malformed or has recorded fields.
+    /// fails if the entry is malformed or has recorded fields other than the ended offers of a correction.
     pub fn prepare_entry(&mut self, bytes: &[u8]) -> Verdict<Vec<u8>> {
         let (prefix, bytes) = Prefix::split_entry(bytes)?;
-        ensure(prefix.states.is_none(), Reason::MALFORMED)?;
+        let mut client_prefix = prefix;
         let conflict_rows = self.read_resolved_conflicts(bytes).unwrap_or_default();
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows).unwrap_or_default();
         let (mut prepared, mut states, mut keys) = (Vec::new(), Vec::new(), KeyList::default());
         let (mut index, mut copied_length) = (0, 0);
         visit_encoded_operations::<true, Reason>(bytes, true, |operation, observed, range| {
             ensure(!observed.has_recorded_field(), Reason::MALFORMED)?;
+            let client_state = client_prefix.take_state()?;
+            ensure(
+                client_state.is_none() || matches!(operation, Operation::CorrectConflict(_)),
+                Reason::MALFORMED,
+            )?;
             let instance = observed.get(Fact::UnmatchedInstance);
             let instance_length = instance.map_or(0, |instance| {
                 1 + encode_integer(instance, &mut [0; _]).len()
@@ -41,6 +46,7 @@ impl ExactExecutor<'_, '_> {
             let state = self.observe_operation(
                 operation,
                 instance,
+                client_state.unwrap_or_default().names,
                 !conflict_rows.is_empty(),
                 &mut prepared,
             )?;
@@ -79,6 +85,7 @@ impl ExactExecutor<'_, '_> {
         &mut self,
         operation: &Operation<'_>,
         client_instance: Option<u64>,
+        ended_offers: &[u8],
         has_resolution: bool,
         output: &mut Vec<u8>,
     ) -> Verdict<Vec<u8>> {
@@ -129,6 +136,7 @@ impl ExactExecutor<'_, '_> {
             }
             (Operation::Count(count), _) => self.observe_count(count, &mut state, output)?,
             (Operation::CorrectConflict(id), _) => {
+                state.names = ended_offers;
                 state.is_settled = self.base.read_tombstone(*id)?.is_some()
             }
             (Operation::ChangeTask(name, _), _) => {

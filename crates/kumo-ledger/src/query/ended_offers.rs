@@ -1,0 +1,183 @@
+//! Finds in history the handoffs that rules version 1 ended, which left no row.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+
+use kumo_log::{EntryId, Payload};
+use kumo_view::{Conflict, Rows, ViewError, ViewReader};
+
+use crate::operation::{Malformed, Operation, visit_encoded_operations, visit_operations};
+use crate::overlay::RowOverlay;
+use crate::prefix::{EndedOffer, Prefix};
+use crate::rules::ExactExecutor;
+
+/// The entries before the first conflict that are searched.
+const MAX_SEARCH_DISTANCE: u64 = 200_000;
+const STEP_ENTRY_COUNT: u64 = 8192;
+
+/// An applied operation on a handoff.
+enum Step {
+    /// The names of its route, and its bytes.
+    Offer([Vec<u8>; 4], Vec<u8>),
+    End {
+        is_cancelled: bool,
+    },
+}
+
+/// The history of the handoffs of which a conflict has only the name. Without it, such a conflict stays open
+/// when it is corrected.
+#[derive(Default)]
+pub struct EndedOffers {
+    /// The names that each of those conflicts ends, and its position once that is known.
+    conflicts: BTreeMap<EntryId, (BTreeSet<Vec<u8>>, u64)>,
+    /// By name, then by the entry's position and the operation's offset.
+    steps: BTreeMap<Vec<u8>, BTreeMap<(u64, usize), Step>>,
+}
+
+impl EndedOffers {
+    /// Lists the conflicts in `rows` that need history. [`record_entry`](Self::record_entry) adds that.
+    pub fn new(rows: &dyn Rows) -> Result<Self, ViewError> {
+        let (mut search, mut overlay) = (Self::default(), RowOverlay::new(rows));
+        let mut rejected_offers = BTreeSet::new();
+        Conflict::scan(rows, None, |conflict| {
+            if Prefix::is_next(conflict.operation) {
+                return ControlFlow::Continue(());
+            }
+            let mut names = BTreeSet::new();
+            let _ = visit_operations::<false, Malformed>(conflict.operation, |operation, _| {
+                match *operation {
+                    Operation::OfferHandoff(name, _) => rejected_offers.insert(name.to_vec()),
+                    Operation::AcceptHandoff(name, _) | Operation::CancelHandoff(name) => {
+                        names.insert(name.to_vec())
+                    }
+                    _ => false,
+                };
+                Ok(())
+            });
+            if !names.is_empty() && ExactExecutor::needs_history(&conflict, &mut overlay) {
+                search
+                    .steps
+                    .extend(names.iter().map(|name| (name.clone(), BTreeMap::new())));
+                search.conflicts.insert(conflict.id, (names, 0));
+            }
+            ControlFlow::Continue(())
+        })?;
+        // The conflict more probably means an offer that is a conflict too.
+        search
+            .steps
+            .retain(|name, _| !rejected_offers.contains(name));
+        overlay.failure.map_or(Ok(search), Err)
+    }
+
+    /// Searches the history of `reader`, as far as it is not pruned.
+    pub fn search_history(reader: &ViewReader) -> Result<Self, ViewError> {
+        if reader.rules_version() < 3 {
+            return Ok(Self::default());
+        }
+        let (mut search, mut positions) = (Self::new(reader)?, BTreeSet::new());
+        for &id in search.conflicts.keys().filter(|_| !search.steps.is_empty()) {
+            match reader.get_receipt(id) {
+                Err(ViewError::Pruned(_)) => {}
+                receipt => positions.extend(receipt?.map(|receipt| receipt.position)),
+            }
+        }
+        let Some((first, last)) = positions.first().zip(positions.last()) else {
+            return Ok(search);
+        };
+        let (start, mut end, mut entry_count) = (
+            first.saturating_sub(MAX_SEARCH_DISTANCE),
+            last + 1,
+            STEP_ENTRY_COUNT,
+        );
+        while start < end && entry_count > 0 {
+            let step_start = end.saturating_sub(entry_count).max(start);
+            match search.read_entries(reader, step_start, end) {
+                // Shorter steps reach the oldest entry that is not pruned.
+                Err(ViewError::Pruned(_)) => entry_count /= 2,
+                result => end = result.map(|()| step_start)?,
+            }
+        }
+        Ok(search)
+    }
+
+    fn read_entries(
+        &mut self,
+        reader: &ViewReader,
+        mut start: u64,
+        end: u64,
+    ) -> Result<(), ViewError> {
+        while start < end {
+            for item in reader.read_history(start, (end - start) as usize)? {
+                if let Payload::Operation { bytes, .. } = item.entry().payload {
+                    self.record_entry(item.id, item.position, bytes, item.outcome.is_applied());
+                }
+                start += 1;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the entry at `position` of the order, which has the operation `bytes`.
+    pub fn record_entry(&mut self, id: EntryId, position: u64, bytes: &[u8], is_applied: bool) {
+        if !is_applied {
+            self.conflicts
+                .entry(id)
+                .and_modify(|conflict| conflict.1 = position);
+            return;
+        }
+        let _ = visit_encoded_operations::<false, Malformed>(bytes, true, |operation, _, range| {
+            if let Operation::OfferHandoff(name, _)
+            | Operation::AcceptHandoff(name, _)
+            | Operation::CancelHandoff(name) = *operation
+                && let Some(steps) = self.steps.get_mut(name)
+            {
+                let step = match operation {
+                    Operation::OfferHandoff(_, transfer) => {
+                        let [site, item, lot] = transfer.source.stock.names();
+                        Step::Offer(
+                            [site, transfer.to, item, lot].map(<[u8]>::to_vec),
+                            bytes[range.clone()].to_vec(),
+                        )
+                    }
+                    _ => Step::End {
+                        is_cancelled: matches!(operation, Operation::CancelHandoff(_)),
+                    },
+                };
+                steps.insert((position, range.start), step);
+            }
+            Ok(())
+        });
+    }
+
+    /// Returns the ended offers that the conflict `id` means.
+    pub(super) fn list_offers(&self, id: EntryId) -> Vec<EndedOffer<'_>> {
+        let Some((names, position)) = self.conflicts.get(&id) else {
+            return Vec::new();
+        };
+        names
+            .iter()
+            .filter_map(|name| self.find_offer(name, *position))
+            .collect()
+    }
+
+    /// Returns the last offer of `name` before `position`, if it had ended and no earlier one has another route.
+    fn find_offer(&self, name: &[u8], position: u64) -> Option<EndedOffer<'_>> {
+        let mut steps = self
+            .steps
+            .get(name)?
+            .range(..(position, 0))
+            .rev()
+            .map(|(_, step)| step);
+        let (&Step::End { is_cancelled }, Step::Offer(route, operation)) =
+            (steps.next()?, steps.next()?)
+        else {
+            return None;
+        };
+        let is_ambiguous =
+            steps.any(|step| matches!(step, Step::Offer(other, _) if other != route));
+        (!is_ambiguous).then_some(EndedOffer {
+            operation,
+            is_cancelled,
+        })
+    }
+}
