@@ -5,6 +5,8 @@ use kumo_view::{
     Writer,
 };
 
+use crate::entry_keys::{LazyTransaction, declare_entry_keys, may_exceed_value_limit};
+use crate::names::{NameError, clean_operation, has_unclean_name};
 use crate::observed::Fact;
 use crate::operation::{
     Malformed, Operation, count_operations, list_resolved_ids, visit_encoded_operations,
@@ -37,14 +39,8 @@ impl Application for Ledger {
     }
 
     fn declare_keys(&self, bytes: &[u8], keys: &mut KeyList) {
-        let mut declared_count = 0;
-        let result = visit_operations::<false, Malformed>(bytes, |operation, _| {
-            declare_keys(operation, keys);
-            declared_count += 1;
-            Ok(())
-        });
-        if result.is_err() {
-            declare_version_1_keys(bytes, declared_count, keys);
+        if !may_exceed_value_limit(bytes) {
+            declare_entry_keys(bytes, keys);
         }
     }
 
@@ -54,6 +50,8 @@ impl Application for Ledger {
         context: &Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> Outcome {
+        let mut lazy = None;
+        let transaction = LazyTransaction::wrap_if_large(bytes, transaction, &mut lazy);
         let mut executor = Executor::new(context, transaction);
         let mut is_escrowed = true;
         let mut check_escrow = |operation: &Operation<'_>| {
@@ -94,6 +92,8 @@ impl Application for Ledger {
         context: &Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> bool {
+        let mut lazy = None;
+        let transaction = LazyTransaction::wrap_if_large(bytes, transaction, &mut lazy);
         if context.rules_version() < 2 || count_operations(bytes).is_none() {
             return true;
         }
@@ -154,6 +154,23 @@ impl Application for Ledger {
         })
     }
 
+    /// Cleans the names of a writer that bypasses the HTTP API. A blank name has no clean spelling, and stays.
+    fn normalize_operation(
+        &self,
+        bytes: &[u8],
+        rows: &dyn Rows,
+        is_member: &dyn Fn(&str) -> bool,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        if !has_unclean_name(bytes) || count_operations(bytes).is_none() {
+            return Ok(None);
+        }
+        match clean_operation(bytes, rows, is_member) {
+            Ok(bytes) => Ok(Some(bytes)),
+            Err(NameError::Blank(_)) => Ok(None),
+            Err(NameError::View(error)) => Err(error),
+        }
+    }
+
     /// Records in each operation what the writer sees, after the earlier operations of its batch.
     fn prepare(
         &self,
@@ -161,6 +178,8 @@ impl Application for Ledger {
         context: &Context<'_>,
         transaction: &mut dyn Transaction,
     ) -> Option<Vec<u8>> {
+        let mut lazy = None;
+        let transaction = LazyTransaction::wrap_if_large(bytes, transaction, &mut lazy);
         let mut executor = Executor::new(context, transaction);
         if context.rules_version() >= 3 {
             return ExactExecutor::new(&mut executor).prepare_entry(bytes).ok();
@@ -258,19 +277,6 @@ pub fn get_required_rules_version(operation: &[u8]) -> u32 {
         Ok(())
     });
     1 + u32::from(needs_version_2 && result.is_ok() && count_operations(operation).is_some())
-}
-
-/// Rules version 1 executes an operation before it rejects the fields that follow, which version 2 reads
-/// first. So it may need the slots of one operation after the first `declared_count`.
-#[cold]
-fn declare_version_1_keys(bytes: &[u8], mut declared_count: usize, keys: &mut KeyList) {
-    let _ = visit_encoded_operations::<false, Malformed>(bytes, false, |operation, _, _| {
-        match declared_count {
-            0 => declare_keys(operation, keys),
-            _ => declared_count -= 1,
-        }
-        Ok(())
-    });
 }
 
 /// Whether the operation in `bytes`, or any operation of a batch, matches `predicate`.

@@ -12,6 +12,7 @@ use utoipa::ToSchema;
 
 pub use self::competitors::CompetitorFilter;
 use crate::Ledger;
+use crate::entry_keys::declare_entry_keys;
 use crate::json::normalize_name;
 use crate::observed::{Fact, Observed};
 use crate::operation::{
@@ -212,7 +213,7 @@ impl<'a> StockCard<'a> {
             KeyList::default(),
             Table::Stock.encode_key(&[self.site.as_bytes(), b""]),
         );
-        Ledger.declare_keys(operation, &mut keys);
+        declare_entry_keys(operation, &mut keys);
         keys.iter()
             .any(|key| key.starts_with(&prefix) || is_marker_key(key))
     }

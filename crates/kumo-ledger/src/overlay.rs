@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kumo_view::{Application, KeyList, Rows, Slot, Transaction, ViewError};
+use kumo_view::{Rows, Slot, Transaction, ViewError};
 
-use crate::Ledger;
+use crate::entry_keys::list_entry_keys;
 
 type WriteListener<'a> = &'a dyn Fn(&[u8], Option<&[u8]>);
 
@@ -33,8 +33,7 @@ impl<'a> RowOverlay<'a> {
 
     /// Replaces the slots by those that `operation` declares.
     pub fn begin_entry(&mut self, operation: &[u8]) {
-        let mut keys = KeyList::default();
-        Ledger.declare_keys(operation, &mut keys);
+        let keys = list_entry_keys(operation);
         self.keys = keys.iter().map(<[u8]>::to_vec).collect();
     }
 

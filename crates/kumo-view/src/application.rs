@@ -82,6 +82,17 @@ pub trait Application: Send + Sync + 'static {
         None
     }
 
+    /// Runs before [`prepare`](Self::prepare), with the `rows` before the write. Returns other bytes for an
+    /// operation that has several spellings. `is_member` says whether a member has exactly the given name.
+    fn normalize_operation(
+        &self,
+        _operation: &[u8],
+        _rows: &dyn Rows,
+        _is_member: &dyn Fn(&str) -> bool,
+    ) -> Result<Option<Vec<u8>>, ViewError> {
+        Ok(None)
+    }
+
     /// Runs once on the writer's node, before the operation is signed. Returns other bytes for it if
     /// it must record something that the writer sees. Writes to `transaction` are discarded.
     fn prepare(

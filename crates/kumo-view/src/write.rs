@@ -187,6 +187,11 @@ impl<'a> WriteGuard<'a> {
             self.clear_table();
         }
         let max_bytes = self.executor.table.value_bytes() + MAX_OPERATION_VALUE_BYTES;
+        self.executor.max_value_bytes = max_bytes;
+        let is_member = |name: &str| self.chain().membership().find_member(name).is_some();
+        let normalized =
+            (self.shared.application).normalize_operation(operation, &self.rows, &is_member)?;
+        let operation = normalized.as_deref().unwrap_or(operation);
         self.load_slots(operation)?;
         let id = EntryId {
             index: self.first.index + self.outcomes.len() as u64,
@@ -217,7 +222,10 @@ impl<'a> WriteGuard<'a> {
         }
         self.outcomes.push(code);
         let outcome = code.decode(&*self.shared.application);
-        Ok(Evaluation { prepared, outcome })
+        Ok(Evaluation {
+            prepared: prepared.or(normalized),
+            outcome,
+        })
     }
 
     fn load_slots(&mut self, operation: &[u8]) -> Result<(), ViewError> {

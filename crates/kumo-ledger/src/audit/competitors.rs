@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use kumo_log::{EntryId, codec};
-use kumo_view::{Application, KeyList, Rows, ViewError};
+use kumo_view::{KeyList, Rows, ViewError};
 
-use crate::Ledger;
+use crate::entry_keys::list_entry_keys;
 use crate::goods::GoodsMovement;
 use crate::operation::{Malformed, Operation, visit_operations};
 use crate::query::waybills::find_cancelled_sources;
@@ -22,8 +22,7 @@ pub struct CompetitorFilter {
 impl CompetitorFilter {
     /// Creates the filter for `operation`.
     pub fn new(operation: &[u8]) -> Self {
-        let mut keys = KeyList::default();
-        Ledger.declare_keys(operation, &mut keys);
+        let keys = list_entry_keys(operation);
         Self {
             own_keys: keys.iter().map(<[u8]>::to_vec).collect(),
             other_keys: keys,

@@ -10,6 +10,7 @@ mod goods_model;
 mod instances;
 mod json;
 mod known_issues;
+mod large_entries;
 mod merges;
 mod physical;
 mod properties;

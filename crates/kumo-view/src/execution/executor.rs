@@ -66,6 +66,8 @@ impl DeclaredSlots {
 /// After an error the table's values are undefined, and the executor must be discarded.
 pub(crate) struct Executor {
     pub table: SlotTable,
+    /// Beyond this many bytes in `table`, reading an undeclared key is [`ViewError::RowsTooLarge`].
+    pub max_value_bytes: usize,
     application: Arc<dyn Application>,
     keys: KeyList,
     accesses: Vec<Access>,
@@ -76,6 +78,7 @@ impl Executor {
     pub fn new(application: Arc<dyn Application>) -> Self {
         Self {
             table: SlotTable::default(),
+            max_value_bytes: usize::MAX,
             application,
             keys: KeyList::default(),
             accesses: Vec::new(),
@@ -143,7 +146,12 @@ impl Executor {
             }
             Payload::Anchor(_) | Payload::Empty => return Ok(OutcomeCode::APPLIED),
         };
-        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let mut transaction = SlotTransaction::new(
+            &mut self.table,
+            &mut self.accesses,
+            base,
+            self.max_value_bytes,
+        );
         let outcome = match context.writer.is_revoked {
             true => Outcome::Rejected(Reason::WRITER_REVOKED),
             false => self.application.apply(operation, context, &mut transaction),
@@ -167,7 +175,12 @@ impl Executor {
     ) -> Result<(), ViewError> {
         let reason = outcome.decode(self.application()).reason();
         let reason = reason.expect("the entry is rejected");
-        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let mut transaction = SlotTransaction::new(
+            &mut self.table,
+            &mut self.accesses,
+            base,
+            self.max_value_bytes,
+        );
         if !writer_applied {
             (self.application).record_expected_rejection(
                 operation,
@@ -196,7 +209,12 @@ impl Executor {
         base: &RowStack,
     ) -> Result<Option<Vec<u8>>, ViewError> {
         self.begin_accesses(declared);
-        let mut transaction = SlotTransaction::new(&mut self.table, &mut self.accesses, base);
+        let mut transaction = SlotTransaction::new(
+            &mut self.table,
+            &mut self.accesses,
+            base,
+            self.max_value_bytes,
+        );
         let prepared = self
             .application
             .prepare(operation, context, &mut transaction);
@@ -244,6 +262,7 @@ struct SlotTransaction<'a> {
     /// The table's value bytes before the transaction, and those at which it is compacted next.
     start_bytes: usize,
     compaction_bytes: usize,
+    max_value_bytes: usize,
     failure: Option<Box<ViewError>>,
     is_malformed: bool,
     is_escrowed: bool,
@@ -251,7 +270,12 @@ struct SlotTransaction<'a> {
 
 impl<'a> SlotTransaction<'a> {
     #[inline]
-    fn new(table: &'a mut SlotTable, accesses: &'a mut Vec<Access>, base: &'a RowStack) -> Self {
+    fn new(
+        table: &'a mut SlotTable,
+        accesses: &'a mut Vec<Access>,
+        base: &'a RowStack,
+        max_value_bytes: usize,
+    ) -> Self {
         Self {
             start_bytes: table.value_bytes(),
             compaction_bytes: table.value_bytes() + MIN_COMPACTION_BYTES,
@@ -260,6 +284,7 @@ impl<'a> SlotTransaction<'a> {
             access_indexes: BTreeMap::new(),
             indexed_end: MAX_SCANNED_ACCESS_COUNT,
             base,
+            max_value_bytes,
             failure: None,
             is_malformed: false,
             is_escrowed: false,
@@ -304,7 +329,11 @@ impl<'a> SlotTransaction<'a> {
 
 impl Transaction for SlotTransaction<'_> {
     fn resolve_key(&mut self, key: &[u8]) -> Slot {
-        let slot = match self.table.resolve_key(key, self.base) {
+        let result = match self.table.value_bytes() > self.max_value_bytes {
+            true => Err(ViewError::RowsTooLarge),
+            false => self.table.resolve_key(key, self.base),
+        };
+        let slot = match result {
             Ok(slot) => slot,
             Err(error) => {
                 self.failure = Some(Box::new(error));

@@ -1,0 +1,97 @@
+//! Entries that name more stored values than a node can hold in memory.
+
+use kumo_ledger::{Ledger, MAX_NAMED_VALUE_BYTES, MAX_VALUE_BYTES, parse_operation};
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_view::{Application, Context, KeyList, Slot, Transaction, Writer};
+use serde_json::{Value, json};
+
+use crate::device::Device;
+use crate::fixture::build_batch;
+use crate::stock::build_receipt;
+
+/// Every key has a value of the maximum size.
+struct FullTransaction {
+    value: Vec<u8>,
+    read_count: usize,
+}
+
+impl Transaction for FullTransaction {
+    fn resolve_key(&mut self, _key: &[u8]) -> Slot {
+        self.read_count += 1;
+        Slot::declared(0)
+    }
+
+    fn get(&mut self, _slot: Slot) -> Option<&[u8]> {
+        Some(&self.value)
+    }
+
+    fn put(&mut self, _slot: Slot, _value: &[u8]) {}
+
+    fn delete(&mut self, _slot: Slot) {}
+
+    fn mark_escrowed(&mut self) {}
+}
+
+/// Returns a batch that changes 5,000 keys, and then receives 7 rice.
+fn build_large_batch(field: &str, value: Value) -> Value {
+    let build_transaction = |batch_index| {
+        let mutations: Value = (0..1000)
+            .map(|index| json!({"key": format!("{batch_index}/{index}"), field: value}))
+            .collect();
+        json!({"type": "kv.transact", "conditions": [], "mutations": mutations})
+    };
+    build_batch((0..5).map(build_transaction).chain([build_receipt(7)]))
+}
+
+#[test]
+fn entry_that_names_too_many_bytes_is_rejected_before_they_are_read() {
+    let bytes = parse_operation(
+        build_large_batch("delete", json!(true))
+            .to_string()
+            .as_bytes(),
+    )
+    .unwrap();
+    let mut keys = KeyList::default();
+    Ledger.declare_keys(&bytes, &mut keys);
+    let writer = &Writer {
+        key: PublicKey::default(),
+        name: "ana".to_owned(),
+        is_admin: false,
+        is_revoked: false,
+        rules_version: 3,
+    };
+    let id = EntryId {
+        log: LogId::default(),
+        index: 0,
+    };
+    let mut transaction = FullTransaction {
+        value: vec![b'1'; MAX_VALUE_BYTES],
+        read_count: keys.len(),
+    };
+    let outcome = Ledger.apply(&bytes, &Context { id, writer }, &mut transaction);
+    assert_eq!(outcome.reason(), Some(kumo_ledger::reason::OVERFLOW));
+    assert_eq!(
+        transaction.read_count,
+        MAX_NAMED_VALUE_BYTES / MAX_VALUE_BYTES + 1
+    );
+}
+
+#[test]
+fn entry_with_many_small_values_applies_under_every_version() {
+    for rules_version in 1..=3 {
+        let mut device = Device::new("hub", rules_version);
+        for _ in 0..2 {
+            device.write(build_large_batch("add", json!(21)));
+        }
+        assert_eq!(
+            device
+                .replay
+                .rows()
+                .values()
+                .filter(|value| *value == b"42")
+                .count(),
+            5000
+        );
+        assert_eq!(device.format_stock(), ["north rice 14"]);
+    }
+}
