@@ -17,7 +17,6 @@ TIMEOUT_SECONDS = 600
 NAMESPACE_COMMAND = ["unshare", "-rn", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 # The scripts that are run only by hand, each with the reason.
 SKIPPED_SCRIPTS = {
-    "correction_ignores_count_before_upgrade": "KUMO_OLD_BINARY must be a build of 0.1.0",
     "write_waits_for_merge": "it measures latency, on a release build",
 }
 

@@ -11,8 +11,10 @@
 - **Tests:** `a_value_may_start_beyond_4_gib`, `content_of_several_frames_is_read_whole_or_reported_as_damaged` and
   `a_local_operation_that_reads_more_than_128_mib_is_refused`.
 - **Cost:** an application must divide such an operation.
-- **Still open:** the refusal does not help if the writer has not seen the values, runs an earlier release or has a
-  stolen key. That hub's peak was 12.9 GB, three times the values, so a smaller machine runs out of memory.
-  `known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory` shows it. No fix was tried: rejecting the
-  entry changes released outcomes, and a deletion's old value is its undo record, which would have to be streamed to
-  disk.
+- **Rules version 3** rejects an entry whose keys hold more than 128 MiB as `overflow`, whoever wrote it. The ledger declares
+  no keys for an entry that names over 2,048 values, and reads them one by one, so it stops at that limit. The test is
+  `entry_that_names_too_many_bytes_is_rejected_before_they_are_read`.
+- **Still open** under rules versions 1 and 2, whose outcomes are released, and for an application without such a rule, if the
+  writer has not seen the values, runs an earlier release or has a stolen key. That hub's peak was 12.9 GB, three times the values.
+  `known_issue_one_entry_that_reads_many_large_rows_takes_bounded_memory` shows it. By reading, 1,000 decisions can still
+  name 1,000 conflicts of 1 MiB each under every version.

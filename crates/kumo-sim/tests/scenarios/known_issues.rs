@@ -181,22 +181,6 @@ fn known_issue_an_own_write_that_a_snapshot_skipped_has_no_receipt_without_a_hub
 }
 
 #[test]
-#[should_panic(expected = "the rules stored an unclean name")]
-fn known_issue_the_rules_accept_a_name_that_its_writer_did_not_clean() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        let operation = format_stock_operation("receive", 1).replace("north", "north ");
-        save_operations(cluster, 1, &[operation])?;
-        cluster.converge()?;
-        assert_eq!(
-            sum_stock(cluster, 0, "north "),
-            0,
-            "the rules stored an unclean name"
-        );
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "the chain keeps a log for each restart")]
 fn known_issue_the_chain_state_grows_with_each_restart_of_a_writer() {
     const RESTART_COUNT: usize = 50;

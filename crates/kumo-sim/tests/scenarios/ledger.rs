@@ -108,3 +108,16 @@ fn an_issue_against_a_reservation_survives_any_merge() -> TestResult {
     assert_eq!(sum_stock(&cluster, 0, "north"), 0);
     Ok(())
 }
+
+#[test]
+fn a_node_cleans_a_name_that_its_caller_did_not_clean() -> TestResult {
+    let cluster = &mut start_cluster(1, 1)?;
+    let operation = format_stock_operation("receive", 1).replace("north", "north ");
+    save_operations(cluster, 1, &[operation])?;
+    cluster.converge()?;
+    assert_eq!(
+        ["north ", "north"].map(|site| sum_stock(cluster, 0, site)),
+        [0, 1]
+    );
+    Ok(())
+}
