@@ -6,10 +6,10 @@ mod view_comparison;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kumo_chain::{CertificateError, SnapshotError};
+use kumo_chain::{CertificateError, ChainState, LogUpdate, SnapshotError};
 use kumo_log::{Hash, PublicKey, codec};
 use kumo_sync::{
-    replication::{Access, ChainRelation, Message, Peer, Peers},
+    replication::{Access, ChainRelation, CheckpointItem, Message, Peer, Peers},
     topology::{LinkId, LinkKind},
 };
 use kumo_view::{Digest, ViewHandle};
@@ -18,13 +18,20 @@ use serde::{Deserialize, Serialize};
 use self::view_comparison::ViewComparison;
 use crate::{
     environment::Environment, event::Event, history_repair::gap_survey::HistoryAnswer,
-    removed_upload::find_lost_position, storage::ChainStorage,
+    removed_upload::find_lost_position, replication::bundle::history::can_precede,
+    storage::ChainStorage,
 };
 
 /// How long a fault stays in the status after the link that showed it has closed.
 const FAULT_LIFETIME: Duration = Duration::from_secs(600);
 /// The most peers whose fault is remembered.
 const MAX_FAULT_COUNT: usize = 16;
+/// The most items of a [`Comparison::LogEnds`].
+const MAX_LOG_END_COUNT: usize = 4;
+/// The number of its last checkpoints that a peer of release 0.1.0 is asked for.
+const COMPARED_CHECKPOINT_COUNT: u64 = 4;
+const MAX_EMPTY_REPLY_COUNT: u8 = 3;
+const HISTORY_REPLY_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a node cannot follow a peer's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -55,10 +62,15 @@ pub(crate) enum Comparison {
     HistoryQuery { end: u64 },
     /// The answer to a `HistoryQuery`.
     HistoryAnswer(HistoryAnswer),
+    /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`. Earlier releases ignore it.
+    LogEnds { index: u64, updates: Vec<LogUpdate> },
 }
 
 #[derive(Default)]
 struct LinkState {
+    /// When a peer of release 0.1.0 is asked again for its last checkpoints. `Duration::MAX` once it has replied.
+    history_request_at: Option<Duration>,
+    empty_reply_count: u8,
     is_position_sent: bool,
     is_position_received: bool,
     is_divergence_sent: bool,
@@ -89,6 +101,27 @@ pub(crate) fn refuse_epoch_proofs(env: &mut Environment, link: LinkId, error: Sn
         env.emit_event(Event::TakeoverRefused(link));
     }
     env.close_link(link, &error);
+}
+
+fn build_log_ends(chain: &ChainState) -> Option<Comparison> {
+    let index = chain.checkpoint_count().checked_sub(1)?;
+    let logs = (chain.logs().iter())
+        .filter(|(_, state)| state.checkpoint_index == index && !state.is_closed);
+    let updates = logs.take(MAX_LOG_END_COUNT).map(|(log, state)| LogUpdate {
+        log: *log,
+        length: state.length,
+        hash: state.hash,
+        header: None,
+    });
+    Some(Comparison::LogEnds {
+        index,
+        updates: updates.collect(),
+    })
+}
+
+/// Whether the chain's logs show that its checkpoint at `index` lacks one of `updates`.
+fn contradicts_logs(storage: &ChainStorage, index: u64, updates: &[LogUpdate]) -> bool {
+    index < storage.checkpoint_count() && !can_precede(index, updates, storage.chain())
 }
 
 impl DivergenceMonitor {
@@ -124,6 +157,11 @@ impl DivergenceMonitor {
                 }
                 own_hash != hash
             }
+            Ok(Comparison::LogEnds { index, updates })
+                if contradicts_logs(storage, index, &updates) =>
+            {
+                true
+            }
             Ok(Comparison::Result { is_diverged }) => is_diverged,
             Ok(Comparison::Report(fault)) if is_member => {
                 return state.received_report = fault.zip(Some(key));
@@ -136,6 +174,65 @@ impl DivergenceMonitor {
         }
         peers.set_chain_relation(link, ChainRelation::Compatible);
         self.faults.remove(&(ChainFault::Diverged, key));
+    }
+
+    /// Release 0.1.0 compares no chain, and installs any snapshot. If this node has pruned such a peer's next
+    /// checkpoint, it compares the peer's last ones before it offers a snapshot or accepts entries.
+    fn request_last_checkpoints(&mut self, peers: &mut Peers, env: &mut Environment) {
+        let first_index = peers.local_status().first_checkpoint_index;
+        let old_peers = peers.iter().filter(|(_, peer)| {
+            peer.protocol_version < 2
+                && peer.access == Access::Member
+                && ((1..first_index).contains(&peer.checkpoint_count())
+                    || peer.is_comparison_pending(0))
+        });
+        let old_peers = old_peers
+            .map(|(link, peer)| (link, peer.checkpoint_count(), peer.has_partial_bulk_message));
+        for (link, count, is_receiving) in Vec::from_iter(old_peers) {
+            let request_at = &mut self.links.entry(link).or_default().history_request_at;
+            if request_at.is_none_or(|time| !is_receiving && env.is_due(time)) {
+                env.wake_at(*request_at.insert(env.now() + HISTORY_REPLY_TIMEOUT));
+                peers.set_chain_relation(link, ChainRelation::Pending);
+                let indexes = count.saturating_sub(COMPARED_CHECKPOINT_COUNT)..count;
+                peers.send(link, &Message::HistoryRequest(indexes));
+            }
+        }
+    }
+
+    /// Whether the next [`Message::History`] on `link` is for [`Self::handle_history`].
+    pub fn awaits_history(&self, link: LinkId) -> bool {
+        let request_at = self
+            .links
+            .get(&link)
+            .and_then(|state| state.history_request_at);
+        request_at.is_some_and(|time| time < Duration::MAX)
+    }
+
+    pub fn handle_history(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        link: LinkId,
+        items: &[CheckpointItem],
+    ) {
+        let state = self.links.entry(link).or_default();
+        // The reply is also empty if the peer's send queue is full, or its checkpoint is damaged.
+        let status = peers.get(link).and_then(|peer| peer.status);
+        if items.is_empty()
+            && status.is_some_and(|status| status.first_checkpoint_index < status.checkpoint_count)
+            && state.empty_reply_count < MAX_EMPTY_REPLY_COUNT
+        {
+            return state.empty_reply_count += 1;
+        }
+        state.history_request_at = Some(Duration::MAX);
+        let mut checkpoints = items.iter().map(|item| &item.checkpoint);
+        let relation = match checkpoints
+            .any(|checkpoint| contradicts_logs(storage, checkpoint.index, &checkpoint.logs))
+        {
+            true => ChainRelation::Diverged,
+            false => ChainRelation::Compatible,
+        };
+        peers.set_chain_relation(link, relation);
     }
 
     /// Lists `fault` in the status, unless a non-member dialed this node to cause it.
@@ -157,6 +254,7 @@ impl DivergenceMonitor {
         view: &ViewHandle,
         env: &mut Environment,
     ) {
+        self.request_last_checkpoints(peers, env);
         self.is_bootstrapping = peers.local_status().is_catching_up;
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);
@@ -179,6 +277,9 @@ impl DivergenceMonitor {
                 if let Some(index) = count.checked_sub(1)
                     && !std::mem::replace(&mut state.is_position_sent, true)
                 {
+                    if storage.graph().counts().held > 0 && !storage.is_confirmer(&env.key()) {
+                        messages.extend(build_log_ends(storage.chain()).map(|ends| (link, ends)));
+                    }
                     messages.push((link, Comparison::Position { index, hash }));
                 }
                 if std::mem::replace(&mut state.sent_report, report) != report {

@@ -30,7 +30,7 @@ use crate::{
 /// A removed node gets no acknowledgment, so it repeats an upload.
 const RETRY_DELAY: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(24 * 3600));
 
-/// The key suffix of the record with the [`ChainPosition`] of the [`WrittenChain`].
+/// The key suffix of the record with the [`ChainPosition`] of the longest chain at which entries were stored.
 const POSITION_SUFFIX: &[u8] = b"h";
 
 /// The longest chain at which this node has appended an entry.
@@ -101,7 +101,7 @@ pub(crate) fn read_written_checkpoint_count(storage: &kumo_store::Storage) -> Op
     written.map(|chain| chain.checkpoint_count)
 }
 
-/// The position of the [`WrittenChain`] of the device with `key`, if its disk has lost that chain's end and stored
+/// The recorded position of the device with `key`, if its disk has lost that chain's end and stored
 /// entries wait. An entry names no hash, so any other chain of that length would release them.
 pub(crate) fn find_lost_position(storage: &ChainStorage, key: &PublicKey) -> Option<ChainPosition> {
     let is_waiting = storage.graph().counts().staged > 0 || storage.get_detached_entry_count() > 0;
@@ -112,12 +112,25 @@ pub(crate) fn find_lost_position(storage: &ChainStorage, key: &PublicKey) -> Opt
         .filter(|position| position.checkpoint_count > storage.checkpoint_count())
 }
 
+/// The record change that identifies the chain of the entries which this node stores now, unless it is recorded.
+pub(crate) fn build_position_record(storage: &ChainStorage) -> Option<RecordChange> {
+    let stored = RecordKind::WrittenChain.read::<ChainPosition>(storage, POSITION_SUFFIX);
+    let position = ChainPosition {
+        checkpoint_count: storage.checkpoint_count(),
+        last_hash: storage.chain().last_hash(),
+    };
+    (position.checkpoint_count > stored.map_or(0, |stored| stored.checkpoint_count)).then(|| {
+        let key = RecordKind::WrittenChain.build_key(POSITION_SUFFIX);
+        RecordChange::put(&key, codec::encode(&position))
+    })
+}
+
 /// The record changes that say who may receive the entries that this node appends now.
 pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange> {
     let stored = RecordKind::WrittenChain.read::<WrittenChain>(storage, &[]);
     let chain = storage.chain();
     let last_effect_count = chain.last_effect_count();
-    let mut changes = Vec::new();
+    let mut changes = Vec::from_iter(build_position_record(storage));
     let stored = stored.filter(|stored| stored.checkpoint_count >= chain.checkpoint_count());
     if stored.is_none() {
         let written = WrittenChain {
@@ -126,12 +139,6 @@ pub(crate) fn build_receiver_records(storage: &ChainStorage) -> Vec<RecordChange
         };
         let key = RecordKind::WrittenChain.build_key(&[]);
         changes.push(RecordChange::put(&key, codec::encode(&written)));
-        let position = ChainPosition {
-            checkpoint_count: chain.checkpoint_count(),
-            last_hash: chain.last_hash(),
-        };
-        let key = RecordKind::WrittenChain.build_key(POSITION_SUFFIX);
-        changes.push(RecordChange::put(&key, codec::encode(&position)));
     }
     // WAL damage may lose the newest `Receivers` and keep `WrittenChain`. Only the first field is decoded.
     let key = RecordKind::Receivers.build_key(&[]);

@@ -765,6 +765,9 @@ impl Replica {
             (Message::HistoryRequest(indexes), Running(storage)) if is_member => {
                 handle_history_request(storage, peers, link, indexes)
             }
+            (Message::History(items), Running(storage)) if self.divergence.awaits_history(link) => {
+                self.divergence.handle_history(storage, peers, link, &items)
+            }
             (Message::History(items), Running(storage))
                 if (peers.get(link))
                     .is_some_and(|peer| is_history_source(storage, peer, &env.key())) =>

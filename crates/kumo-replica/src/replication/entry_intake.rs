@@ -19,6 +19,7 @@ use crate::{
     environment::Environment,
     event::Event,
     local_writer::LocalWriter,
+    removed_upload::build_position_record,
     replication::{
         admission::{AdmissionQueue, Deferred},
         coded_intake::{CodedIntake, StreamDecoder},
@@ -288,7 +289,9 @@ impl EntryIntake {
             .iter()
             .filter(|run| graph.get_stored_length(&run.slice.log) == 0 && run.slice.start == 0);
         let new_log_writers: Vec<_> = new_logs.map(|run| run.header.writer).collect();
-        let result = storage.append_batch(batch, Vec::new());
+        let position_record =
+            (!storage.is_confirmer(&env.key())).then(|| build_position_record(storage));
+        let result = storage.append_batch(batch, Vec::from_iter(position_record.flatten()));
         storage
             .download_backoff_mut()
             .record_download(env.now(), &result);

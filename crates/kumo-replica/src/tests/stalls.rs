@@ -150,3 +150,57 @@ fn a_hub_without_a_quorum_is_reported_only_after_the_message_in_transfer() {
         );
     }
 }
+
+#[test]
+fn a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1() {
+    for is_other_chain in [false, true] {
+        let mut node = Fixture::new(HUB);
+        confirmation::confirm_entry(&mut node);
+        let (link, key) = (LinkId(1), get_keypair(DEVICE).public_key());
+        let (storage, peers) = (get_running(&mut node.storage), &mut node.peers);
+        peers.insert(
+            Duration::ZERO,
+            link,
+            key,
+            LinkKind::Downstream,
+            Access::Member,
+            1,
+        );
+        peers.advance(
+            Duration::ZERO,
+            Status {
+                first_checkpoint_index: 2,
+                ..Status::default()
+            },
+        );
+        peers.handle_status(
+            link,
+            Status {
+                checkpoint_count: 1,
+                ..Status::default()
+            },
+        );
+        let mut monitor = crate::divergence::DivergenceMonitor::default();
+        monitor.advance(storage, peers, &node.view, &mut node.env);
+        assert!(monitor.awaits_history(link) && peers.get(link).unwrap().is_comparison_pending(1));
+
+        let record = storage.history().read_record(0).unwrap();
+        let mut item = kumo_sync::replication::CheckpointItem {
+            checkpoint: record.checkpoint,
+            pack: record.pack,
+            is_partial: false,
+            certificate: None,
+        };
+        item.checkpoint.logs[0].length += u64::from(is_other_chain);
+        monitor.handle_history(storage, peers, link, &[item]);
+        let peer = peers.get(link).unwrap();
+        assert_eq!(
+            (peer.is_diverged(), peer.is_comparison_pending(1)),
+            (is_other_chain, false)
+        );
+        assert!(
+            node.take_messages()
+                .contains(&Message::HistoryRequest(0..1))
+        );
+    }
+}

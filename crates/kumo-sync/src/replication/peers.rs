@@ -109,10 +109,12 @@ impl Peer {
         self.chain_relation >= ChainRelation::Diverged
     }
 
-    /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain.
+    /// Whether it is ahead of `checkpoint_count`, and has yet to say whether it extends that chain. A peer of
+    /// version 1 has yet to supply its last checkpoints instead.
     pub fn is_comparison_pending(&self, checkpoint_count: u64) -> bool {
         self.chain_relation == ChainRelation::Pending
-            && (self.status).is_none_or(|status| status.checkpoint_count > checkpoint_count)
+            && (self.protocol_version < 2
+                || (self.status).is_none_or(|status| status.checkpoint_count > checkpoint_count))
     }
 
     /// The number of checkpoints that the peer is known to have.

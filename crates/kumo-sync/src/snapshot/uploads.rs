@@ -236,6 +236,8 @@ impl Uploads {
         for (link, peer) in peers.iter() {
             if peer.access != Access::Member
                 || peer.status.is_none_or(|status| status.needs_genesis)
+                || (peer.protocol_version < 2
+                    && (peer.is_comparison_pending(0) || peer.is_diverged()))
             {
                 continue;
             }

@@ -60,8 +60,7 @@ fn a_device_takes_no_write_from_a_device_of_a_longer_second_chain() {
 
 /// Returns a restored hub, an offline device of the shorter, lost chain, and the receipt of an issue that depends
 /// on that chain. The device has a backup of its history from before the chains differ.
-fn create_dependent_write() -> (TestNode, TestNode, Value) {
-    let mut hub = TestNode::start_founder();
+fn create_dependent_write(mut hub: TestNode) -> (TestNode, TestNode, Value) {
     let mut tablet = hub.start_member("tablet", &["writer"]);
     back_up(&tablet, "node/data/history");
     back_up_hub(&mut hub);
@@ -79,7 +78,7 @@ fn create_dependent_write() -> (TestNode, TestNode, Value) {
 
 #[test]
 fn a_bundle_for_a_receiver_that_needs_no_checkpoint_still_shows_the_other_chain() {
-    let (hub, tablet, _) = create_dependent_write();
+    let (hub, tablet, _) = create_dependent_write(TestNode::start_founder());
     let (path, count) = (
         export_bundle(&tablet),
         get_status(&hub)["checkpoint_count"].to_string(),
@@ -91,7 +90,7 @@ fn a_bundle_for_a_receiver_that_needs_no_checkpoint_still_shows_the_other_chain(
 #[test]
 fn a_device_without_the_lost_checkpoints_keeps_its_write_until_they_are_merged() {
     for has_intact_bundle in [true, false] {
-        let (hub, mut tablet, receipt) = create_dependent_write();
+        let (hub, mut tablet, receipt) = create_dependent_write(TestNode::start_founder());
         let intact_bundle = hub.get_path("intact.kumo").to_str().unwrap().to_owned();
         fs::copy(export_bundle(&tablet), &intact_bundle).unwrap();
         assert!(tablet.terminate());
@@ -219,4 +218,53 @@ fn known_issue_a_chain_whose_start_every_node_has_pruned_is_not_merged() {
         "{message}"
     );
     assert!(output.status.success(), "the pruned chain cannot be merged");
+}
+
+#[test]
+fn a_pruned_relay_takes_no_write_from_a_device_of_a_shorter_second_chain() {
+    let hub = TestNode::start_founder();
+    let mut relay = hub.start_member("relay", &["writer"]);
+    assert!(relay.terminate());
+    let (hub, mut tablet, receipt) = create_dependent_write(hub);
+    hub.write_until_snapshot();
+    restart_node(&mut relay, "relay", &[&hub.listen_address]);
+    relay.wait_for_same_view(&hub);
+    assert_eq!(relay.get("/v1/history?from=100").status, 410);
+    restart_node(&mut tablet, "tablet", &[&relay.listen_address]);
+    wait_for_problem(&tablet, "another confirmed chain");
+    confirm_write(&relay, build_receive("south", "salt", 1));
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    assert_eq!(hub.get(&path).status, 404);
+    wait_for_problem(&relay, "another confirmed chain");
+}
+
+#[test]
+fn a_device_without_the_lost_checkpoints_does_not_relay_a_write_to_the_other_chain() {
+    let mut hub = TestNode::start_founder();
+    let [mut tablet, mut carrier] =
+        ["tablet", "carrier"].map(|name| hub.start_member(name, &["writer"]));
+    back_up(&carrier, "node/data/history");
+    back_up_hub(&mut hub);
+    confirm_write(&hub, build_receive("north", "rice", 1));
+    [&tablet, &carrier]
+        .iter()
+        .for_each(|node| node.wait_for_same_view(&hub));
+    hub.kill();
+    assert!(tablet.terminate() && carrier.terminate());
+    restart_node(&mut tablet, "camp", &[]);
+    restart_node(&mut carrier, "camp", &[&tablet.listen_address]);
+    let receipt = tablet.write(build_issue("north", "rice", 1));
+    let path = format!("/v1/operations/{}", receipt["id"].as_str().unwrap());
+    wait_until("the carrier has the write", || {
+        carrier.get(&path).status == 200
+    });
+    assert!(tablet.terminate() && carrier.terminate());
+    restore_backup(&carrier, "node/data/history");
+    start_second_chain(&mut hub);
+    for _ in 0..5 {
+        confirm_write(&hub, build_receive("south", "salt", 1));
+    }
+    start_node(&mut carrier, "camp", &[&hub.listen_address]);
+    wait_for_problem(&carrier, "another confirmed chain");
+    assert_eq!(hub.get(&path).status, 404);
 }

@@ -1,6 +1,6 @@
 //! The checkpoints of a bundle that the chain has passed: comparing them, and storing the missing ones.
 
-use kumo_chain::{ChainState, Checkpoint};
+use kumo_chain::{ChainState, Checkpoint, LogUpdate};
 use kumo_log::Hash;
 use kumo_order::recovery::ChainPosition;
 use kumo_store::HistoryRecord;
@@ -89,19 +89,19 @@ fn contradicts_chain(storage: &ChainStorage, checkpoint: &Checkpoint) -> bool {
             let parent = (checkpoint.index.checked_sub(1))
                 .and_then(|index| storage.find_checkpoint_hash(index));
             parent.is_some_and(|parent| parent != checkpoint.parent)
-                || !can_precede(checkpoint, storage.chain())
+                || !can_precede(checkpoint.index, &checkpoint.logs, storage.chain())
         }
     }
 }
 
-/// Whether the logs of `chain` can result from a history that has `checkpoint`.
-fn can_precede(checkpoint: &Checkpoint, chain: &ChainState) -> bool {
-    checkpoint.logs.iter().all(|update| {
+/// Whether the logs of `chain` can result from a history whose checkpoint at `index` has `updates`.
+pub(crate) fn can_precede(index: u64, updates: &[LogUpdate], chain: &ChainState) -> bool {
+    updates.iter().all(|update| {
         chain.logs().get(&update.log).is_some_and(|state| {
             let is_equal = (state.length, state.hash) == (update.length, update.hash);
-            match state.checkpoint_index > checkpoint.index {
+            match state.checkpoint_index > index {
                 true => state.length > update.length || (is_equal && state.is_closed),
-                false => is_equal && state.checkpoint_index == checkpoint.index,
+                false => is_equal && state.checkpoint_index == index,
             }
         })
     })
