@@ -470,6 +470,9 @@ impl Storage {
 
     /// Makes every change durable, and closes the files.
     pub fn close(mut self) -> Result<(), StoreError> {
+        if let Err(error) = self.restore_active_history_file() {
+            tracing::warn!("cannot check the newest history file: {error}");
+        }
         self.sync_now()
     }
 

@@ -210,12 +210,21 @@ impl ViewReader {
         log: LogId,
         indexes: Range<u64>,
     ) -> Result<Vec<ConfirmedOutcome>, ViewError> {
-        let indexes = indexes.start..indexes.end.min(self.get_log_length(&log));
-        let items = self.report_damage(self.published.locate_entries(log, indexes.clone()))?;
+        let items = self.find_outcomes(log, indexes.clone())?;
         let items = items.into_iter().zip(indexes).map(|(item, index)| {
             item.ok_or_else(|| ViewError::Pruned(format!("entry {}", EntryId { log, index })))
         });
         items.collect()
+    }
+
+    /// Like [`Self::read_outcomes`], with `None` for each outcome that is not stored.
+    pub fn find_outcomes(
+        &self,
+        log: LogId,
+        indexes: Range<u64>,
+    ) -> Result<Vec<Option<ConfirmedOutcome>>, ViewError> {
+        let indexes = indexes.start..indexes.end.min(self.get_log_length(&log));
+        self.report_damage(self.published.locate_entries(log, indexes))
     }
 
     /// Up to `limit` entries of this view from `position` on. Very large entries give a shorter page.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use kumo_chain::ChainState;
-use kumo_log::{DecodeError, Domain, EntryId, LogId, PublicKey, codec};
+use kumo_log::{DecodeError, Domain, EntryId, Hash, LogId, PublicKey, codec};
 use kumo_store::HistoryReader;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
@@ -69,6 +69,10 @@ pub(crate) struct OutcomeRepair {
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
     pending_reply_count: usize,
+    /// Identifies the chain that confirms `missing`. See [`encode_chain_tag`].
+    chain_tag: Option<LogRange>,
+    /// The requested outcomes that replies have lacked since the last progress.
+    unanswered_count: u64,
 }
 
 impl OutcomeRepair {
@@ -83,15 +87,13 @@ impl OutcomeRepair {
             install_at: Duration::ZERO,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
+            chain_tag: None,
+            unanswered_count: 0,
         }
     }
 
     pub fn describe_problem(&self) -> Option<String> {
-        let entry_count: u64 = self
-            .missing
-            .iter()
-            .map(|range| range.indexes.end - range.indexes.start)
-            .sum();
+        let entry_count = count_entries(&self.missing);
         (entry_count > 0).then(|| format!("the outcomes of {entry_count} confirmed entries were skipped by a snapshot, and are fetched from a confirmer"))
     }
 
@@ -116,6 +118,10 @@ impl OutcomeRepair {
         let ranges: Vec<_> = ranges.filter(|range| !range.indexes.is_empty()).collect();
         if !ranges.is_empty() {
             self.add_missing(ranges);
+            self.chain_tag = Some(encode_chain_tag(
+                chain.checkpoint_count(),
+                chain.last_hash(),
+            ));
             self.install_at = env.now() + MAX_INSTALLATION_DELAY;
         }
     }
@@ -162,6 +168,10 @@ impl OutcomeRepair {
             self.view.replay_history();
             (self.missing, self.cursor) = (Vec::new(), None);
         } else {
+            // No confirmer has the outcomes within a common gap, so they must not block the later ones.
+            if is_confirmer && self.unanswered_count > 0 {
+                self.start_outcome_scan(storage, env, retained_entry_count);
+            }
             self.send_outcome_request(storage, peers, env);
         }
     }
@@ -182,6 +192,11 @@ impl OutcomeRepair {
             return;
         };
         self.is_scanning = true;
+        let chain = view.chain();
+        self.chain_tag = Some(encode_chain_tag(
+            chain.checkpoint_count(),
+            chain.last_hash(),
+        ));
         let writer = Some(env.key()).filter(|key| !storage.is_confirmer(key));
         let history = storage.history().clone();
         env.start_job(move || {
@@ -208,7 +223,8 @@ impl OutcomeRepair {
             return;
         };
         self.request.start_request(env.now(), link);
-        let ranges = limit_ranges(&self.missing);
+        let mut ranges = limit_ranges(&self.missing);
+        ranges.extend(self.chain_tag.clone());
         send_message(
             peers,
             link,
@@ -233,12 +249,17 @@ impl OutcomeRepair {
         mut return_path: Vec<u64>,
         ranges: Vec<LogRange>,
     ) {
-        let ranges = limit_ranges(&ranges);
+        let chain_tag = ranges
+            .last()
+            .filter(|range| range.indexes.is_empty())
+            .cloned();
+        let mut ranges = limit_ranges(&ranges);
         if return_path.len() >= MAX_FORWARDING_HOPS {
             return;
         }
         if !storage.is_confirmer(&env.key()) {
             return_path.push(link.0);
+            ranges.extend(chain_tag);
             if let Some(source) = rank_sources(storage, peers)
                 .select_best(|link| link)
                 .filter(|source| *source != link)
@@ -259,8 +280,12 @@ impl OutcomeRepair {
             return;
         };
         self.pending_reply_count += 1;
+        let history = storage.history().clone();
         env.start_job(move || {
-            let outcomes = encode_outcomes(&view, &ranges);
+            let outcomes = match chain_tag {
+                Some(tag) if !may_have_chain(&history, &tag) => Vec::new(),
+                tag => encode_outcomes(&view, &ranges, tag.is_some()),
+            };
             let output = OutcomeJobOutput::EncodedReply {
                 link,
                 return_path,
@@ -318,6 +343,9 @@ impl OutcomeRepair {
                 }
                 Some(_) => {}
                 None => {
+                    if outcomes.is_empty() && storage.is_confirmer(&env.key()) {
+                        self.defer_requested_ranges();
+                    }
                     self.import_outcomes(env, outcomes);
                     return Some((*signer, outcomes.clone()));
                 }
@@ -326,17 +354,46 @@ impl OutcomeRepair {
         None
     }
 
+    /// Moves the ranges of the last request to the end. Each other one is then requested once without a delay.
+    fn defer_requested_ranges(&mut self) {
+        let requested = limit_ranges(&self.missing);
+        for (range, part) in self.missing.iter_mut().zip(&requested) {
+            range.indexes.start = part.indexes.end;
+        }
+        self.missing.retain(|range| !range.indexes.is_empty());
+        self.unanswered_count += count_entries(&requested);
+        self.missing.extend(requested);
+        if self.unanswered_count < count_entries(&self.missing) {
+            self.request.complete_request();
+        }
+    }
+
     fn import_outcomes(&mut self, env: &Environment, mut input: &[u8]) {
         while let Ok((first, outcomes)) = decode_outcomes(&mut input) {
-            let mut ranges = self.missing.iter_mut();
-            let Some(range) =
-                ranges.find(|range| (range.log, range.indexes.start) == (first.log, first.index))
-            else {
+            let (log, end) = (first.log, first.index.saturating_add(outcomes.len() as u64));
+            let is_match =
+                |range: &LogRange| range.log == log && range.indexes.contains(&first.index);
+            let Some(range_index) = self.missing.iter().position(is_match) else {
                 continue;
             };
-            range.indexes.start += outcomes.len() as u64;
-            self.view.import_outcomes(first, outcomes);
-            self.progressed_at = env.now();
+            let indexes = self.missing[range_index].indexes.clone();
+            let remainders = [indexes.start..first.index, end..indexes.end];
+            let is_partial = remainders.iter().any(|indexes| !indexes.is_empty());
+            self.missing.splice(
+                range_index..=range_index,
+                remainders.map(|indexes| LogRange { log, indexes }),
+            );
+            // A short row would replace a longer one with the same end.
+            let is_stored = is_partial
+                && (outcomes.len() as u64) < PAGE_ENTRIES
+                && self.view.read(ViewKind::Confirmed).is_some_and(|view| {
+                    view.read_outcomes(log, first.index..end)
+                        .is_ok_and(|stored| stored == outcomes)
+                });
+            if !is_stored {
+                self.view.import_outcomes(first, outcomes);
+            }
+            (self.progressed_at, self.unanswered_count) = (env.now(), 0);
             // The confirmer that answered is asked again at once.
             self.request.complete_request();
         }
@@ -393,6 +450,31 @@ fn can_forward_outcomes(
     std::iter::from_fn(|| decode_outcomes(&mut input).ok())
         .flat_map(|(_, outcomes)| outcomes)
         .all(|outcome| outcome.position < known_length)
+}
+
+fn count_entries(ranges: &[LogRange]) -> u64 {
+    ranges
+        .iter()
+        .map(|range| range.indexes.end - range.indexes.start)
+        .sum()
+}
+
+/// The empty range that ends a request, and that earlier releases ignore. A merged entry has the same id on both
+/// chains, but another position and outcome.
+fn encode_chain_tag(checkpoint_count: u64, last_hash: Hash) -> LogRange {
+    LogRange {
+        log: LogId(std::array::from_fn(|index| last_hash.0[index])),
+        indexes: checkpoint_count..checkpoint_count,
+    }
+}
+
+/// Whether `history` reaches the chain of `tag`, and does not contradict it.
+fn may_have_chain(history: &HistoryReader, tag: &LogRange) -> bool {
+    let count = tag.indexes.start;
+    count <= history.checkpoint_count()
+        && history
+            .find_last_hash(count)
+            .is_none_or(|hash| encode_chain_tag(count, hash) == *tag)
 }
 
 /// The prefix of `ranges` that fits one request.
@@ -491,23 +573,27 @@ fn find_missing_pages(
     )
 }
 
-/// Encodes each of `ranges` that `view` has completely: its first entry and its length, then the
-/// position difference and the outcome of each entry.
-fn encode_outcomes(view: &ViewReader, ranges: &[LogRange]) -> Vec<u8> {
+/// Encodes each of `ranges` that `view` has completely, or else its stored parts if `allows_parts`: its first entry
+/// and its length, then the position difference and the outcome of each entry.
+fn encode_outcomes(view: &ViewReader, ranges: &[LogRange], allows_parts: bool) -> Vec<u8> {
     let mut output = Vec::new();
     for LogRange { log, indexes } in ranges {
         let outcomes = view
-            .read_outcomes(*log, indexes.clone())
+            .find_outcomes(*log, indexes.clone())
             .unwrap_or_default();
-        if outcomes.len() as u64 != indexes.end - indexes.start {
-            continue;
-        }
-        output.extend(codec::encode(&(log, indexes.start, outcomes.len() as u64)));
-        let mut previous_position = 0;
-        for ConfirmedOutcome { position, outcome } in outcomes {
-            codec::write_varint(&mut output, position.wrapping_sub(previous_position));
-            output.push(outcome.0);
-            previous_position = position;
+        let mut start = indexes.start;
+        for part in outcomes.split(Option::is_none) {
+            let count = part.len() as u64;
+            if count == indexes.end - indexes.start || (allows_parts && count > 0) {
+                output.extend(codec::encode(&(log, start, count)));
+                let mut previous_position = 0;
+                for &ConfirmedOutcome { position, outcome } in part.iter().flatten() {
+                    codec::write_varint(&mut output, position.wrapping_sub(previous_position));
+                    output.push(outcome.0);
+                    previous_position = position;
+                }
+            }
+            start = start.saturating_add(count + 1);
         }
     }
     output

@@ -107,3 +107,49 @@ fn snapshots_are_offered_and_served_to_members_only() {
         );
     }
 }
+
+#[test]
+fn outcomes_are_not_served_to_a_node_of_another_or_a_longer_chain() {
+    use kumo_log::LogId;
+    use kumo_sync::replication::LogRange;
+    for (extra_count, hash_mask, is_served) in [(0, 0, true), (0, 1, false), (1, 0, false)] {
+        let (mut node, mut snapshots) = open_hub();
+        let link = node.add_peer(DEVICE, Access::Member);
+        let (storage, peers, env) = (
+            get_running(&mut node.storage),
+            &mut node.peers,
+            &mut node.env,
+        );
+        let (count, hash) = (
+            storage.checkpoint_count() + extra_count,
+            storage.chain().last_hash(),
+        );
+        let ranges = vec![
+            LogRange {
+                log: *storage.chain().logs().keys().next().unwrap(),
+                indexes: 0..1,
+            },
+            LogRange {
+                log: LogId(std::array::from_fn(|index| hash.0[index] ^ hash_mask)),
+                indexes: count..count,
+            },
+        ];
+        let request = SnapshotMessage::OutcomeRequest {
+            return_path: Vec::new(),
+            ranges,
+        };
+        snapshots.handle_message(
+            storage,
+            peers,
+            &MemberUpdates::default(),
+            env,
+            link,
+            request,
+        );
+        while run_round(&mut node, &mut snapshots).is_some() {}
+        let actual = node.take_messages().iter().any(|message| {
+            matches!(message, Message::Snapshot(SnapshotMessage::OutcomeReply { outcomes, .. }) if !outcomes.is_empty())
+        });
+        assert_eq!(actual, is_served);
+    }
+}

@@ -330,3 +330,46 @@ fn a_hub_that_lacks_history_imports_the_writes_of_an_offline_device() {
     confirm_write(&hub, build_receive("south", "salt", 1));
     assert_eq!(hub.get_quantities("")["south/salt/"], 102);
 }
+
+#[test]
+fn a_new_hub_serves_the_entries_around_a_gap_in_one_log() {
+    let mut hub = TestNode::start_founder();
+    let mut receipts = vec![confirm_write(&hub, build_receive("north", "rice", 1))];
+    let backup = export_bundle(&hub);
+    // The gap has more entries than one request for outcomes.
+    (0..2).for_each(|_| hub.write_until_snapshot());
+    wait_until("the second snapshot is certified", || {
+        get_status(&hub)["snapshot_length"].as_u64() > Some(135_000)
+    });
+    receipts.push(confirm_write(&hub, build_receive("north", "rice", 1)));
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    tablet.disconnect();
+    restart_wiped(&mut hub);
+    hub.run_json(&["bundle", "import", &backup]);
+    wait_until("the hub serves the backup", || {
+        hub.get("/v1/history?from=0").status == 200
+    });
+    assert!(hub.terminate());
+    start_node(&mut hub, "hub", &[&tablet.listen_address]);
+    wait_until("the hub has the tablet's chain", || {
+        get_status(&hub)["confirmed_length"].as_u64()
+            >= get_status(&tablet)["confirmed_length"].as_u64()
+    });
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    tablet.kill();
+    hub.write_until_snapshot();
+    wait_until("the third snapshot is certified", || {
+        get_status(&hub)["snapshot_length"].as_u64() > Some(190_000)
+    });
+
+    let second = hub.start_member("second", &["writer"]);
+    let key = second.identity["public_key"].as_str().unwrap();
+    hub.run_json(&["member", "add", key, "--name=second", "--role=confirmer"]);
+    for receipt in receipts {
+        let path = format!("/v1/history?limit=1&from={}", receipt["position"]);
+        wait_until(&format!("the new hub serves {path}"), || {
+            second.get(&path).body["items"][0]["id"] == receipt["id"]
+        });
+    }
+}
