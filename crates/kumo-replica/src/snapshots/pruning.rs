@@ -128,7 +128,9 @@ pub(crate) fn discard_damaged_history(
     let is_replaceable = catalog
         .newest()
         .is_some_and(|newest| get_count(newest) >= missing.end);
+    // A gap counts as pruned already, and a candidate needs the history before it.
     if is_replaceable
+        && missing.end > storage.history().get_first_index()
         && history_repair.is_history_unobtainable(storage, peers, env, &missing)
         && !storage.is_confirmer(&env.key())
     {
