@@ -63,7 +63,7 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         ),
         WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count: UNPLANNED_CONFIRMER_COUNT }) => (
             format!("fewer than {majority} of the {hub_count} hubs are reachable and current, and a hub cannot tell a reboot from a restored disk image"),
-            format!("reconnect any unreachable hub, or {remedy}; if a disk was restored, first connect the node with the most checkpoints"),
+            format!("reconnect any unreachable hub, or {remedy}; if a disk was restored, first connect the node with the most checkpoints, and wait until every hub has as many"),
         ),
         WaitReason::NoQuorum(QuorumError::SmallEpoch { planned_count }) => (
             format!("with {hub_count} of {planned_count} planned hubs, a reboot looks like a restore from before the others were added"),
@@ -75,7 +75,7 @@ fn describe_reason(reason: WaitReason, hubs: &[(&str, Option<DiskState>)]) -> St
         ),
         WaitReason::NoQuorum(QuorumError::LostMajority) => (
             format!("fewer than {majority} of the {hub_count} known hubs have kept their data"),
-            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, then run `kumo confirmer trust-disk` on each hub".to_owned(),
+            "connect a hub that was added later; if there is none, connect the node with the most checkpoints or import its bundle, wait until every hub has as many, then run `kumo confirmer trust-disk` on each hub".to_owned(),
         ),
     };
     let groups = [

@@ -236,6 +236,11 @@ impl Readiness {
         Some(transition)
     }
 
+    /// Whether the chain or its download has advanced so recently that an unproven report of a longer one counts.
+    pub fn accepts_unproven_reports(&self, now: Duration) -> bool {
+        now < self.chain_changed_at.max(self.download_progress_at) + UNKNOWN_REPORT_TIMEOUT
+    }
+
     /// Whether a chain of `size` covers all that the boot marker and the peers show to be certified.
     /// A reboot clears the marker, so the answer is no until the peers have had time to connect.
     pub fn covers_known_checkpoints(

@@ -275,7 +275,7 @@ fn explain_state(status: &Status) -> Vec<String> {
         sentences.push("This node is catching up, and answers no reads until it has. Follow it with `kumo status --wait`.".to_owned());
         if status.name.is_none() {
             sentences.push(format!(
-                "If it stays so, check its --peer addresses, and that an admin has run `kumo member add {} --name NAME --role writer`.",
+                "If it stays so, check its --peer addresses, and that `kumo member list` on a hub shows its key {}. If not, an admin must add it with `kumo member add`.",
                 status.public_key
             ));
         }

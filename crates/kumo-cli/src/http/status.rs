@@ -221,7 +221,7 @@ fn describe_single_admin(node: &Node, chain: &ChainState) -> Option<String> {
     let is_hub = chain.confirmers().find_index(&node.public_key()).is_some();
     let name = &chain.membership().get_member(&key)?.name;
     (is_hub || key == node.public_key()).then(|| {
-        format!("{name:?} is the only admin; give a second member that role with `kumo member add`")
+        format!("{name:?} is the only admin; give a second member that role with `kumo member add`, which must also list the roles that it keeps")
     })
 }
 

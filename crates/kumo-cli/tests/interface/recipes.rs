@@ -207,3 +207,24 @@ fn a_hub_is_rebuilt_from_a_copy_of_its_identity() {
     receive_rice(&fleet.hubs[1], 10);
     assert_eq!(get_confirmed_quantity(&fleet.hubs[1]), 11);
 }
+
+#[test]
+fn the_documented_alias_has_the_environment_of_the_service() {
+    let alias = include_str!("../../../../docs/operations.md")
+        .lines()
+        .find(|line| line.starts_with("alias kumo="))
+        .unwrap();
+    let service = include_str!("../../../../deploy/kumo.service");
+    let variables = Vec::from_iter(
+        service
+            .lines()
+            .filter_map(|line| line.strip_prefix("Environment=")),
+    );
+    assert!(!variables.is_empty());
+    for variable in variables {
+        assert!(
+            alias.split(' ').any(|word| word == variable),
+            "the alias lacks {variable}"
+        );
+    }
+}

@@ -588,6 +588,9 @@ impl ConfirmationDriver {
         if readiness.is_import_unfinished() {
             return Err(RequestError::ImportUnfinished);
         }
+        if !self.has_quorum(env.now()) {
+            self.check_longer_chains(storage, peers, readiness, env.now())?;
+        }
         if storage.is_confirmer(&env.key()) && !readiness.is_readable() {
             let size = get_chain_size(storage.chain());
             if let Err(error) = self.marker.reset_confirmed_length(size.confirmed_length) {
@@ -597,6 +600,32 @@ impl ConfirmationDriver {
         }
         self.with_confirmer(storage, peers, env, |confirmer| confirmer.trust_disk());
         Ok(())
+    }
+
+    /// Fails if a linked peer has checkpoints that this confirmer lacks, and would confirm over.
+    fn check_longer_chains(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        readiness: &Readiness,
+        now: Duration,
+    ) -> Result<(), RequestError> {
+        let own_count = storage.checkpoint_count();
+        // A stolen key can report any count, and must not block the operator for good.
+        let is_credible =
+            self.chain_proofs.proven_count > own_count || readiness.accepts_unproven_reports(now);
+        let Some((_, peer)) = peers.iter().find(|(_, peer)| {
+            peer.checkpoint_count() > own_count
+                && !peer.is_diverged()
+                && (is_credible || storage.is_confirmer(&peer.key))
+        }) else {
+            return Ok(());
+        };
+        let name = (storage.find_name(&peer.key)).unwrap_or_else(|| peer.key.to_string());
+        Err(RequestError::TrustIneffective(format!(
+            "{name:?} reports {} checkpoints, and this hub has {own_count}; repeat the command once it has fetched them, or disconnect that node to give up their confirmed entries",
+            peer.checkpoint_count()
+        )))
     }
 
     /// Has a leader that delays its proposal try again, and displaces one that lacks the heaviest anchors.

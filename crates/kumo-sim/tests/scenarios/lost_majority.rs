@@ -2,6 +2,7 @@
 //!
 //! The simulator fails any step that certifies over a lost checkpoint.
 
+use kumo_replica::{Request, RequestError};
 use kumo_sim::{Backup, Cluster, ClusterConfig, NodeId, Violation, WriteId};
 
 use crate::support::*;
@@ -88,6 +89,25 @@ fn hubs_that_can_detect_their_loss_fetch_the_chain_and_wait_for_the_operator() -
             loss.trust_restored_hubs()?;
             loss.check_recovery()?;
         }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_disk_is_not_trusted_while_a_linked_device_has_more_checkpoints() -> TestResult {
+    for (hub_count, delay_seconds) in [(1, 20), (1, 100), (3, 20), (3, 100)] {
+        let mut loss = lose_all_hubs(hub_count, false, false)?;
+        loss.cluster.heal_network();
+        loss.cluster.stall_bulk_lane(loss.device);
+        run_seconds(&mut loss.cluster, delay_seconds)?;
+        let hub = (0..hub_count).find(|hub| {
+            let status = get_status(&loss.cluster, *hub);
+            status.known_checkpoint_count > status.checkpoint_count
+        });
+        let reply = loss.cluster.run_command(hub.unwrap(), Request::TrustDisk)?;
+        assert!(matches!(reply, Err(RequestError::TrustIneffective(_))));
+        loss.trust_restored_hubs()?;
+        loss.check_recovery()?;
     }
     Ok(())
 }

@@ -1,0 +1,6 @@
+# manual-8: the command that status suggests takes roles away
+
+- **Found by** a model tester. A wiped admin's status printed a `member add` command with only `--role writer`.
+- **Cause:** that node does not know its roles, and `member add` replaces them.
+- **Fix:** status says to look the key up first. The only-admin warning says to list the roles that the member keeps.
+- **Test:** none in the project, since only text changed. The tester's script passes.
