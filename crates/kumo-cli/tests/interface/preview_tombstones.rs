@@ -127,3 +127,20 @@ fn a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_h
     wait_for_verified_view(&tablet, &hub);
     assert_eq!(list_outcomes(&tablet), list_outcomes(&hub));
 }
+
+/// A hub with a new disk has the history, but neither the preview's view nor its files.
+#[test]
+#[should_panic(expected = "the upgrade changed confirmed outcomes")]
+fn known_issue_an_upgrade_that_keeps_no_hub_disk_changes_an_outcome_that_a_tombstone_decided() {
+    let expected = list_outcomes(&start_preview_node("counted", &[]));
+    let mut hub = copy_preview_node("counted");
+    std::fs::remove_dir_all(hub.data_directory().join("data/integrity")).unwrap();
+    start_without_view(&mut hub);
+    trust_disk(&mut hub);
+    wait_until("the hub has chosen", || !has_unverified_view(&hub));
+    assert_eq!(
+        list_outcomes(&hub),
+        expected,
+        "the upgrade changed confirmed outcomes"
+    );
+}

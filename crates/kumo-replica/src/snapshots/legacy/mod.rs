@@ -1,7 +1,8 @@
 //! Agreeing on the [legacy rows](LegacyRows) of a database whose rules went from version 1 to version 2.
 //!
 //! Until there is a choice, a node keeps the rows that it showed under its previous release. The confirmers choose
-//! once, from the rows that they showed. Every node stores that choice, and replays if its view lacks it.
+//! once, from the rows that they showed, unless a certified snapshot has them.
+//! Every node stores that choice, and replays if its view lacks it.
 
 mod reports;
 
@@ -45,6 +46,8 @@ pub(crate) enum LegacyJobOutput {
     Keys { keys: Vec<Vec<u8>>, end_index: u64 },
     /// The view's rows for all those keys.
     Rows(LegacyRows),
+    /// The rows of a certified snapshot for all those keys.
+    CertifiedRows(LegacyRows),
     /// Whether the view has the chosen rows.
     Comparison(bool),
     /// The history that a replay needs is readable.
@@ -70,6 +73,8 @@ pub(crate) struct LegacyAgreement {
     has_replayed: bool,
     /// Whether the stored snapshot is after the start of rules version 2.
     has_certified_rows: bool,
+    /// Whether any known snapshot is. Its rows are the choice.
+    is_choice_certified: bool,
     /// Whether the chain has reached rules version 2 from version 1.
     is_active: bool,
 }
@@ -111,6 +116,7 @@ impl LegacyAgreement {
             is_replay_due: false,
             has_replayed: false,
             has_certified_rows: false,
+            is_choice_certified: false,
             is_active: false,
         }
     }
@@ -166,6 +172,7 @@ impl LegacyAgreement {
         if let Some(end_index) = find_legacy_end(storage.chain()) {
             self.is_active = true;
             self.has_certified_rows = catalog.get_intact_count() > end_index;
+            self.is_choice_certified = catalog.get_newest_count() > end_index;
             if !matches!(self.record, Record::Chosen(_)) {
                 match self.find_choice(storage, peers, env) {
                     Some(rows) => self.adopt_rows(rows),
@@ -179,6 +186,10 @@ impl LegacyAgreement {
             tracing::warn!("the view lacks the legacy rows that the hubs chose; replaying");
             candidates.discard_captures();
             match catalog.get_intact() {
+                // The outcomes before the snapshot may be wrong too.
+                Some(_) if self.has_certified_rows => {
+                    candidates.record_divergence(catalog.get_intact_count())
+                }
                 Some(_) => installation.request_reinstallation(),
                 None => self.view.replay_history(),
             }
@@ -207,8 +218,9 @@ impl LegacyAgreement {
     fn build_report(&self) -> Option<Report> {
         let (provenance, rows) = match &self.record {
             Record::Chosen(rows) => (Provenance::Chosen, Arc::new(rows.clone())),
-            _ if self.has_valid_rows() => (Provenance::Inherited, self.own_rows.clone()?),
-            _ => (Provenance::Replayed, self.own_rows.clone()?),
+            _ if self.is_choice_certified => return None,
+            Record::Inherited { .. } => (Provenance::Inherited, self.own_rows.clone()?),
+            Record::Replayed => (Provenance::Replayed, self.own_rows.clone()?),
         };
         Some(Report { provenance, rows })
     }
@@ -321,6 +333,27 @@ impl LegacyAgreement {
                     Ok(LegacyJobOutput::Keys { keys, end_index })
                 });
             }
+            _ if self.has_certified_rows => {
+                let (store, snapshot) = (catalog.store().clone(), catalog.get_intact().cloned());
+                let mut rows =
+                    LegacyRows::from_iter(self.scanned_keys.iter().map(|key| (key.clone(), None)));
+                self.start_job(env, move || {
+                    for hash in snapshot
+                        .iter()
+                        .flat_map(|snapshot| &snapshot.manifest.row_chunks)
+                    {
+                        store
+                            .read_chunk(hash)?
+                            .visit_rows(|key: &[u8], value: &[u8]| {
+                                if let Some(row) = rows.get_mut(key) {
+                                    *row = (table.reset_value)(value);
+                                }
+                                Ok::<_, ViewError>(())
+                            })?;
+                    }
+                    Ok(LegacyJobOutput::CertifiedRows(rows))
+                });
+            }
             _ if is_view_new => {
                 let keys = self.scanned_keys.clone();
                 (self.read_generation, self.own_rows) = (generation, None);
@@ -349,6 +382,7 @@ impl LegacyAgreement {
                 self.scanned_count = end_index;
             }
             Ok(LegacyJobOutput::Rows(rows)) => self.own_rows = Some(Arc::new(rows)),
+            Ok(LegacyJobOutput::CertifiedRows(rows)) => self.adopt_rows(Arc::new(rows)),
             Ok(LegacyJobOutput::Comparison(is_equal)) => self.has_chosen_rows = Some(is_equal),
             Ok(LegacyJobOutput::Replayable) => {
                 (self.is_replay_due, self.has_replayed) = (true, true)

@@ -27,7 +27,7 @@ const PAGE_PREFIX: (LogId, u64, u64) = (LogId([0; 16]), 1, u64::MAX);
 pub(super) enum Provenance {
     /// It computed them without knowing which release had applied the entries.
     Replayed,
-    /// An earlier release showed them, or a certified snapshot has them.
+    /// An earlier release showed them.
     Inherited,
     /// The confirmers have chosen them.
     Chosen,

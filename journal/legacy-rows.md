@@ -1,0 +1,55 @@
+# Legacy rows
+
+0dcaae3 wrote a tombstone for `conflict.resolve` under rules 1, and 0.1.0 did not ([record-1](bugs/record-1.md)). History does not say which
+release applied an entry, and rules 2 read those rows. So a view depends on its history and on one more input, the set of those tombstones.
+
+## What failed
+
+1. Replaying every view without them changed outcomes on which all nodes agreed ([quorum-4](bugs/quorum-4.md)).
+2. Certifying the majority's view at once, and installing it elsewhere, needed patches for load, relays and lost outcomes. Killed or wiped
+   hubs still outvoted the agreed view ([upgrades-3](bugs/upgrades-3.md)), since a digest does not say whether a view was ever shown.
+
+Two options were rejected from reading. The union of all hubs' tombstones needs no vote, but lets one hub overrule the others. A log entry
+with the choice would be ordered after the entries that it affects, and old nodes would list it as malformed.
+
+## Design
+
+The input is explicit, and the nodes agree on it instead of on views. [The format](../docs/formats/snapshots.md#legacy-rows) has the rule.
+
+- Under rules 1 no rule reads a tombstone, so each node deletes them by itself. A raise from 1 to 3 therefore needs no agreement.
+- If rules 2 followed, a node that showed them keeps its tombstones until the hubs choose. 0dcaae3 is recognized by `integrity/synced-end`
+  without `has-synced-end`, and a replay after its crash writes what it wrote.
+- Every node stores the choice, so any later replay is exact. It travels in outcome replies, which old relays forward.
+- Any other node reports its view as unverified and signs no snapshot. While connected, it refuses reads of the confirmed view.
+
+## Checks
+
+`preview_tombstones.rs` runs on data that 0dcaae3 wrote. With real binaries and three hubs, the agreed outcome survived kills of all hubs, two
+new disks with and without load, and a stop at 9120132. Hubs that were split converged on the majority's outcome.
+
+Three recorded rolling upgrades ran for 150 s with faults, 3 hubs and 6 devices:
+
+| From | Entries | Confirmed digests of upgraded nodes | Unequal | `pruned` history reads on upgraded nodes |
+| --- | --- | --- | --- | --- |
+| 0.1.0, then rules 3 | 166,346 | 584 | 0 | 0 |
+| 0dcaae3 at rules 1, then rules 3 | 163,912 | 530 | 0 | 7, on an offline device whose outcomes 0dcaae3 had discarded |
+| 0dcaae3 after its raise to rules 2 | 183,621 | 609 | 0 | 0 |
+
+The checker's model has no rules 3, so the first two runs do not check rows and outcomes after the raise.
+
+## Costs
+
+- Under rules 1 the upgrade changes `view_hash`, which then differs from that of nodes that still run 0dcaae3. Those replace their view at the
+  next snapshot, and answer `pruned` until they are upgraded and connected.
+- A repair from a snapshot under rules 1 keeps the earlier outcomes, also if faulty memory caused it.
+- In a database that went from rules 1 to 2, nodes read the history of rules 1 once, and poll until there is a choice.
+- A new or wiped node of such a database refuses confirmed reads until a majority of hubs are upgraded and agree, or all are upgraded, or
+  a snapshot is certified.
+
+## Limits
+
+- If nodes had shown different outcomes, the minority's change.
+- An unverified node still serves its latest view and receipts, and its confirmed view while offline. Only its status says that they may differ.
+- If no hub keeps its disk through the upgrade, and no snapshot followed the raise, no hub has the input, and they choose no tombstones. Devices
+  may have it, but may be absent for any time, so asking them was not tried. The test is
+  `known_issue_an_upgrade_that_keeps_no_hub_disk_changes_an_outcome_that_a_tombstone_decided`.
