@@ -71,12 +71,14 @@ pub(crate) struct LegacyAgreement {
     has_chosen_rows: Option<bool>,
     is_replay_due: bool,
     has_replayed: bool,
-    /// Whether the stored snapshot is after the start of rules version 2.
+    /// Whether the stored snapshot is after the start of rules version 2, and the view needs no repair.
     has_certified_rows: bool,
     /// Whether any known snapshot is. Its rows are the choice.
     is_choice_certified: bool,
     /// Whether the chain has reached rules version 2 from version 1.
     is_active: bool,
+    /// The chain's checkpoint count when the view was last unverified.
+    unverified_count: u64,
 }
 
 impl LegacyAgreement {
@@ -118,6 +120,7 @@ impl LegacyAgreement {
             has_certified_rows: false,
             is_choice_certified: false,
             is_active: false,
+            unverified_count: 0,
         }
     }
 
@@ -140,7 +143,14 @@ impl LegacyAgreement {
     /// Its installation shows whether it has any.
     pub fn explains_divergence(&self, checkpoint_count: u64, is_installed: bool) -> bool {
         match is_installed {
-            true => checkpoint_count <= self.view.get_status().legacy_change_checkpoint_count,
+            true => {
+                checkpoint_count
+                    <= self
+                        .view
+                        .get_status()
+                        .legacy_change_checkpoint_count
+                        .max(self.unverified_count)
+            }
             false => self.view.may_have_legacy_rows(checkpoint_count),
         }
     }
@@ -171,7 +181,8 @@ impl LegacyAgreement {
         };
         if let Some(end_index) = find_legacy_end(storage.chain()) {
             self.is_active = true;
-            self.has_certified_rows = catalog.get_intact_count() > end_index;
+            self.has_certified_rows =
+                catalog.get_intact_count() > end_index && !candidates.needs_repair();
             self.is_choice_certified = catalog.get_newest_count() > end_index;
             if !matches!(self.record, Record::Chosen(_)) {
                 match self.find_choice(storage, peers, env) {
@@ -193,6 +204,9 @@ impl LegacyAgreement {
                 Some(_) => installation.request_reinstallation(),
                 None => self.view.replay_history(),
             }
+        }
+        if self.is_view_unverified() {
+            self.unverified_count = storage.checkpoint_count();
         }
         self.view.set_legacy_state(self.compute_state(peers));
     }
