@@ -7,5 +7,4 @@
 - **Tests.** `waivers::an_interrupted_upload_can_be_waived_only_after_its_writer_is_removed_or_wiped` (simulator). No test runs for
   30 simulated days, so the timer's absence is shown only by the deleted code.
 - **Cost.** Writes behind a lost entry always need an admin.
-- **Left.** A site announces uploads of at least 256 entries, 2 s after it links, and 64 logs per member. Entries on a device that never
-  announced them cannot be told from destroyed ones.
+- **Later.** That left small uploads and partitions between hubs; see [promises-1](promises-1.md).

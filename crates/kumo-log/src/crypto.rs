@@ -27,6 +27,8 @@ pub enum Domain {
     QueryAnswer = 15,
     /// A member's announcement of its address.
     Address = 16,
+    /// A message between a confirmer and a member that other nodes forward.
+    RoutedMessage = 20,
 }
 
 impl Domain {

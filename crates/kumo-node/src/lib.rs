@@ -54,6 +54,7 @@ mod origin;
 mod recovery;
 mod runtime;
 mod settings;
+mod waivers;
 
 #[cfg(feature = "fuzzing")]
 pub use {bundle::check_bundle_framing, invitation::check_invitation};
@@ -84,9 +85,9 @@ pub mod view {
     //! What an application implements, and what a program reads from a view.
 
     pub use kumo_view::{
-        AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Event, EventPage,
-        FIRST_RESERVED_KEY_BYTE, HistoryItem, KeyList, MAX_VALUE_BYTES, Outcome, OutcomeCode,
-        Reason, Receipt, RequestPart, RowVisitor, Rows, Slot, Transaction, ViewError, ViewKind,
-        ViewReader, ViewStatus, Writer, reference,
+        AdditiveHash, Application, ConfirmedOutcome, Conflict, Context, Digest, Displacement,
+        Event, EventPage, FIRST_RESERVED_KEY_BYTE, HistoryItem, KeyList, MAX_VALUE_BYTES, Outcome,
+        OutcomeCode, Reason, Receipt, RequestPart, RowVisitor, Rows, Slot, Transaction, ViewError,
+        ViewKind, ViewReader, ViewStatus, Writer, reference,
     };
 }

@@ -1,6 +1,5 @@
 //! The handle of a running node.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
@@ -8,10 +7,10 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kumo_chain::Change;
-use kumo_log::{DatabaseId, EntryId, Keypair, LogId, PublicKey};
+use kumo_log::{DatabaseId, EntryId, Keypair, PublicKey};
 use kumo_replica::{ChangeOptions, Idempotency, Reply, Request, RequestError, Status};
 use kumo_transport::{EnrolmentRequest, Transport};
-use kumo_view::{Application, Receipt, ViewKind, ViewReader};
+use kumo_view::{Application, Displacement, Receipt, ViewKind, ViewReader};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::runtime::{LocalWork, RunState, Runtime, Shared, start_runtime};
@@ -217,12 +216,6 @@ impl Node {
             .first)
     }
 
-    /// Saves a waiver of `logs`. The checkpoint that confirms it also confirms the entries that wait for
-    /// lost entries of those logs.
-    pub async fn waive_logs(&self, logs: BTreeSet<LogId>) -> Result<EntryId, NodeError> {
-        Ok(self.save_entries(Request::WaiveLogs(logs)).await?.first)
-    }
-
     /// Returns the state of replication and confirmation.
     pub async fn get_status(&self) -> Result<Status, NodeError> {
         match self.send_request(Request::GetStatus).await? {
@@ -315,15 +308,27 @@ impl Node {
     }
 
     /// Returns the receipt of entry `id` once it is confirmed, or its tentative one after `timeout`.
+    ///
+    /// If this node has copied the entry to a new log, it is the copy's receipt. An own entry that may be on the
+    /// losing branch of a fork is unknown.
     pub async fn wait_for_confirmation(
         &self,
         id: EntryId,
         timeout: Duration,
     ) -> Result<Receipt, NodeError> {
         let reader = self
-            .wait_for_view(ViewKind::Latest, timeout, |reader| is_confirmed(reader, id))
+            .wait_for_view(ViewKind::Latest, timeout, |reader| {
+                is_confirmed(reader, reader.resolve_entry_id(id))
+            })
             .await?;
-        reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))
+        if let Some(Displacement::Discarded | Displacement::Unverified) =
+            reader.find_displacement(id)
+        {
+            return Err(NodeError::UnknownEntry(id));
+        }
+        reader
+            .get_receipt(reader.resolve_entry_id(id))?
+            .ok_or(NodeError::UnknownEntry(id))
     }
 
     /// Calls `probe` now and after each published view, until it returns a value, `timeout` passes or

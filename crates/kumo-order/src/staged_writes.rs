@@ -1,7 +1,8 @@
 //! Keeps a node's writes after what it has shown, when its disk or a fork has taken a dependency of that.
 //!
 //! Such writes stay staged in the graph, so nothing anchors or confirms them ahead of their dependencies.
-//! Only the node's own view has them. See `journal/causal-order.md`.
+//! Only the node's own view has them, after the entries that it showed before a fork withdrew them.
+//! See `journal/causal-order.md`.
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,8 @@ use crate::{LogSlot, TailSnapshot};
 
 /// The rank of the logs of this process, which follow those of earlier ones.
 pub(crate) const CURRENT_LOG_RANK: u32 = u32::MAX;
+/// The rank of other entries that a fork has withdrawn. Own writes may have seen them.
+const WITHDRAWN_RANK: u32 = 0;
 
 /// The timestamp by which an entry is sorted. The missing data may have been a staged write's only path
 /// to an entry that it saw, so it follows every held entry, and the own logs of a lower `staged_rank`.
@@ -80,13 +83,20 @@ pub struct StagedWrites {
     /// Their causal past has every entry that the node has saved or shown, and may not hold.
     ends: BTreeMap<LogId, u64>,
     logs: BTreeMap<LogId, WrittenPart>,
+    /// The end of each log's entries that wait only for the losing branch of a fork.
+    withdrawn_ends: Vec<Head>,
 }
 
 impl StagedWrites {
     /// Adds the operations of an earlier process up to `end`. `rank` ascends from log to log.
     pub fn add_previous_log(&mut self, end: Head, rank: u32) {
-        let length = end.length;
+        let (rank, length) = (rank.saturating_add(WITHDRAWN_RANK + 1), end.length);
         self.logs.insert(end.log, WrittenPart { rank, length });
+    }
+
+    /// Keeps the entries up to `ends`, which wait only for the losing branch of a fork, in the node's view.
+    pub fn set_withdrawn_ends(&mut self, ends: Vec<Head>) {
+        self.withdrawn_ends = ends;
     }
 
     /// Makes every later own entry follow `end`.
@@ -117,13 +127,18 @@ impl StagedWrites {
         self.iter_ends().any(|end| !snapshot.is_held(end))
     }
 
-    /// Returns `snapshot` with the node's staged operations as loose entries.
+    /// Returns `snapshot` with the node's staged operations and the withdrawn entries as loose entries.
     pub fn extend_snapshot(&self, mut snapshot: TailSnapshot) -> TailSnapshot {
         if !self.is_waiting(&snapshot) {
             return snapshot;
         }
         snapshot.staged_hash = 1;
-        for (log, &WrittenPart { rank, length }) in &self.logs {
+        let written = (self.logs.iter()).map(|(log, part)| (log, part.rank, part.length));
+        let withdrawn =
+            (self.withdrawn_ends.iter()).filter(|end| !self.logs.contains_key(&end.log));
+        for (log, rank, length) in
+            written.chain(withdrawn.map(|end| (&end.log, WITHDRAWN_RANK, end.length)))
+        {
             let Some(tail) = snapshot.find_tail(log) else {
                 continue;
             };

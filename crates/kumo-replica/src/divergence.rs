@@ -64,6 +64,8 @@ pub(crate) enum Comparison {
     HistoryAnswer(HistoryAnswer),
     /// Some log ends of the sender's last checkpoint, for a receiver that has pruned `index`. Earlier releases ignore it.
     LogEnds { index: u64, updates: Vec<LogUpdate> },
+    /// A message for one member. Earlier releases ignore it.
+    Routed(crate::routed_messages::RoutedMessage),
 }
 
 #[derive(Default)]

@@ -32,6 +32,8 @@ pub(crate) enum Event {
     ForkRecorded(LogId),
     /// The chain confirmed other branches than the stored ones, which had these ends.
     BranchesDiscarded(Vec<Head>),
+    /// The chain confirmed another branch than these entries of this node's key.
+    OwnEntriesDiscarded(kumo_view::DisplacedRange),
     /// The members changed, or this node's state that the transport gets with them.
     MembersChanged,
     /// This node needs a round trip through a majority.

@@ -4,6 +4,7 @@
 //! that towards the confirmers. A confirmer that meets two branches appends a fork proof.
 
 mod confirmed_branch;
+mod skipped_branch;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -19,6 +20,9 @@ use kumo_sync::{
     topology::LinkId,
 };
 
+pub(crate) use self::{
+    confirmed_branch::compare_recovered_runs, skipped_branch::record_skipped_branches,
+};
 use crate::{
     confirmation::ConfirmerRole, environment::Environment, event::Event, local_writer::LocalWriter,
     records::RecordKind, storage::ChainStorage,
@@ -36,6 +40,8 @@ pub(crate) struct Forks {
     open: BTreeMap<LogId, Fork>,
     /// When this confirmer may next compare a branch with its history.
     compare_at: Duration,
+    /// When this node next asks for the comparison of an own branch that a snapshot skipped.
+    skipped_report_at: Duration,
 }
 
 #[derive(Debug)]
@@ -112,6 +118,17 @@ impl Forks {
         }) {
             return;
         }
+        self.store_evidence(storage, env, proof, evidence);
+    }
+
+    fn store_evidence(
+        &mut self,
+        storage: &mut ChainStorage,
+        env: &mut Environment,
+        proof: ForkProof,
+        evidence: Bytes,
+    ) {
+        let log = proof.losing_branch.head.log;
         tracing::warn!(%log, writer = %proof.header.writer, "a writer signed two branches of its log");
         let key = RecordKind::ForkEvidence.build_key(&log.0);
         if let Err(error) = storage.put_record(&key, codec::encode(&(&proof, &evidence))) {
@@ -129,6 +146,7 @@ impl Forks {
         writer: &mut LocalWriter,
         env: &mut Environment,
     ) {
+        self.report_skipped_branch(storage, peers, env);
         let chain = storage.chain();
         self.open
             .retain(|log, _| !chain.logs().get(log).is_some_and(|state| state.is_closed));

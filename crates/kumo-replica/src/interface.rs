@@ -420,9 +420,24 @@ pub enum RequestError {
         /// Its writer.
         name: String,
     },
+    /// A member that may have stored the missing entries of the log has not reported that it lacks them.
+    #[error(
+        "member {name:?} may store the entries of log {log}; connect it, and upgrade it if it runs an earlier release, or remove it if its device is destroyed"
+    )]
+    CopyPossible {
+        /// The log to be waived.
+        log: LogId,
+        /// That member.
+        name: String,
+    },
+    /// A checkpoint with the waiver would confirm no waiting entry.
+    #[error(
+        "the waiver would confirm no waiting entry; name every missing log that `kumo status` on a hub lists, once their stored entries are confirmed"
+    )]
+    WaiverIneffective,
     /// Some confirmer may refuse the checkpoint that applies a waiver.
     #[error(
-        "a waiver needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs"
+        "a waiver needs direct links to a majority of hubs, and none of release 0.1.0; upgrade or reconnect the hubs, or run the command on a hub"
     )]
     WaiverUnsupported,
     /// The disk is full or failed. After a failed sync, the write may or may not have been saved.

@@ -34,7 +34,7 @@ pub(crate) enum JobOutput {
     /// Old checkpoints from this link were written.
     Backfill(LinkId, BackfillResult),
     /// The proof, if its branch contradicts the history.
-    BranchComparison(Option<kumo_log::ForkProof>),
+    BranchComparison(Option<(kumo_log::ForkProof, bool)>),
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
     Snapshot(SnapshotJobOutput),

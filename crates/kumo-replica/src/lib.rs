@@ -12,6 +12,7 @@
 mod anchors;
 mod change_guards;
 mod confirmation;
+mod displaced_entries;
 mod divergence;
 mod download_backoff;
 mod environment;
@@ -42,6 +43,7 @@ mod recovery;
 mod removed_upload;
 mod replica;
 mod replication;
+mod routed_messages;
 mod rules_support;
 mod snapshots;
 mod stall_report;

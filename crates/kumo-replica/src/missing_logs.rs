@@ -1,24 +1,36 @@
 //! Staged entries whose dependency no linked peer offers, and the waivers that confirm them.
 
+mod holders;
+mod own_gaps;
+mod waivers;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use kumo_chain::Role;
-use kumo_log::{EntryId, LogId, MAX_HEADS, Payload, PublicKey};
-use kumo_order::build_waiver_heads;
+use kumo_chain::LOG_CLOSURE_RULES_VERSION;
+use kumo_log::{EntryId, LogId, PublicKey};
+use kumo_store::Storage;
 use kumo_sync::{
     fetch::Backoff,
     replication::{EntryExchange, Peers},
 };
 
+pub(crate) use self::own_gaps::LogGap;
+use self::{
+    holders::{DependentWriters, HolderAnswer, HolderAnswers, REPORT_LIFETIME},
+    own_gaps::{OwnGaps, is_closed},
+};
 use crate::{
-    Reply, RequestError, confirmation::ConfirmerRole, environment::Environment,
-    fleet::FleetMonitor, forks::Forks, local_writer::LocalWriter, storage::ChainStorage,
+    environment::Environment,
+    fleet::FleetMonitor,
+    forks::Forks,
+    routed_messages::{MAX_ITEM_COUNT, MessageBody, is_reachable, send_message},
+    storage::ChainStorage,
 };
 
-/// The time between two scans, which grows while the staged count is constant.
+/// The time between two scans, which grows while their inputs are constant.
 const SCAN_INTERVAL: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(16));
 /// The wait before another writer's entry is reported, since its dependency is usually in transit.
 const REPORT_DELAY: Duration = Duration::from_secs(3);
@@ -46,9 +58,13 @@ pub struct BlockedWriter {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Remedy {
     Waiver,
+    /// The entry's writer stores later entries of its log, and copies them once a confirmer closes that.
+    Closure,
+    /// This member may store the entry.
+    Contact(String),
     /// A site has announced this member's entry, and has not sent it.
     Upload(String),
-    /// A device cannot tell whether the hubs have what another writer's entries wait for.
+    /// A hub stores the entry, or this device cannot tell whether one does.
     Download,
 }
 
@@ -60,10 +76,16 @@ impl BlockedWriter {
             Remedy::Waiver => format!(
                 "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on an admin's node"
             ),
+            Remedy::Closure => format!(
+                "Connect a node that has them or, if no copy is left, run `kumo log waive {logs}` on a hub; do not enter the saved entries again"
+            ),
+            Remedy::Contact(name) => format!(
+                "Member {name:?} may store them; connect it, and upgrade it if it runs an earlier release, or remove it if its device is destroyed"
+            ),
             Remedy::Upload(name) => format!(
                 "The upload of member {name:?} was interrupted; connect that member or its site again"
             ),
-            Remedy::Download => "Connect this node to a hub, or to a node that has them".to_owned(),
+            Remedy::Download => "Connect this node to a node that has them, or to a hub, whose status names any further remedy".to_owned(),
         };
         format!(
             "{} saved entries of member {:?} cannot be confirmed: they depend on missing entries of \
@@ -72,7 +94,7 @@ impl BlockedWriter {
         )
     }
 
-    /// Whether this node knows of no copy of the missing entries, and so proposes a waiver.
+    /// Whether every member that may have stored the missing entries lacks them, so that any admin may waive them.
     pub fn is_waivable(&self) -> bool {
         self.remedy == Remedy::Waiver
     }
@@ -102,161 +124,350 @@ impl EntrySources<'_> {
     }
 }
 
-/// How long each missing entry has been waited for.
+/// The missing entries, and what other members have reported about them.
 #[derive(Debug, Default)]
 pub(crate) struct MissingLogs {
+    pub own_gaps: OwnGaps,
     scanned_at: Duration,
-    /// The scans since the staged count last changed.
+    /// The scans since `scan_inputs` last changed.
     scan_count: u32,
-    /// The number of staged entries at the last scan.
-    staged_count: u64,
+    /// The numbers of staged entries, of gaps and of changes in the fleet at the last scan.
+    scan_inputs: [u64; 3],
     /// When this process first missed each entry.
     first_missed_at: BTreeMap<EntryId, Duration>,
+    answers: HolderAnswers,
+    /// Each writer's last gap report, and when it arrived.
+    reported_gaps: BTreeMap<PublicKey, (Vec<LogGap>, Duration)>,
+}
+
+/// What decides the remedy for a missing entry.
+struct RemedyContext<'a> {
+    storage: &'a ChainStorage,
+    peers: &'a Peers,
+    env: &'a Environment,
+    announced: BTreeMap<LogId, (u64, &'a str)>,
+    dependents: DependentWriters,
+}
+
+impl<'a> RemedyContext<'a> {
+    fn new(
+        storage: &'a ChainStorage,
+        peers: &'a Peers,
+        fleet: &FleetMonitor,
+        env: &'a Environment,
+    ) -> Self {
+        Self {
+            storage,
+            peers,
+            env,
+            announced: fleet.collect_announced_logs(storage),
+            dependents: DependentWriters::new(storage),
+        }
+    }
+
+    /// The name of the writer of the entry `id`, if a site has announced that entry.
+    fn find_announced_writer(&self, id: EntryId) -> Option<&'a str> {
+        let &(length, name) = self.announced.get(&id.log)?;
+        (id.index < length).then_some(name)
+    }
+
+    /// The members whose answers this node needs about `log`. A confirmer answers a device for the other devices.
+    fn list_queried_members(&self, log: &LogId) -> Vec<PublicKey> {
+        let mut keys = Vec::new();
+        if self.storage.is_confirmer(&self.env.key()) {
+            keys.extend(self.dependents.list_devices(self.storage, log));
+        }
+        keys.extend(&self.storage.chain().confirmers().keys);
+        keys.retain(|key| *key != self.env.key());
+        keys
+    }
 }
 
 impl MissingLogs {
-    /// When the next scan is due, now that `staged_count` entries are staged.
-    fn schedule_scan(&mut self, staged_count: u64) -> Duration {
-        if std::mem::replace(&mut self.staged_count, staged_count) != staged_count {
-            self.scan_count = 0;
+    pub fn read(storage: &Storage) -> Self {
+        Self {
+            own_gaps: OwnGaps::read(storage),
+            ..Self::default()
         }
-        self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)
-    }
-
-    fn record_scan(&mut self, now: Duration, missing: &MissingEntries) {
-        self.scanned_at = now;
-        self.scan_count += 1;
-        let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
-        self.first_missed_at = missing.values().flatten().map(get_time).collect();
     }
 
     fn is_reportable(&self, now: Duration, id: &EntryId) -> bool {
         (self.first_missed_at.get(id)).is_some_and(|time| now >= *time + REPORT_DELAY)
     }
 
+    /// The reported gaps whose lost entry is the first one that this node lacks.
+    fn collect_gaps(
+        &self,
+        storage: &ChainStorage,
+        sources: &EntrySources<'_>,
+        now: Duration,
+    ) -> BTreeMap<EntryId, LogGap> {
+        let reports =
+            (self.reported_gaps.values()).filter(|(_, time)| now < *time + REPORT_LIFETIME);
+        let gaps = reports.flat_map(|(gaps, _)| gaps).filter_map(|gap| {
+            let id = EntryId {
+                log: gap.header.log_id(storage.chain().database()),
+                index: gap.index,
+            };
+            let is_missing = storage.graph().get_stored_length(&id.log) == id.index
+                && !is_closed(storage, &id.log)
+                && !sources.is_expected(id);
+            is_missing.then_some((id, *gap))
+        });
+        gaps.collect()
+    }
+
     pub fn advance(
         &mut self,
         storage: &ChainStorage,
+        peers: &mut Peers,
         sources: &EntrySources<'_>,
         env: &mut Environment,
     ) {
-        let staged_count = storage.graph().counts().staged;
-        let scan_at = self.schedule_scan(staged_count);
-        if staged_count == 0 {
+        let (now, staged_count) = (env.now(), storage.graph().counts().staged);
+        (self.reported_gaps)
+            .retain(|_, (gaps, time)| !gaps.is_empty() && now < *time + REPORT_LIFETIME);
+        let gap_count = (self.reported_gaps.len() + self.own_gaps.log_count()) as u64;
+        let inputs = [staged_count, gap_count, sources.fleet.change_count()];
+        if std::mem::replace(&mut self.scan_inputs, inputs) != inputs {
+            self.scan_count = 0;
+        }
+        if staged_count == 0 && gap_count == 0 {
+            self.answers.clear();
             return self.first_missed_at.clear();
         }
-        if !env.is_due(scan_at) {
+        if !env.is_due(self.scanned_at + SCAN_INTERVAL.compute_delay(self.scan_count)) {
             return;
         }
-        let (now, missing) = (env.now(), find_missing_entries(storage, sources));
-        self.record_scan(now, &missing);
+        (self.scanned_at, self.scan_count) = (now, self.scan_count + 1);
         env.wake_at(now + SCAN_INTERVAL.compute_delay(self.scan_count));
+
+        let own_gaps = self.own_gaps.list_gaps(storage);
+        let hubs = storage.chain().confirmers().keys.iter();
+        for hub in hubs.filter(|hub| !own_gaps.is_empty() && **hub != env.key()) {
+            send_message(
+                storage,
+                peers,
+                sources.fleet,
+                env,
+                *hub,
+                MessageBody::GapReport(own_gaps.clone()),
+            );
+        }
+        self.reported_gaps.insert(env.key(), (own_gaps, now));
+
+        let missing =
+            find_missing_entries(storage, sources, &self.collect_gaps(storage, sources, now));
+        self.send_queries(storage, peers, sources.fleet, env, &missing);
+        let get_time = |id: &EntryId| (*id, *self.first_missed_at.get(id).unwrap_or(&now));
+        self.first_missed_at = missing.values().flatten().map(get_time).collect();
+        (self.answers).retain(|(id, _), _| self.first_missed_at.contains_key(id));
+    }
+
+    /// Asks about the entries that the previous scan missed too. A device asks only for its own writes.
+    fn send_queries(
+        &self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        env: &Environment,
+        missing: &MissingEntries,
+    ) {
+        let is_confirmer = storage.is_confirmer(&env.key());
+        let writers = (missing.iter()).filter(|(writer, _)| is_confirmer || **writer == env.key());
+        let mut ids = BTreeSet::from_iter(writers.flat_map(|(_, ids)| ids).copied());
+        ids.retain(|id| self.first_missed_at.contains_key(id));
+        if ids.is_empty() {
+            return;
+        }
+        let context = RemedyContext::new(storage, peers, fleet, env);
+        let mut queries = BTreeMap::<_, Vec<_>>::new();
+        for id in ids {
+            for member in context.list_queried_members(&id.log) {
+                queries.entry(member).or_default().push(id);
+            }
+        }
+        for (member, ids) in queries {
+            for chunk in ids.chunks(MAX_ITEM_COUNT) {
+                send_message(
+                    storage,
+                    peers,
+                    fleet,
+                    env,
+                    member,
+                    MessageBody::HolderQuery(chunk.to_vec()),
+                );
+            }
+        }
+    }
+
+    /// Tells `sender` who may store each of `ids`.
+    pub fn answer_query(
+        &self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        sources: &EntrySources<'_>,
+        env: &Environment,
+        sender: PublicKey,
+        ids: Vec<EntryId>,
+    ) {
+        let context = RemedyContext::new(storage, peers, sources.fleet, env);
+        let find_holder = |id: EntryId| {
+            if id.index < storage.graph().get_stored_length(&id.log) || sources.is_expected(id) {
+                return Some(env.key());
+            }
+            if let Some(name) = context.find_announced_writer(id) {
+                let mut members = storage.chain().membership().members();
+                return members
+                    .find(|member| member.name == name)
+                    .map(|member| member.key);
+            }
+            if storage.is_confirmer(&sender) {
+                return None;
+            }
+            let devices = context.dependents.list_devices(storage, &id.log);
+            let mut others = devices.into_iter().filter(|device| *device != sender);
+            others.find_map(|device| self.find_reported_holder(&context, id, device))
+        };
+        let report = ids.into_iter().map(|id| (id, find_holder(id))).collect();
+        send_message(
+            storage,
+            peers,
+            sources.fleet,
+            env,
+            sender,
+            MessageBody::HolderReport(report),
+        );
+    }
+
+    pub fn record_answers(
+        &mut self,
+        now: Duration,
+        sender: PublicKey,
+        report: Vec<(EntryId, Option<PublicKey>)>,
+    ) {
+        for (id, holder) in report {
+            if self.first_missed_at.contains_key(&id) {
+                self.answers.insert(
+                    (id, sender),
+                    HolderAnswer {
+                        holder,
+                        received_at: now,
+                    },
+                );
+            }
+        }
+    }
+
+    pub fn record_gaps(
+        &mut self,
+        storage: &ChainStorage,
+        now: Duration,
+        sender: PublicKey,
+        mut gaps: Vec<LogGap>,
+    ) {
+        if storage.chain().rules_version() >= LOG_CLOSURE_RULES_VERSION {
+            gaps.retain(|gap| gap.header.writer == sender);
+            self.reported_gaps.insert(sender, (gaps, now));
+        }
+    }
+
+    /// The member that may store `id` according to `member`. Without a valid answer, that is `member` itself.
+    fn find_reported_holder(
+        &self,
+        context: &RemedyContext<'_>,
+        id: EntryId,
+        member: PublicKey,
+    ) -> Option<PublicKey> {
+        let RemedyContext {
+            storage,
+            peers,
+            env,
+            ..
+        } = context;
+        let is_linked = || match storage.is_confirmer(&env.key()) {
+            true => (peers.iter()).any(|(_, peer)| peer.key == member && is_reachable(peer)),
+            false => peers.local_status().quorum_distance.is_some(),
+        };
+        let is_valid = |answer: &&HolderAnswer| {
+            !storage.is_confirmer(&member)
+                || (env.now() < answer.received_at + REPORT_LIFETIME && is_linked())
+        };
+        match self.answers.get(&(id, member)).filter(is_valid) {
+            Some(answer) => (answer.holder).filter(|holder| !storage.get_roles(holder).is_empty()),
+            None => Some(member),
+        }
+    }
+
+    /// The way to get a copy of `id`, unless every member that may have stored one lacks it.
+    fn find_copy_remedy(&self, context: &RemedyContext<'_>, id: EntryId) -> Option<Remedy> {
+        if let Some(name) = context.find_announced_writer(id) {
+            return Some(Remedy::Upload(name.to_owned()));
+        }
+        let mut members = context.list_queried_members(&id.log).into_iter();
+        members.find_map(|member| {
+            let holder = self.find_reported_holder(context, id, member)?;
+            let answer = self.answers.get(&(id, holder));
+            let is_on_hub = context.storage.is_confirmer(&holder)
+                && answer.is_some_and(|answer| answer.holder == Some(holder));
+            Some(
+                match is_on_hub && !context.storage.is_confirmer(&context.env.key()) {
+                    true => Remedy::Download,
+                    false => {
+                        Remedy::Contact(context.storage.find_name(&holder).unwrap_or_default())
+                    }
+                },
+            )
+        })
     }
 
     /// The dependencies of an own entry were stored here, so their absence is reported at once.
     pub fn list_blocked_writers(
         &self,
         storage: &ChainStorage,
+        peers: &Peers,
         sources: &EntrySources<'_>,
         env: &Environment,
     ) -> Vec<BlockedWriter> {
-        let announced = std::cell::LazyCell::new(|| sources.fleet.collect_announced_logs(storage));
+        let context =
+            std::cell::LazyCell::new(|| RemedyContext::new(storage, peers, sources.fleet, env));
+        let gaps = self.collect_gaps(storage, sources, env.now());
+        let has_quorum = peers.local_status().quorum_distance.is_some();
         let mut writers = Vec::new();
-        for (writer, mut ids) in find_missing_entries(storage, sources) {
+        for (writer, mut ids) in find_missing_entries(storage, sources, &gaps) {
+            let Some(name) = storage.find_name(&writer) else {
+                continue;
+            };
             let is_own = writer == env.key();
             ids.retain(|id| is_own || self.is_reportable(env.now(), id));
             let mut logs_by_remedy = BTreeMap::<_, Vec<_>>::new();
             for id in ids {
-                let remedy = match find_announced_writer(&announced, id) {
-                    Some(name) => Remedy::Upload(name),
-                    None if is_own || storage.is_confirmer(&env.key()) => Remedy::Waiver,
-                    None => Remedy::Download,
+                let remedy = match (is_own && has_quorum) || storage.is_confirmer(&env.key()) {
+                    true => self.find_copy_remedy(&context, id),
+                    false => Some(Remedy::Download),
                 };
+                let remedy = remedy.unwrap_or(match gaps.contains_key(&id) {
+                    true => Remedy::Closure,
+                    false => Remedy::Waiver,
+                });
                 logs_by_remedy.entry(remedy).or_default().push(id.log);
             }
-            writers.extend(
-                logs_by_remedy
-                    .into_iter()
-                    .filter_map(|(remedy, missing_logs)| {
-                        let logs = (storage.graph().iter_logs())
-                            .filter(|(_, header, _)| header.writer == writer);
-                        Some(BlockedWriter {
-                            name: storage
-                                .chain()
-                                .membership()
-                                .get_member(&writer)?
-                                .name
-                                .clone(),
-                            entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held))
-                                .sum(),
-                            missing_logs,
-                            remedy,
-                        })
-                    }),
-            );
+            writers.extend(logs_by_remedy.into_iter().map(|(remedy, missing_logs)| {
+                let logs =
+                    (storage.graph().iter_logs()).filter(|(_, header, _)| header.writer == writer);
+                let writer_gaps = gaps.values().filter(|gap| gap.header.writer == writer);
+                BlockedWriter {
+                    name: name.clone(),
+                    entry_count: (logs.map(|(.., lengths)| lengths.stored - lengths.held))
+                        .chain(writer_gaps.map(|gap| gap.entry_count))
+                        .fold(0, u64::saturating_add),
+                    missing_logs,
+                    remedy,
+                }
+            }));
         }
         writers
     }
-}
-
-/// Saves an admin's waiver of `logs`. The reply is valid once storage is synced.
-pub(crate) fn write_waiver(
-    role: ConfirmerRole,
-    storage: &mut ChainStorage,
-    peers: &Peers,
-    writer: &mut LocalWriter,
-    sources: &EntrySources<'_>,
-    env: &mut Environment,
-    logs: &BTreeSet<LogId>,
-) -> Result<Reply, RequestError> {
-    if !(1..=MAX_HEADS).contains(&logs.len()) {
-        return Err(RequestError::ItemCount(logs.len()));
-    }
-    if !storage.get_roles(&env.key()).contains(Role::Admin) {
-        return Err(RequestError::NotAdmin);
-    }
-    if peers.local_status().quorum_distance.is_none() {
-        return Err(RequestError::NoQuorum);
-    }
-    let mut logs = logs.clone();
-    // Only a confirmer is sent the staged entries, and linked to the other confirmers.
-    if role.is_confirmer {
-        let missing = find_missing_entries(storage, sources);
-        let announced = sources.fleet.collect_announced_logs(storage);
-        for id in missing
-            .values()
-            .flatten()
-            .filter(|id| logs.contains(&id.log))
-        {
-            if let Some(name) = find_announced_writer(&announced, *id) {
-                return Err(RequestError::UploadInterrupted { log: id.log, name });
-            }
-        }
-        let missing: BTreeSet<_> = missing.values().flatten().map(|id| id.log).collect();
-        // Another node also lists the logs that are staged here, since it is not sent them.
-        if !logs.is_disjoint(&missing) {
-            let graph = storage.graph();
-            logs.retain(|log| {
-                missing.contains(log) || graph.get_held_length(log) == graph.get_stored_length(log)
-            });
-        }
-        if let Some(log) = logs.difference(&missing).next() {
-            return Err(RequestError::LogNotMissing(*log));
-        }
-        if !can_apply_waivers(storage, peers, env) {
-            return Err(RequestError::WaiverUnsupported);
-        }
-    }
-    Ok(Reply::Written {
-        first: writer.write_control_entry(
-            storage,
-            env,
-            &build_waiver_heads(&logs),
-            Payload::Empty,
-        )?,
-        entry_count: 1,
-        is_retry: false,
-    })
 }
 
 /// Whether a majority is known to acknowledge a checkpoint that applies a waiver, and no linked
@@ -272,8 +483,15 @@ pub(crate) fn can_apply_waivers(storage: &ChainStorage, peers: &Peers, env: &Env
         && (versions.values()).all(|version| *version >= WAIVER_PROTOCOL_VERSION)
 }
 
-fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> MissingEntries {
+fn find_missing_entries(
+    storage: &ChainStorage,
+    sources: &EntrySources<'_>,
+    gaps: &BTreeMap<EntryId, LogGap>,
+) -> MissingEntries {
     let mut missing = MissingEntries::new();
+    for (id, gap) in gaps {
+        missing.entry(gap.header.writer).or_default().insert(*id);
+    }
     for (writer, id) in storage.graph().iter_missing_entries() {
         if !sources.is_expected(id) {
             let ids = missing.entry(writer).or_default();
@@ -283,10 +501,4 @@ fn find_missing_entries(storage: &ChainStorage, sources: &EntrySources<'_>) -> M
         }
     }
     missing
-}
-
-/// The name of the writer of the entry `id`, if that is within the `announced` length of its log.
-fn find_announced_writer(announced: &BTreeMap<LogId, (u64, &str)>, id: EntryId) -> Option<String> {
-    let (length, name) = announced.get(&id.log)?;
-    (id.index < *length).then(|| (*name).to_owned())
 }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     environment::Environment,
+    forks::compare_recovered_runs,
     records::RecordKind,
     storage::{ChainStorage, report_losing_branches},
 };
@@ -121,12 +122,13 @@ impl OwnEnds {
         let discarded_lengths = RecordKind::DiscardedLengths.read(storage, &[]);
         self.discarded_lengths = discarded_lengths.unwrap_or_default();
         // A crash may have kept a checkpoint, and lost the record of the branch that it discarded.
+        compare_recovered_runs(storage, env)?;
         let branches = storage.take_recovered_branches();
         let ends = report_losing_branches(env, branches);
         self.record_losing_branches(storage, &ends)
     }
 
-    /// Makes new entries follow those that left the view with the losing branches that end at `branches`.
+    /// Keeps the entries that depend on the losing `branches` in the view, and makes new entries follow them.
     pub fn record_losing_branches(
         &mut self,
         storage: &mut ChainStorage,
@@ -142,7 +144,9 @@ impl OwnEnds {
             let state = graph.chain().logs().get(log);
             state.is_none_or(|state| !state.is_closed && state.length < *length)
         });
-        for end in graph.list_withdrawn_heads(&lengths)? {
+        let (heads, ends) = graph.list_withdrawn_heads(&lengths)?;
+        self.staged_writes.set_withdrawn_ends(ends);
+        for end in heads {
             self.staged_writes.require_end(end);
         }
         let key = RecordKind::DiscardedLengths.build_key(&[]);

@@ -19,6 +19,7 @@ use crate::{
     SnapshotConfig, Status, Time,
     anchors::Anchoring,
     confirmation::ConfirmationDriver,
+    displaced_entries::{publish_displacements, record_discarded_range},
     divergence::{ChainFault, DivergenceMonitor},
     environment::Environment,
     event::Event,
@@ -36,7 +37,7 @@ use crate::{
     marker::MarkerState,
     member_updates::MemberUpdates,
     membership::{ChangeRequest, MembershipChanges},
-    missing_logs::{EntrySources, MissingLogs, write_waiver},
+    missing_logs::{EntrySources, MissingLogs},
     readiness::{Origin, Readiness},
     records::RecordKind,
     recovery::RecoveryRelay,
@@ -48,6 +49,7 @@ use crate::{
         },
         bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
+    routed_messages::{MessageBody, receive_message},
     rules_support::read_probed_version,
     snapshots::SnapshotManager,
     stall_report::StallMonitor,
@@ -103,6 +105,7 @@ impl Replica {
         let disk = inspect_disk(&config, &mut storage, &mut marker)?;
         let mut env = Environment::new(&config, time);
         env.push_output(Output::Readable(false));
+        publish_displacements(&storage, &view);
         let mut replica = Self {
             anchoring: Anchoring::new(time.monotonic),
             confirmation: ConfirmationDriver::new(
@@ -120,7 +123,7 @@ impl Replica {
             maintenance: StorageMaintenance::default(),
             member_updates: MemberUpdates::default(),
             membership: MembershipChanges::default(),
-            missing_logs: MissingLogs::default(),
+            missing_logs: MissingLogs::read(&storage),
             readiness: Readiness::new(time.monotonic, disk.origin, disk.previous_confirmed_length)
                 .with_data_loss(disk.is_loss_new),
             recovery: RecoveryRelay::default(),
@@ -421,6 +424,7 @@ impl Replica {
             }
             (Step::ScanMissingLogs, Running(storage)) => self.missing_logs.advance(
                 storage,
+                peers,
                 &EntrySources {
                     fleet: &self.fleet,
                     exchange: self.replicator.exchange(),
@@ -467,6 +471,15 @@ impl Replica {
                 .replicator
                 .select_checkpoint_sources(peers, env, storage.checkpoint_count()),
             (Step::ReattachEntries, Running(storage)) => {
+                if !self.is_observer {
+                    (self.missing_logs.own_gaps).advance(
+                        storage,
+                        peers,
+                        &mut self.replicator,
+                        &self.view,
+                        env,
+                    );
+                }
                 self.replicator.reattach_entries(storage, peers, env)
             }
             (Step::ExchangeEntries, Running(storage)) => {
@@ -584,6 +597,9 @@ impl Replica {
                 ends.iter()
                     .for_each(|end| self.replicator.reset_log(end.log));
                 self.writer.handle_discarded_branches(storage, &ends);
+            }
+            (Event::OwnEntriesDiscarded(range), Running(storage)) => {
+                record_discarded_range(storage, &self.view, &range)
             }
             (Event::ForkDetected(runs), Running(storage)) => {
                 self.forks.record_fork(storage, env, runs)
@@ -710,14 +726,19 @@ impl Replica {
             (Message::Confirmer(_), Running(storage))
                 if is_diverged && RecordKind::ChosenChain.is_present(storage) => {}
             (Message::ChainComparison(bytes), Running(storage)) => {
+                self.divergence
+                    .handle_comparison(storage, peers, link, &bytes);
                 if is_member && !is_diverged && !self.is_observer {
                     self.history_repair
                         .handle_comparison(storage, peers, env, link, &bytes);
                     self.forks
                         .handle_comparison(storage, peers, env, link, &bytes);
+                    if let Some((sender, body)) =
+                        receive_message(storage, peers, &self.fleet, env, link, &bytes)
+                    {
+                        self.route_signed_body(sender, body);
+                    }
                 }
-                self.divergence
-                    .handle_comparison(storage, peers, link, &bytes)
             }
             (Message::OperatorRequest(bytes), Running(storage)) if is_member => self
                 .confirmation
@@ -808,6 +829,37 @@ impl Replica {
         }
     }
 
+    fn route_signed_body(&mut self, sender: kumo_log::PublicKey, body: MessageBody) {
+        let (peers, env) = (&mut self.peers, &mut self.env);
+        let Running(storage) = self.storage.phase_mut() else {
+            return;
+        };
+        match body {
+            MessageBody::HolderQuery(ids) => {
+                let sources = EntrySources {
+                    fleet: &self.fleet,
+                    exchange: self.replicator.exchange(),
+                    forks: &self.forks,
+                };
+                (self.missing_logs).answer_query(storage, peers, &sources, env, sender, ids)
+            }
+            MessageBody::HolderReport(report) => {
+                self.missing_logs.record_answers(env.now(), sender, report)
+            }
+            MessageBody::GapReport(gaps) => {
+                self.missing_logs
+                    .record_gaps(storage, env.now(), sender, gaps)
+            }
+            MessageBody::BranchReport {
+                branch,
+                is_confirmed,
+            } if storage.is_confirmer(&sender) => {
+                (self.forks).handle_branch_report(storage, &self.view, env, branch, is_confirmed)
+            }
+            MessageBody::BranchReport { .. } => {}
+        }
+    }
+
     fn route_job_output(&mut self, output: JobOutput) {
         let (peers, env) = (&mut self.peers, &mut self.env);
         let Running(storage) = self.storage.phase_mut() else {
@@ -815,7 +867,9 @@ impl Replica {
         };
         match output {
             JobOutput::Dropped => {}
-            JobOutput::BranchComparison(proof) => self.forks.finish_comparison(env, proof),
+            JobOutput::BranchComparison(result) => {
+                (self.forks).finish_comparison(storage, peers, &self.fleet, &self.view, env, result)
+            }
             JobOutput::Spill(result) => self.maintenance.finish_spill(storage, env, result),
             JobOutput::Backfill(link, result) => self
                 .history_repair
@@ -925,20 +979,21 @@ impl Replica {
                 return Ok(None);
             }
             (Request::WaiveLogs(logs), Running(storage)) => {
-                return write_waiver(
-                    self.confirmation.get_role(env),
-                    storage,
-                    peers,
-                    &mut self.writer,
-                    &EntrySources {
-                        fleet: &self.fleet,
-                        exchange: self.replicator.exchange(),
-                        forks: &self.forks,
-                    },
-                    env,
-                    &logs,
-                )
-                .map(Some);
+                return self
+                    .missing_logs
+                    .write_waiver(
+                        storage,
+                        peers,
+                        &mut self.writer,
+                        &EntrySources {
+                            fleet: &self.fleet,
+                            exchange: self.replicator.exchange(),
+                            forks: &self.forks,
+                        },
+                        env,
+                        logs,
+                    )
+                    .map(Some);
             }
             (
                 Request::ExportRecords {

@@ -182,6 +182,7 @@ impl StatusSources<'_> {
         });
         status.blocked_writers = self.missing_logs.list_blocked_writers(
             storage,
+            self.peers,
             &EntrySources {
                 fleet: self.fleet,
                 exchange: self.replicator.exchange(),

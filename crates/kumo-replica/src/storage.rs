@@ -6,6 +6,7 @@ use kumo_chain::{ChainState, Checkpoint, Genesis, Roles};
 use kumo_log::{Hash, Head, PublicKey, SignedHead};
 use kumo_order::{Graph, LosingBranch};
 use kumo_store::{HistoryRecord, Storage, StoreError};
+use kumo_view::{DisplacedRange, Displacement};
 
 use crate::{download_backoff::DownloadBackoff, environment::Environment, event::Event};
 
@@ -183,8 +184,18 @@ pub(crate) fn report_losing_branches(
     branches: Vec<LosingBranch>,
 ) -> Vec<Head> {
     let report_branch = |LosingBranch {
-                             log, length, runs, ..
+                             log,
+                             header,
+                             length,
+                             runs,
                          }| {
+        if let Some(first) = runs.first().filter(|_| header.writer == env.key()) {
+            env.emit_event(Event::OwnEntriesDiscarded(DisplacedRange {
+                log,
+                indexes: first.slice.start..length,
+                displacement: Displacement::Discarded,
+            }));
+        }
         env.emit_event(Event::ForkDetected(runs));
         Head { log, length }
     };

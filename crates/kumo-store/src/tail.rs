@@ -26,6 +26,9 @@ pub(crate) struct Tail {
     reattached_ranges: Vec<(LogId, Range<u64>)>,
     /// The runs that were in the WAL at the start, and contradict the chain.
     losing_runs: Vec<Run>,
+    /// The last run of each log in the WAL at the start, from the log's first index there on, with its batch.
+    /// It has no batch unless the log's confirmed length is greater.
+    last_runs: BTreeMap<LogId, (RunInfo, Option<Bytes>)>,
     /// The sequence number and id of each batch that must not be merged until it is durable.
     pub unsynced_local_ids: VecDeque<(u64, u64)>,
     spill_count: u64,
@@ -93,6 +96,7 @@ impl Tail {
             pins: BTreeMap::new(),
             reattached_ranges: Vec::new(),
             losing_runs: Vec::new(),
+            last_runs: BTreeMap::new(),
             unsynced_local_ids: VecDeque::new(),
             spill_count: 0,
             is_spilling: false,
@@ -209,6 +213,21 @@ impl Tail {
         runs.into_iter().map(build_branch).collect()
     }
 
+    pub fn take_uncompared_runs(
+        &mut self,
+        writer: PublicKey,
+    ) -> Result<Vec<(u64, Run)>, StoreError> {
+        let mut last_runs = Vec::new();
+        for (last, bytes) in std::mem::take(&mut self.last_runs).into_values() {
+            if let Some(bytes) = bytes.filter(|_| last.header.writer == writer) {
+                let mut runs = Batch::decode(bytes)?.into_parts().1.into_iter();
+                let run = runs.find(|run| (run.slice.log, run.slice.end()) == (last.log, last.end));
+                last_runs.extend(run.map(|run| (last.start, run)));
+            }
+        }
+        Ok(last_runs)
+    }
+
     /// Loads the stored and the detached runs, until their entries have `max_bytes`. Those of `first_writer`
     /// come first.
     pub fn load_unconfirmed_runs(
@@ -236,10 +255,8 @@ impl Tail {
                 if byte_count >= max_bytes {
                     break;
                 }
-                for run in Batch::decode(stored.read_content()?.1)?.into_parts().1 {
-                    if is_selected(run.header.writer)
-                        && self.is_after_gap(&run.slice.log, run.slice.start)
-                    {
+                for run in self.read_detached_runs(stored)? {
+                    if is_selected(run.header.writer) {
                         byte_count += run.slice.entries.byte_count();
                         runs.push(run);
                     }
@@ -248,6 +265,26 @@ impl Tail {
             runs[start..].sort_by_key(|run| (run.slice.log, run.slice.start));
         }
         Ok(runs)
+    }
+
+    pub fn load_detached_runs(&self, wal: &Wal, writer: PublicKey) -> Result<Vec<Run>, StoreError> {
+        let mut runs = Vec::new();
+        for stored in self.pins.keys().filter_map(|id| wal.get_batch(*id)) {
+            let detached = self.read_detached_runs(stored)?.into_iter();
+            runs.extend(detached.filter(|run| run.header.writer == writer));
+        }
+        runs.sort_by_key(|run| (run.slice.log, run.slice.start));
+        Ok(runs)
+    }
+
+    fn read_detached_runs(&self, stored: &StoredBatch) -> Result<Vec<Run>, StoreError> {
+        let (_, mut runs) = Batch::decode(stored.read_content()?.1)?.into_parts();
+        runs.retain(|run| self.is_after_gap(&run.slice.log, run.slice.start));
+        Ok(runs)
+    }
+
+    pub fn has_detached_entries(&self) -> bool {
+        !self.detached_runs.is_empty()
     }
 
     pub fn count_detached_entries(&self) -> u64 {
@@ -273,6 +310,14 @@ impl Tail {
     ) -> Result<(), StoreError> {
         let (block, bytes) = stored.read_content()?;
         let directory = batch::read_directory(&bytes)?;
+        for run in &directory {
+            let is_shorter = run.end < self.graph.chain().get_log_length(&run.log);
+            let last = self.last_runs.entry(run.log).or_insert((*run, None));
+            if run.end >= last.0.end {
+                let start = run.start.min(last.0.start);
+                *last = (RunInfo { start, ..*run }, is_shorter.then(|| bytes.clone()));
+            }
+        }
         let is_new = |run: &RunInfo| {
             let stored_length = self.graph.get_stored_length(&run.log);
             (run.start..run.end).contains(&stored_length)

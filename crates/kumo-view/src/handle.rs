@@ -18,6 +18,7 @@ use parking_lot::{Condvar, Mutex, RwLock};
 use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
     ReplicationState, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader, WriteGuard,
+    displacement::{DisplacedRange, Displacement, find_displacement},
     execution::OrderedBatch,
     legacy::{LegacyInput, LegacyState, find_legacy_end},
     published::{LocalWrite, Published},
@@ -105,6 +106,7 @@ pub(crate) struct Shared {
     pub status: Mutex<ViewStatus>,
     /// The checkpoint that history was last read from, since its next page is likely to follow.
     pub history_cache: Mutex<Option<Arc<OrderedBatch>>>,
+    pub displaced_ranges: RwLock<Vec<DisplacedRange>>,
 }
 
 impl Shared {
@@ -113,6 +115,7 @@ impl Shared {
             application,
             history,
             observer: OnceLock::new(),
+            displaced_ranges: RwLock::default(),
             are_guarantees_suspended: AtomicBool::new(false),
             legacy_state: Mutex::default(),
             listener: OnceLock::new(),
@@ -240,6 +243,16 @@ pub struct ViewHandle {
 }
 
 impl ViewHandle {
+    /// Replaces the ranges that [`Self::find_displacement`] searches.
+    pub fn set_displaced_ranges(&self, ranges: Vec<DisplacedRange>) {
+        *self.shared.displaced_ranges.write() = ranges;
+    }
+
+    /// What became of the entry that this node saved as `id`, if the order may not have it under that id.
+    pub fn find_displacement(&self, id: EntryId) -> Option<Displacement> {
+        find_displacement(&self.shared.displaced_ranges.read(), id)
+    }
+
     /// The rules of the view.
     pub fn application(&self) -> &Arc<dyn Application> {
         &self.shared.application

@@ -10,7 +10,11 @@ use kumo_log::{Entries, Entry, EntryId, Hash, LogId, Payload, PublicKey};
 
 use crate::{
     Application, Context, Digest, Outcome, OutcomeCode, RowVisitor, Rows, ViewError, Writer,
-    execution::OrderedBatch, handle::Shared, published::Published, receipt_index::ConfirmedOutcome,
+    displacement::{Displacement, find_displacement},
+    execution::OrderedBatch,
+    handle::Shared,
+    published::Published,
+    receipt_index::ConfirmedOutcome,
     rows::RowStack,
 };
 
@@ -169,6 +173,19 @@ impl ViewReader {
         match self.kind {
             ViewKind::Latest => self.published.get_log_length(log),
             ViewKind::Confirmed => self.chain().get_log_length(log),
+        }
+    }
+
+    /// What became of the entry that this node saved as `id`, if the order may not have it under that id.
+    pub fn find_displacement(&self, id: EntryId) -> Option<Displacement> {
+        find_displacement(&self.shared.displaced_ranges.read(), id)
+    }
+
+    /// The id of the copy that this node has made of its entry `id`, or else `id`.
+    pub fn resolve_entry_id(&self, id: EntryId) -> EntryId {
+        match self.find_displacement(id) {
+            Some(Displacement::Copied(copy)) => copy,
+            _ => id,
         }
     }
 

@@ -48,9 +48,10 @@ impl From<RequestError> for ApiError {
             RequestError::EntryTooLarge { .. } | RequestError::RowsTooLarge { .. } => {
                 return Self::too_large(error);
             }
-            RequestError::LogNotMissing(_) | RequestError::UploadInterrupted { .. } => {
-                (StatusCode::CONFLICT, "log_not_missing")
-            }
+            RequestError::LogNotMissing(_)
+            | RequestError::UploadInterrupted { .. }
+            | RequestError::CopyPossible { .. } => (StatusCode::CONFLICT, "log_not_missing"),
+            RequestError::WaiverIneffective => (StatusCode::CONFLICT, "waiver_incomplete"),
             RequestError::WaiverUnsupported => (StatusCode::CONFLICT, "waiver_unsupported"),
             RequestError::NoQuorum => (StatusCode::SERVICE_UNAVAILABLE, "no_quorum"),
             RequestError::PlanExceeded { .. } => (StatusCode::CONFLICT, "plan_exceeded"),

@@ -11,7 +11,7 @@ use kumo_log::{EntryId, Hash, PublicKey};
 use kumo_node::{
     Idempotency, Node, NodeError, RequestError, SavedEntries, WriteOptions, is_confirmed,
 };
-use kumo_view::{Outcome, Reason, ViewError, ViewKind, ViewReader};
+use kumo_view::{Displacement, Outcome, Reason, ViewError, ViewKind, ViewReader};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -446,8 +446,28 @@ pub async fn wait_for_saved_entry(
 
 /// The receipt of an entry that this node wrote.
 pub fn read_own_receipt(reader: &ViewReader, id: EntryId) -> ApiResult<kumo_view::Receipt> {
+    check_own_branch(reader, id)?;
     let receipt = reader.get_receipt(id).map_err(convert_own_receipt_error)?;
     Ok(receipt.ok_or(NodeError::UnknownEntry(id))?)
+}
+
+/// Fails if the entry `id` in the order may be a write of another copy of this node.
+fn check_own_branch(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
+    match reader.find_displacement(id) {
+        Some(Displacement::Discarded) => Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "log_forked",
+            format!(
+                "another copy of this node forked log {}, and its branch was confirmed, so the write {id} may be lost; \
+                 look for it in `kumo history`",
+                id.log
+            ),
+        )),
+        Some(Displacement::Unverified) => Err(ApiError::catching_up(format!(
+            "a snapshot replaced entry {id}, and no hub has compared it with the confirmed history yet"
+        ))),
+        Some(Displacement::Copied(_)) | None => Ok(()),
+    }
 }
 
 /// The receipt of any member's entry, on the node with `own_key`.
@@ -474,6 +494,7 @@ fn convert_own_receipt_error(error: ViewError) -> ApiError {
 }
 
 fn read_receipts(reader: &ViewReader, saved: SavedEntries) -> ApiResult<Receipts> {
+    check_own_branch(reader, saved.last())?;
     let receipts = reader
         .get_receipts(saved.first.log, saved.first.index..saved.last().index + 1)
         .map_err(convert_own_receipt_error)?;
@@ -498,15 +519,16 @@ pub async fn get_receipt(
     let id: EntryId = id.parse().map_err(ApiError::not_found)?;
     let Parameters { read, route, .. } = parameters;
     let mut reader = read.open_view(&state).await?;
-    if route.wait.is_some() && !is_confirmed(&reader, id) {
+    if route.wait.is_some() && !is_confirmed(&reader, reader.resolve_entry_id(id)) {
         drop(reader);
         reader = state
             .node
             .wait_for_view(read.view_kind(), read.timeout(), |reader| {
-                is_confirmed(reader, id)
+                is_confirmed(reader, reader.resolve_entry_id(id))
             })
             .await?;
     }
+    let id = reader.resolve_entry_id(id);
     let cost = Cost::heavy_if(reader.is_receipt_slow(id));
     let own_key = state.node.public_key();
     respond_from_view(reader, cost, move |reader| {

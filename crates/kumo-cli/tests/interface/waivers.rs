@@ -6,9 +6,15 @@ use crate::support::{TestNode, build_receive, format_lines, wait_until};
 
 const WRITE_COUNT: usize = 5000;
 
-/// Inverts the first byte of each copy of the public key of `writer` in the write-ahead log of `node`.
 fn damage_entries(node: &TestNode, writer: &TestNode) {
-    let key = hex::decode(writer.identity["public_key"].as_str().unwrap()).unwrap();
+    damage_wal(
+        node,
+        &hex::decode(writer.identity["public_key"].as_str().unwrap()).unwrap(),
+    );
+}
+
+/// Inverts the first byte of each copy of `key` in the write-ahead log of `node`.
+fn damage_wal(node: &TestNode, key: &[u8]) {
     for file in std::fs::read_dir(node.data_directory().join("data/wal")).unwrap() {
         let path = file.unwrap().path();
         let mut bytes = std::fs::read(&path).unwrap();
@@ -34,6 +40,41 @@ fn writes_whose_dependency_is_lost_are_reported_and_confirmed_by_a_waiver() {
 #[test]
 fn an_admin_that_is_no_hub_waives_only_a_missing_log() {
     check_waiver(true);
+}
+
+#[test]
+fn a_waiver_confirms_the_intact_write_behind_a_damaged_one_under_a_new_id() {
+    let mut hub = TestNode::start_founder();
+    let mut device = hub.start_member("device", &["writer"]);
+    device.wait_for_same_view(&hub);
+    hub.kill();
+    let put_value = |device: &TestNode, key: &str| {
+        let request = device.build_request(reqwest::Method::POST, "/v1/operations");
+        let body = json!({"type": "kv.put", "key": key, "value": 1});
+        crate::support::send_request(request.header("Idempotency-Key", key).json(&body)).expect_ok()
+    };
+    put_value(&device, "damaged-key");
+    let id = put_value(&device, "intact-key")["id"].take();
+    let id = id.as_str().unwrap();
+    assert!(device.terminate());
+    damage_wal(&device, b"damaged-key");
+
+    hub.start(&["--site", "hub"]);
+    device.start(&["--site", "device", "--peer", &hub.listen_address]);
+    let (log, _) = id.split_once(':').unwrap();
+    wait_until("the status names the command", || {
+        (hub.run_text(&["status"], b"")).contains(&format!("`kumo log waive {log}` on a hub"))
+    });
+    assert_eq!(hub.run_json(&["log", "waive", log])["outcome"], "applied");
+    let receipt = device
+        .get(&format!(
+            "/v1/operations/{id}?wait=confirmed&timeout_ms=30000"
+        ))
+        .expect_ok();
+    assert_eq!(receipt["status"], "confirmed");
+    assert_eq!(put_value(&device, "intact-key")["id"], receipt["id"]);
+    hub.wait_for_same_view(&device);
+    assert_eq!(list_confirmed_ids(&hub), [receipt["id"].clone()]);
 }
 
 fn check_waiver(has_laptop: bool) {

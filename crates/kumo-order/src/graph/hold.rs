@@ -99,22 +99,29 @@ impl Graph {
     }
 
     /// The heads of the staged entries that would be held if the losing branches of forks, which had
-    /// `discarded_lengths`, still were. Unless that is empty, it examines every unconfirmed entry twice.
+    /// `discarded_lengths`, still were, and the end of those entries in each log. Unless `discarded_lengths` is empty,
+    /// it examines every unconfirmed entry twice.
     pub fn list_withdrawn_heads(
         &mut self,
         discarded_lengths: &BTreeMap<LogId, u64>,
-    ) -> Result<Vec<Head>, LoadError> {
+    ) -> Result<(Vec<Head>, Vec<Head>), LoadError> {
         if discarded_lengths.is_empty() || self.counts.staged == 0 {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         self.withdraw_held_entries();
         self.waits.assumed_lengths = discarded_lengths.clone();
         let result = self.hold_ready_entries();
         let mut heads = self.state.compute_heads(None);
+        let ends = self.iter_logs().map(|(log, _, lengths)| Head {
+            log,
+            length: lengths.held,
+        });
+        let mut ends = Vec::from_iter(ends);
         self.withdraw_held_entries();
         result.and(self.hold_ready_entries())?;
         heads.retain(|head| !self.state.is_held(*head));
-        Ok(heads)
+        ends.retain(|end| !self.state.is_held(*end));
+        Ok((heads, ends))
     }
 
     /// Marks a log for examination if it has a staged entry that is not known to wait.

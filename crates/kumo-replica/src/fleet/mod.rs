@@ -1,7 +1,7 @@
 //! Tracks which members are in contact, their unconfirmed work, and the progress of merges.
 //!
 //! Reports travel towards and between the confirmers, and only when something changes. They are
-//! unsigned and for operators only: no protocol decision reads them.
+//! unsigned, so they may route a signed message or refuse a waiver, but permit nothing.
 
 mod listing;
 mod merges;
@@ -101,6 +101,16 @@ impl FleetMonitor {
 
     pub fn set_profile(&mut self, profile: MemberProfile) {
         self.profile = profile;
+    }
+
+    /// Grows with every change of a member's contact, backlog or merge.
+    pub fn change_count(&self) -> u64 {
+        self.table.change_count()
+    }
+
+    /// Whether the peer of `link` has reported that the member `key` is connected to it.
+    pub fn is_connected_through(&self, link: LinkId, key: &PublicKey) -> bool {
+        (self.links.get(&link)).is_some_and(|state| state.members.get(key) == Some(&true))
     }
 
     pub fn handle_message(

@@ -6,15 +6,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kumo_log::{ForkProof, Hash, Head, codec, extend_chain, pack};
-use kumo_store::HistoryReader;
+use kumo_store::{HistoryReader, StoreError};
 use kumo_sync::{replication::Peers, topology::LinkId};
+use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
 use super::Forks;
 use crate::{
     divergence::{Comparison, send_comparison},
     environment::Environment,
     event::Event,
+    fleet::FleetMonitor,
     jobs::JobOutput,
+    records::RecordKind,
+    routed_messages::{MessageBody, send_message},
     storage::ChainStorage,
 };
 
@@ -42,11 +46,19 @@ impl Forks {
             }
             return;
         }
+        self.start_comparison(storage, env, proof);
+    }
+
+    pub(super) fn start_comparison(
+        &mut self,
+        storage: &ChainStorage,
+        env: &mut Environment,
+        proof: ForkProof,
+    ) {
         let (chain, branch) = (storage.chain(), proof.losing_branch);
         if env.now() >= self.compare_at
             && !self.is_forked(&branch.head.log)
             && let Some(log) = chain.logs().get(&branch.head.log)
-            && !log.is_closed
             && log.header == proof.header
             && (1..=log.length).contains(&branch.head.length)
             && branch.verify(&log.header, chain.database())
@@ -59,20 +71,71 @@ impl Forks {
                         tracing::warn!("cannot compare {:?} with the history: {error}", branch.head)
                     },
                 );
-                JobOutput::BranchComparison(
-                    hash.is_ok_and(|hash| hash != branch.hash).then_some(proof),
-                )
+                JobOutput::BranchComparison(hash.ok().map(|hash| (proof, hash == branch.hash)))
             });
         }
     }
 
-    pub fn finish_comparison(&mut self, env: &mut Environment, proof: Option<ForkProof>) {
+    /// Reports `result`, a branch and whether it is the confirmed one, to the branch's writer.
+    pub fn finish_comparison(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        view: &ViewHandle,
+        env: &mut Environment,
+        result: Option<(ForkProof, bool)>,
+    ) {
         self.compare_at = env.now() + COMPARISON_DELAY;
-        if let Some(proof) = proof.filter(|proof| !self.is_forked(&proof.losing_branch.head.log)) {
-            env.emit_event(Event::ForkRecorded(proof.losing_branch.head.log));
+        let Some((proof, is_confirmed)) = result else {
+            return;
+        };
+        let (writer, branch) = (proof.header.writer, proof.losing_branch);
+        if writer == env.key() {
+            self.handle_branch_report(storage, view, env, branch, is_confirmed);
+        } else {
+            send_message(
+                storage,
+                peers,
+                fleet,
+                env,
+                writer,
+                MessageBody::BranchReport {
+                    branch,
+                    is_confirmed,
+                },
+            );
+        }
+        if !is_confirmed && !self.is_forked(&branch.head.log) {
+            env.emit_event(Event::ForkRecorded(branch.head.log));
             self.insert(proof, Bytes::new());
         }
     }
+}
+
+/// Compares the own logs that ended below their confirmed length in the WAL with the stored history.
+pub(crate) fn compare_recovered_runs(
+    storage: &mut ChainStorage,
+    env: &mut Environment,
+) -> Result<(), StoreError> {
+    for (first_index, run) in storage.take_uncompared_runs(env.key())? {
+        let head = run.signed_head().head;
+        let last_index = storage.chain().logs()[&head.log].checkpoint_index;
+        if storage
+            .get_record(&RecordKind::ForkEvidence.build_key(&head.log.0))
+            .is_none()
+            && compute_confirmed_hash(storage.history(), head, last_index)
+                .is_ok_and(|hash| hash != run.end_hash)
+        {
+            env.emit_event(Event::OwnEntriesDiscarded(DisplacedRange {
+                log: head.log,
+                indexes: first_index..head.length,
+                displacement: Displacement::Discarded,
+            }));
+            env.emit_event(Event::ForkDetected(vec![run]));
+        }
+    }
+    Ok(())
 }
 
 /// Sends `proof` one hop towards the confirmers, but not back to `origin`.

@@ -18,6 +18,7 @@ use super::get_count;
 
 use crate::{
     environment::Environment,
+    forks::record_skipped_branches,
     snapshots::{
         candidates::Candidates, catalog::Catalog, download::Downloader, outcomes::OutcomeRepair,
     },
@@ -38,6 +39,8 @@ pub(crate) struct Installation {
     running: Option<(SharedSnapshot, SharedResult)>,
     /// The chain state of the fast-forward that is in progress.
     next_chain: Option<ChainState>,
+    /// The storage sequence of the records of skipped branches, which must be durable before a fast-forward.
+    branch_sequence: u64,
     /// The checkpoint count of the last snapshot that this process installed.
     installed_count: u64,
     failure: Option<Failure>,
@@ -62,6 +65,7 @@ impl Installation {
             view,
             running: None,
             next_chain: None,
+            branch_sequence: 0,
             installed_count: 0,
             failure: None,
             is_reinstallation_requested: false,
@@ -196,7 +200,10 @@ impl Installation {
         if let Some(chain) = &self.next_chain
             && chain.checkpoint_count() > storage.checkpoint_count()
             && self.is_view_at(chain.checkpoint_count())
+            && storage.durable_sequence() >= self.branch_sequence
         {
+            // The node may have written while its view was installing the snapshot.
+            record_skipped_branches(storage, &self.view, env, chain)?;
             storage.install_chain(env, chain.clone())?;
             tracing::info!(
                 confirmed_length = chain.confirmed_length(),
@@ -210,6 +217,9 @@ impl Installation {
         if let Some(target) = target.filter(|_| self.next_chain.is_none()) {
             let chain = catalog.store().read_chain_state(&target.manifest)?;
             storage.check_fast_forward(&chain)?;
+            if record_skipped_branches(storage, &self.view, env, &chain)? {
+                self.branch_sequence = storage.sequence();
+            }
             outcome_repair.request_skipped_outcomes(env, &chain);
             self.next_chain = Some(chain);
         }

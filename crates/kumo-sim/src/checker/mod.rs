@@ -2,6 +2,7 @@
 
 mod access;
 mod model;
+mod staged;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -18,6 +19,7 @@ use crate::violation::{ensure, violation};
 use crate::{NodeId, Violation};
 use access::AccessChecker;
 use model::{Model, ModelEntry};
+pub(crate) use staged::StagedAllowance;
 pub(crate) use writes::{Write, WriteLedger, format_tag};
 pub use writes::{WriteId, WriteState};
 
@@ -114,7 +116,7 @@ impl Checker {
         node: NodeId,
         confirmed: &ViewReader,
         latest: &ViewReader,
-        staged_writer: Option<kumo_log::PublicKey>,
+        allowance: &StagedAllowance,
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
         check_rows(confirmed, &model)?;
@@ -130,9 +132,10 @@ impl Checker {
             bytes: item.bytes().to_vec(),
         });
         let entries: Vec<_> = entries.collect();
-        model.staged_ranks = (entries.iter())
-            .filter(|entry| Some(entry.writer) == staged_writer)
-            .filter_map(|entry| Some((entry.id, latest.find_staged_rank(entry.id)?)))
+        // The view supplies only the order among the entries that are found to be staged.
+        let staged_ids = allowance.find_staged_entries(&model.chain, &self.ledger, &entries);
+        model.staged_ranks = (staged_ids.into_iter())
+            .filter_map(|id| Some((id, latest.find_staged_rank(id)?)))
             .collect();
         let mut lengths = model.get_lengths();
         self.ledger.check_durability(node, &entries)?;
@@ -274,6 +277,16 @@ impl Checker {
                 outcome => outcome,
             };
             self.confirmed.push((entry.id, outcome));
+        }
+        for header in checkpoint
+            .effects
+            .iter()
+            .filter_map(|effect| effect.closed_log)
+        {
+            let log = header.log_id(chain.database());
+            self.ledger
+                .closed_lengths
+                .insert(log, chain.get_log_length(&log));
         }
         model.chain = chain;
         self.models.push(model);

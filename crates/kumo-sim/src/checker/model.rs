@@ -30,7 +30,7 @@ impl ModelEntry {
 pub(crate) struct Model {
     pub chain: ChainState,
     pub replay: Replay<'static>,
-    /// In a node's own view, its writes that wait for a dependency, each with the rank of its log.
+    /// In a node's own view, the entries that wait for a dependency, each with the rank of its log.
     pub staged_ranks: BTreeMap<EntryId, u32>,
 }
 
@@ -108,7 +108,9 @@ impl Model {
             index.ok_or_else(|| violation!(ExactlyOnce, "{} is confirmed twice", entry.id))?;
         let is_confirmer = self.chain.confirmers().find_index(&entry.writer).is_some();
         let anchor = match parsed.payload {
-            Payload::Anchor(body) if is_confirmer => codec::decode::<Anchor>("anchor", body).ok(),
+            Payload::Anchor(body) if is_confirmer && !self.staged_ranks.contains_key(&entry.id) => {
+                codec::decode::<Anchor>("anchor", body).ok()
+            }
             _ => None,
         };
         Ok(reference::Entry {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kumo_chain::{ChainState, Change, Role, decode_changes};
-use kumo_log::{EntryId, Head, LogId, Payload, PublicKey};
+use kumo_log::{EntryId, Hash, Head, LogId, Payload, PublicKey, Run};
 use kumo_order::reference::Lengths;
 use kumo_replica::{Request, RequestError};
 
@@ -38,8 +38,10 @@ pub(crate) struct Write {
     pub state: WriteState,
     /// The lengths that the node had shown when the first attempt began.
     pub seen_lengths: Lengths,
-    /// Whether a fault may have destroyed its only copy, or its log may have forked.
+    /// Whether a fault may have destroyed its only copy.
     pub may_be_lost: bool,
+    /// Whether its log may have forked.
+    pub is_forked: bool,
     /// Whether the node still has the disk on which it may have stored the idempotency key.
     pub can_retry: bool,
     pub is_first_attempt: bool,
@@ -59,7 +61,12 @@ pub(crate) struct WriteLedger {
     pub forked_keys: BTreeSet<PublicKey>,
     /// Their logs, whose entries may be on a losing branch.
     forked_logs: BTreeSet<LogId>,
+    /// The chain hashes at each end of a run that a test has imported, with the run's writer.
+    imported_hashes: BTreeMap<(PublicKey, Head), BTreeSet<Hash>>,
     confirmed: BTreeMap<Tag, EntryId>,
+    imported_fork_keys: BTreeSet<PublicKey>,
+    /// The final length of each closed log.
+    pub closed_lengths: Lengths,
     /// Each key that a confirmed entry gave roles, and the number of writes before that.
     grants: Vec<(PublicKey, usize)>,
 }
@@ -189,7 +196,7 @@ impl WriteLedger {
                         "{write_id:?} is both {id} and {other_id}"
                     );
                 }
-                check_reply(write_id, write, offset, id)?;
+                check_reply(write_id, write, offset, id, &self.closed_lengths)?;
                 let unforked = write.seen_lengths.iter();
                 for (log, length) in unforked.filter(|(log, _)| !self.forked_logs.contains(log)) {
                     ensure!(
@@ -224,6 +231,22 @@ impl WriteLedger {
         Ok(())
     }
 
+    pub fn record_import(&mut self, runs: &[Run]) {
+        for run in runs {
+            let key = (run.header.writer, run.signed_head().head);
+            let hashes = self.imported_hashes.entry(key).or_default();
+            hashes.insert(run.end_hash);
+            if hashes.len() > 1 {
+                self.imported_fork_keys.insert(run.header.writer);
+            }
+        }
+    }
+
+    /// Whether `key` has a cloned process, or has signed two imported branches.
+    pub fn may_have_forked(&self, key: &PublicKey) -> bool {
+        self.forked_keys.contains(key) || self.imported_fork_keys.contains(key)
+    }
+
     /// Notes which of the unconfirmed `entries` of a view may be discarded.
     pub fn record_forked_logs(&mut self, entries: &[ModelEntry]) {
         let forked = entries
@@ -246,11 +269,16 @@ impl WriteLedger {
         }
     }
 
-    /// Returns a saved write that must be confirmed and is not.
-    pub fn find_unconfirmed(&self) -> Option<WriteId> {
+    /// Returns a saved write that must be confirmed and is not. A fork may discard a write only if it has closed
+    /// the write's log or removed its key, which `is_removed` says for a node.
+    pub fn find_unconfirmed(&self, is_removed: impl Fn(NodeId) -> bool) -> Option<WriteId> {
         (0..self.writes.len()).map(WriteId).find(|id| {
             let write = self.get(*id);
-            matches!(write.state, WriteState::Saved(_))
+            let is_discarded = |first: EntryId| {
+                write.is_forked
+                    && (self.closed_lengths.contains_key(&first.log) || is_removed(write.node))
+            };
+            matches!(write.state, WriteState::Saved(first) if !is_discarded(first))
                 && !write.may_be_lost
                 && !self.is_confirmed(*id)
         })
@@ -273,8 +301,9 @@ impl WriteLedger {
             );
         }
         let mut entries = self.confirmed.iter();
-        entries
-            .try_for_each(|(&(write, offset), id)| check_reply(write, self.get(write), offset, *id))
+        entries.try_for_each(|(&(write, offset), id)| {
+            check_reply(write, self.get(write), offset, *id, &self.closed_lengths)
+        })
     }
 }
 
@@ -283,8 +312,16 @@ fn check_reply(
     write: &Write,
     offset: usize,
     id: EntryId,
+    closed_lengths: &Lengths,
 ) -> Result<(), Violation> {
+    let is_past_closure = |first: &EntryId| {
+        (closed_lengths.get(&first.log))
+            .is_some_and(|length| *length <= first.index + offset as u64)
+    };
     match &write.state {
+        // A damaged node copies such an entry to a new log.
+        WriteState::Saved(first)
+            if write.may_be_lost && id.log != first.log && is_past_closure(first) => {}
         WriteState::Saved(first) => ensure!(
             (first.log, first.index + offset as u64) == (id.log, id.index),
             ExactlyOnce,

@@ -285,7 +285,8 @@ impl Cluster {
             entry_count,
             state: WriteState::Pending,
             seen_lengths: Default::default(),
-            may_be_lost: follows_lost_entries || self.nodes[node].is_forked,
+            may_be_lost: follows_lost_entries,
+            is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
             is_synced: false,
             is_expected_on_disk: !self.nodes[node].is_forked,
@@ -313,7 +314,7 @@ impl Cluster {
         let previous_state = std::mem::replace(&mut record.state, WriteState::Pending);
         record.is_first_attempt = previous_state == WriteState::Pending;
         if previous_state == WriteState::Unknown {
-            record.may_be_lost |= self.nodes[node].is_forked;
+            record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kumo_log::EntryId;
-use kumo_replica::ConfirmerState;
+use kumo_replica::{ConfirmerState, Request};
 use kumo_view::{ViewError, ViewKind, ViewReader};
 
 use super::{Cluster, NodeId};
@@ -133,7 +133,11 @@ impl Cluster {
         {
             return Some(violation!(Liveness, "{:?} has no reply", WriteId(index)));
         }
-        if let Some(write) = self.checker.ledger.find_unconfirmed() {
+        if let Some(write) = self
+            .checker
+            .ledger
+            .find_unconfirmed(|node| !self.is_member(node))
+        {
             let record = self.checker.ledger.get(write);
             let (node, state) = (record.node, &record.state);
             return Some(violation!(
@@ -175,7 +179,16 @@ impl Cluster {
             let logs = graph.into_iter().flat_map(|graph| graph.iter_logs());
             logs.filter(|(_, header, _)| Some(header.writer) == process.staged_writer)
                 .map(|(log, _, lengths)| {
-                    view.get_log_length(&log)
+                    // Only a write whose reply or record may be lost is optional.
+                    let ledger = &self.checker.ledger;
+                    let required = ledger.iter_saved(node).filter(|(id, end)| {
+                        let write = ledger.get(*id);
+                        end.log == log
+                            && write.can_retry
+                            && matches!(write.request, Request::Write { .. })
+                    });
+                    (required.map(|(_, end)| end.length))
+                        .fold(view.get_log_length(&log), u64::max)
                         .clamp(lengths.held, lengths.stored)
                         - lengths.held
                 })
@@ -184,7 +197,7 @@ impl Cluster {
         let length = process.view.read(ViewKind::Latest).map(|view| {
             (
                 view.confirmed_length(),
-                view.length() - count_staged_writes(&view),
+                view.length().wrapping_sub(count_staged_writes(&view)),
             )
         });
         let expected = self.checker.chain().confirmed_length();

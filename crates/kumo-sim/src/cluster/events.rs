@@ -228,12 +228,17 @@ impl Cluster {
             return Ok(Default::default());
         };
         self.statistics.checked_view_count += 1;
-        let has_fork = !self.checker.ledger.forked_keys.is_empty();
-        let staged_writer = self.get_process(node).staged_writer;
-        let staged_writer = staged_writer.or(has_fork.then_some(self.nodes[node].key));
+        let has_staged_writes = self.get_process(node).staged_writer.is_some();
+        let state = &self.nodes[node];
+        let allowance = crate::checker::StagedAllowance {
+            key: state.key,
+            has_lost_data: has_staged_writes && (state.is_damaged || state.is_copy),
+            tail: (self.get_storage(node).and_then(|storage| storage.graph()))
+                .map(|graph| graph.snapshot()),
+        };
         let result = self
             .checker
-            .check_view(node, &confirmed, &latest, staged_writer);
+            .check_view(node, &confirmed, &latest, &allowance);
         let lengths = self.excuse_read_failure(node, result)?;
         let shown = &mut self.nodes[node].shown;
         if is_readable {

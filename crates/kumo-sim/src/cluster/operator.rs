@@ -40,6 +40,7 @@ impl Cluster {
         node: NodeId,
         batch: &Batch,
     ) -> Result<Result<(), RequestError>, Violation> {
+        self.checker.ledger.record_import(batch.runs());
         let record = Message::Batch(batch.bytes().clone()).encode();
         Ok(self
             .run_command(node, Request::ImportRecord(record))?

@@ -175,9 +175,7 @@ fn a_write_follows_shown_entries_that_a_fork_has_withdrawn() -> TestResult {
             run_seconds(&mut cluster, 10)?;
             restart_node(&mut cluster, reader, is_power_loss)?;
         }
-        cluster.run_until(TIMEOUT, |cluster| {
-            find_receipt(cluster, reader, shown).is_none()
-        })?;
+        cluster.run_until(TIMEOUT, |cluster| is_staged_in_view(cluster, reader, shown))?;
         cluster.set_clock_offset(reader, -HOUR_MS);
         let later = save_operations(&mut cluster, reader, &[PUT])?;
         run_seconds(&mut cluster, 1)?;

@@ -1,7 +1,7 @@
 //! Promises that do not hold yet. Each test fails at its last assertion.
 
 use kumo_chain::Role;
-use kumo_log::{Hash, LogWriter};
+use kumo_log::Hash;
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, Violation, WriteState};
 
@@ -13,48 +13,6 @@ fn run_scenario(
     scenario: impl FnOnce(&mut Cluster) -> TestResult,
 ) {
     scenario(&mut cluster.unwrap()).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "the intact write is not ordered")]
-fn known_issue_an_intact_write_behind_a_damaged_one_is_never_ordered() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        let mut log = LogWriter::new(
-            cluster.get_keypair(1).clone(),
-            *cluster.chain().database(),
-            [0; 16],
-        );
-        let batches = [b"first", b"later"].map(|bytes| sign_operation(&mut log, &[], bytes));
-        cluster.isolate_nodes(&[1]);
-        for batch in &batches {
-            assert_eq!(cluster.import_batch(1, batch)?, Ok(()));
-            run_seconds(cluster, 2)?;
-        }
-        let file_system = cluster.get_storage(1).unwrap().file_system().clone();
-        cluster.stop_node(1, false);
-        // This tells the checker that the disk is damaged.
-        cluster.delete_file(1, "integrity/");
-        let segment = file_system.list_directory("wal").unwrap().pop().unwrap();
-        let file = file_system
-            .open_file(&format!("wal/{}", segment.name))
-            .unwrap();
-        let (mut content, first) = (vec![0; segment.length as usize], batches[0].bytes());
-        file.read_at(0, &mut content).unwrap();
-        let offset = content
-            .windows(first.len())
-            .position(|bytes| bytes == first)
-            .unwrap();
-        file.write_at(offset as u64, &[!first[0]]).unwrap();
-        cluster.heal_network();
-        cluster.start_node(1)?;
-        run_seconds(cluster, 30)?;
-        assert!(!cluster.get_storage(1).unwrap().list_losses().is_empty());
-        assert!(
-            cluster.chain().confirmed_length() > 0,
-            "the intact write is not ordered"
-        );
-        Ok(())
-    });
 }
 
 #[test]
@@ -77,37 +35,6 @@ fn known_issue_a_retry_after_a_wipe_is_saved_again() {
         assert!(
             matches!(reply, Reply::Written { is_retry: true, .. }),
             "the retry is saved again"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the issued stock is available again")]
-fn known_issue_an_issue_that_follows_a_losing_branch_leaves_the_view() {
-    run_scenario(start_cluster(3, 3), |cluster| {
-        let (forked, reader, honest) = (3, 4, 5);
-        save_operations(cluster, 0, &[format_stock_operation("receive", 1)])?;
-        cluster.converge()?;
-        let clone = cluster.fork_node(forked)?;
-        cluster.isolate_nodes(&[reader, honest, clone]);
-        run_seconds(cluster, 7)?;
-        let losing = save_operations(cluster, clone, &[PUT; 3])?;
-        confirm_write(cluster, forked)?;
-        cluster.run_until(TIMEOUT, |cluster| {
-            find_receipt(cluster, honest, losing).is_some()
-        })?;
-        save_operations(cluster, honest, &[format_stock_operation("issue", 1)])?;
-        cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, reader, "north") == 0)?;
-        for node in [1, 2, forked, clone] {
-            cluster.stop_node(node, false);
-        }
-        cluster.heal_network();
-        run_seconds(cluster, 30)?;
-        assert_eq!(
-            sum_stock(cluster, reader, "north"),
-            0,
-            "the issued stock is available again"
         );
         Ok(())
     });

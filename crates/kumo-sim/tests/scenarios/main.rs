@@ -15,6 +15,8 @@ mod hub_changes;
 mod identity;
 mod known_issues;
 mod ledger;
+mod log_gaps;
+mod losing_branches;
 mod lost_majority;
 mod many_logs;
 mod membership;

@@ -160,6 +160,108 @@ fn an_interrupted_upload_can_be_waived_only_after_its_writer_is_removed_or_wiped
     Ok(())
 }
 
+/// Checks that `hub` neither advises nor accepts a waiver of `log`, because `holder` may store it.
+fn check_refusal(
+    cluster: &mut Cluster,
+    hub: NodeId,
+    log: kumo_log::LogId,
+    holder: NodeId,
+) -> TestResult {
+    let (problems, name) = (
+        get_status(cluster, hub).problems.concat(),
+        format!("node-{holder}"),
+    );
+    assert!(
+        problems.contains(&format!("{name:?} may store")) && !problems.contains("waive"),
+        "{problems}"
+    );
+    assert_eq!(
+        cluster.waive_logs(hub, &[log])?,
+        Err(RequestError::CopyPossible { log, name })
+    );
+    Ok(())
+}
+
+#[test]
+fn a_waiver_waits_for_each_writer_that_depends_on_the_missing_entries() -> TestResult {
+    [DEVICE, DEVICE + 1]
+        .into_iter()
+        .try_for_each(check_offline_writer)
+}
+
+fn check_offline_writer(device: NodeId) -> TestResult {
+    // One device answers through the other, which is its camp's relay.
+    let config = kumo_sim::ClusterConfig {
+        camp_count: std::num::NonZero::new(1),
+        ..kumo_sim::ClusterConfig::new(HUBS.len(), 2)
+    };
+    let (mut cluster, indirect_device) = (start_cluster_with(config)?, DEVICE + 1);
+    cluster.stop_node(device, false);
+    let (mut missing, mut direct) = (open_log(&cluster, 0), open_log(&cluster, 1));
+    let keypair = cluster.get_keypair(indirect_device).clone();
+    let mut indirect = LogWriter::new(keypair, *cluster.chain().database(), [0; 16]);
+    sign_operation(&mut missing, &[], b"missing");
+    for batch in [
+        sign_operation(&mut direct, &[missing.head()], b"direct"),
+        sign_operation(&mut indirect, &[direct.head()], b"indirect"),
+    ] {
+        assert_eq!(cluster.import_batch(0, &batch)?, Ok(()));
+    }
+    let log = missing.head().log;
+    run_seconds(&mut cluster, 60)?;
+    HUBS.into_iter()
+        .try_for_each(|hub| check_refusal(&mut cluster, hub, log, device))?;
+    restart_node(&mut cluster, device, false)?;
+    run_seconds(&mut cluster, 10)?;
+    cluster.stop_node(device, false);
+    assert_eq!(cluster.waive_logs(0, &[log])?, Ok(()));
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, indirect.head()))
+}
+
+#[test]
+fn a_waiver_waits_for_a_partitioned_hub() -> TestResult {
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    let (blocked, lost, lost_batches) = deliver_blocked_log(&mut cluster)?;
+    cluster.isolate_nodes(&[2]);
+    run_seconds(&mut cluster, 60)?;
+    for node in [2, DEVICE] {
+        let problems = get_status(&cluster, node).problems.concat();
+        assert!(
+            problems.contains("missing entries") && !problems.contains("waive"),
+            "{problems}"
+        );
+    }
+    for batch in &lost_batches {
+        assert_eq!(cluster.import_batch(2, batch)?, Ok(()));
+    }
+    check_refusal(&mut cluster, 0, lost.log, 2)?;
+    finish_scenario(&mut cluster)?;
+    assert!(is_confirmed(&cluster, lost) && is_confirmed(&cluster, blocked));
+    Ok(())
+}
+
+#[test]
+fn a_waiver_that_would_release_no_entry_is_refused() -> TestResult {
+    let mut cluster = start_cluster(HUBS.len(), 1)?;
+    let mut logs = [1, 2].map(|nonce| open_log(&cluster, nonce).head().log);
+    logs.sort();
+    let (mut blocked, heads) = (
+        open_log(&cluster, 0),
+        logs.map(|log| Head { log, length: 1 }),
+    );
+    deliver_batch(
+        &mut cluster,
+        &sign_operation(&mut blocked, &heads, b"blocked"),
+    )?;
+    run_seconds(&mut cluster, 5)?;
+    assert_eq!(
+        cluster.waive_logs(0, &logs[..1])?,
+        Err(RequestError::WaiverIneffective)
+    );
+    assert_eq!(cluster.waive_logs(0, &logs)?, Ok(()));
+    cluster.run_until(TIMEOUT, |cluster| is_confirmed(cluster, blocked.head()))
+}
+
 #[test]
 fn a_writer_can_neither_waive_a_log_nor_have_an_invalid_entry_confirmed_by_a_waiver() -> TestResult
 {

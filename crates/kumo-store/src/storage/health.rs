@@ -1,6 +1,6 @@
 //! What an operator must know about the disk: lost data, and a lack of space.
 
-use kumo_log::{Hash, LogId, codec};
+use kumo_log::{Hash, LogId, PublicKey, Run, codec};
 use serde::{Deserialize, Serialize};
 
 use super::Storage;
@@ -109,6 +109,27 @@ impl Storage {
     pub fn find_recoverable_end(&self, log: &LogId) -> Option<u64> {
         let end = self.tail.as_ref()?.find_detached_end(log);
         end.filter(|_| !self.losses.has_lost_wal_data)
+    }
+
+    /// For each log of `writer` that ended below its confirmed length in the WAL at the start: its first index
+    /// there, and its last run.
+    pub fn take_uncompared_runs(
+        &mut self,
+        writer: PublicKey,
+    ) -> Result<Vec<(u64, Run)>, StoreError> {
+        let tail = self.tail.as_mut().ok_or(StoreError::NoGenesis)?;
+        tail.take_uncompared_runs(writer)
+    }
+
+    /// Whether a stored entry follows a lost entry of its log.
+    pub fn has_detached_entries(&self) -> bool {
+        (self.tail.as_ref()).is_some_and(|tail| tail.has_detached_entries())
+    }
+
+    /// Loads the runs of `writer` that follow a lost entry of their log, by ascending log and start.
+    pub fn load_detached_runs(&self, writer: PublicKey) -> Result<Vec<Run>, StoreError> {
+        let tail = self.tail.as_ref().ok_or(StoreError::NoGenesis)?;
+        tail.load_detached_runs(&self.wal, writer)
     }
 
     /// Records that the first batch of a new own log was just appended. No earlier WAL loss can affect that log.

@@ -1,0 +1,37 @@
+//! The records of own entries whose ids do not name them in the order.
+
+use kumo_log::codec;
+use kumo_store::{RecordChange, Storage};
+use kumo_view::{DisplacedRange, ViewHandle};
+
+use crate::records::RecordKind;
+
+pub(crate) fn build_displacement_key(range: &DisplacedRange) -> Vec<u8> {
+    let suffix = [&range.log.0[..], &range.indexes.start.to_be_bytes()].concat();
+    RecordKind::DisplacedRange.build_key(&suffix)
+}
+
+pub(crate) fn build_displacement_record(range: &DisplacedRange) -> RecordChange {
+    RecordChange::put(&build_displacement_key(range), codec::encode(range))
+}
+
+/// Gives the readers of `view` the recorded ranges.
+pub(crate) fn publish_displacements(storage: &Storage, view: &ViewHandle) {
+    let records = RecordKind::DisplacedRange.read_all(storage);
+    view.set_displaced_ranges(records.into_iter().map(|(_, range)| range).collect());
+}
+
+/// Records and publishes `range`, whose entries were on the losing branch of a fork.
+pub(crate) fn record_discarded_range(
+    storage: &mut Storage,
+    view: &ViewHandle,
+    range: &DisplacedRange,
+) {
+    if let Err(error) = storage.change_records(vec![build_displacement_record(range)]) {
+        tracing::warn!(
+            "cannot store the discarded range of log {}: {error}",
+            range.log
+        );
+    }
+    publish_displacements(storage, view);
+}

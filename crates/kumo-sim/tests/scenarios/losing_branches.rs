@@ -1,0 +1,116 @@
+//! What nodes show of the losing branch of a fork, and of the entries that follow it.
+
+use kumo_sim::{Cluster, NodeId, WriteId, WriteState};
+use kumo_view::Displacement;
+
+use crate::snapshots::{count_fast_forwards, create_config, write_history};
+use crate::support::*;
+
+const DEVICE: NodeId = 3;
+
+fn find_displacement(cluster: &Cluster, node: NodeId, write: WriteId) -> Option<Displacement> {
+    let WriteState::Saved(id) = *cluster.get_write_state(write) else {
+        panic!("{write:?} is not saved");
+    };
+    read_view(cluster, node).find_displacement(id)
+}
+
+/// Forks [`DEVICE`], and confirms its longer branch. Returns the isolated losing copy, and its write.
+fn confirm_longer_branch(cluster: &mut Cluster) -> Result<(NodeId, WriteId), kumo_sim::Violation> {
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[clone]);
+    run_seconds(cluster, 7)?;
+    let losing = save_operations(cluster, clone, &[PUT; 3])?;
+    let winning = save_operations(cluster, DEVICE, &[PUT; 6])?;
+    wait_until_confirmed(cluster, winning)?;
+    cluster.stop_node(DEVICE, false);
+    Ok((clone, losing))
+}
+
+fn check_fork_report(cluster: &mut Cluster, clone: NodeId, losing: WriteId) -> TestResult {
+    cluster.run_until(TIMEOUT, |cluster| !cluster.is_member(DEVICE))?;
+    run_seconds(cluster, 2)?;
+    restart_node(cluster, clone, true)?;
+    assert_eq!(
+        find_displacement(cluster, clone, losing),
+        Some(Displacement::Discarded)
+    );
+    let problems = get_status(cluster, clone).problems.concat();
+    assert!(problems.contains("two branches"), "{problems}");
+    Ok(())
+}
+
+#[test]
+fn a_losing_copy_that_returns_through_a_snapshot_reports_the_fork() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    let (clone, losing) = confirm_longer_branch(&mut cluster)?;
+    write_history(&mut cluster, 40)?;
+    cluster.heal_network();
+    cluster.run_until(TIMEOUT, |cluster| count_fast_forwards(cluster, clone) == 1)?;
+    assert!(find_displacement(&cluster, clone, losing).is_some());
+    check_fork_report(&mut cluster, clone, losing)
+}
+
+#[test]
+fn a_crash_after_the_winning_checkpoint_hides_no_fork() -> TestResult {
+    for (call_count, is_power_loss) in (0..8).flat_map(|count| [(count, false), (count, true)]) {
+        let mut cluster = start_cluster(3, 1)?;
+        let (clone, losing) = confirm_longer_branch(&mut cluster)?;
+        cluster.crash_after_calls(clone, call_count, is_power_loss);
+        cluster.heal_network();
+        run_seconds(&mut cluster, 10)?;
+        restart_node(&mut cluster, clone, is_power_loss)?;
+        check_fork_report(&mut cluster, clone, losing)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_restored_device_that_returns_through_a_snapshot_keeps_its_key_and_receipts() -> TestResult {
+    let mut cluster = start_cluster_with(create_config(1))?;
+    cluster.isolate_nodes(&[DEVICE]);
+    let write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    let backup = cluster.back_up_disk(DEVICE);
+    cluster.heal_network();
+    confirm_write(&mut cluster, DEVICE)?;
+    cluster.restore_disk(DEVICE, &backup);
+    write_history(&mut cluster, 40)?;
+    cluster.start_node(DEVICE)?;
+    run_seconds(&mut cluster, 20)?;
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 1);
+    assert_eq!(find_displacement(&cluster, DEVICE, write), None);
+    assert!(cluster.is_member(DEVICE));
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn an_issue_that_follows_a_losing_branch_stays_in_the_view() -> TestResult {
+    let (mut cluster, reader, honest) = (start_cluster(3, 3)?, 4, 5);
+    save_operations(&mut cluster, 0, &[format_stock_operation("receive", 1)])?;
+    cluster.converge()?;
+    let clone = cluster.fork_node(DEVICE)?;
+    cluster.isolate_nodes(&[reader, honest, clone]);
+    run_seconds(&mut cluster, 7)?;
+    let losing = save_operations(&mut cluster, clone, &[PUT; 3])?;
+    confirm_write(&mut cluster, DEVICE)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        find_receipt(cluster, honest, losing).is_some()
+    })?;
+    save_operations(&mut cluster, honest, &[format_stock_operation("issue", 1)])?;
+    cluster.run_until(TIMEOUT, |cluster| sum_stock(cluster, reader, "north") == 0)?;
+    for node in [1, 2, DEVICE, clone] {
+        cluster.stop_node(node, false);
+    }
+    cluster.heal_network();
+    for _ in 0..2 {
+        run_seconds(&mut cluster, 30)?;
+        assert!(read_view(&cluster, reader).has_staged_writes());
+        assert_eq!(sum_stock(&cluster, reader, "north"), 0);
+        assert_eq!(
+            read_view(&cluster, reader).digest(),
+            read_view(&cluster, honest).digest()
+        );
+        restart_node(&mut cluster, reader, true)?;
+    }
+    finish_scenario(&mut cluster)
+}
