@@ -2,7 +2,7 @@
 
 use kumo_log::codec;
 use kumo_store::{RecordChange, Storage};
-use kumo_view::{DisplacedRange, ViewHandle};
+use kumo_view::{DisplacedRange, Displacement, ViewHandle};
 
 use crate::records::RecordKind;
 
@@ -15,10 +15,17 @@ pub(crate) fn build_displacement_record(range: &DisplacedRange) -> RecordChange 
     RecordChange::put(&build_displacement_key(range), codec::encode(range))
 }
 
-/// Gives the readers of `view` the recorded ranges.
+/// Gives the readers of `view` the recorded ranges, and then the detached ones.
 pub(crate) fn publish_displacements(storage: &Storage, view: &ViewHandle) {
     let records = RecordKind::DisplacedRange.read_all(storage);
-    view.set_displaced_ranges(records.into_iter().map(|(_, range)| range).collect());
+    let detached =
+        (storage.list_detached_ranges().into_iter()).map(|(log, indexes)| DisplacedRange {
+            log,
+            indexes,
+            displacement: Displacement::Detached,
+        });
+    let recorded = records.into_iter().map(|(_, range)| range);
+    view.set_displaced_ranges(recorded.chain(detached).collect());
 }
 
 /// Records and publishes `range`, whose entries were on the losing branch of a fork.

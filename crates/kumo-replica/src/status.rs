@@ -336,9 +336,13 @@ impl StatusSources<'_> {
     }
 
     fn list_storage_problems(&self, storage: &ReplicaStorage) -> Vec<String> {
+        let first_step = match storage.has_detached_entries() {
+            true => "first recover the entries that follow a damaged one; only then ",
+            false => "",
+        };
         let describe_loss = |loss| {
             format!(
-                "{loss}; enter this node's missing writes again, then run `kumo storage acknowledge-loss`"
+                "{loss}; {first_step}enter this node's missing writes again, then run `kumo storage acknowledge-loss`"
             )
         };
         let mut problems: Vec<_> = storage.list_losses().iter().map(describe_loss).collect();
@@ -351,7 +355,8 @@ impl StatusSources<'_> {
         );
         if let count @ 1.. = storage.get_detached_entry_count() {
             problems.push(format!(
-                "{count} saved entries follow a damaged one, and wait for a peer to supply it"
+                "{count} saved entries follow a damaged one, and wait for a peer to supply it or for a waiver. \
+                 They are intact, although `kumo history` omits them: do not enter them again. Connect this node to its site and a hub"
             ));
         }
         if let Some(version) = self.view.get_status().unsupported_rules_version {

@@ -283,6 +283,21 @@ impl Tail {
         Ok(runs)
     }
 
+    pub fn list_detached_ranges(&self) -> Vec<(LogId, Range<u64>)> {
+        let mut ranges: Vec<(LogId, Range<u64>)> = Vec::new();
+        for (log, runs) in &self.detached_runs {
+            for (&(start, _), &end) in runs {
+                match ranges.last_mut() {
+                    Some((last_log, last)) if last_log == log && start <= last.end => {
+                        last.end = end.max(last.end)
+                    }
+                    _ => ranges.push((*log, start..end)),
+                }
+            }
+        }
+        ranges
+    }
+
     pub fn has_detached_entries(&self) -> bool {
         !self.detached_runs.is_empty()
     }

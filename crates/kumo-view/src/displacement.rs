@@ -14,6 +14,8 @@ pub enum Displacement {
     Discarded,
     /// A snapshot replaced it, and no confirmer has reported yet whether it is on the confirmed branch.
     Unverified,
+    /// It is stored behind a damaged entry of its log, unless the view has it by now.
+    Detached,
 }
 
 /// Consecutive displaced entries.

@@ -466,7 +466,7 @@ fn check_own_branch(reader: &ViewReader, id: EntryId) -> ApiResult<()> {
         Some(Displacement::Unverified) => Err(ApiError::catching_up(format!(
             "a snapshot replaced entry {id}, and no hub has compared it with the confirmed history yet"
         ))),
-        Some(Displacement::Copied(_)) | None => Ok(()),
+        Some(Displacement::Copied(_) | Displacement::Detached) | None => Ok(()),
     }
 }
 
@@ -476,7 +476,21 @@ pub fn read_receipt(
     id: EntryId,
     own_key: PublicKey,
 ) -> ApiResult<kumo_view::Receipt> {
-    match reader.chain().logs().get(&id.log) {
+    let log = reader.chain().logs().get(&id.log);
+    if reader.find_displacement(id) == Some(Displacement::Detached)
+        && reader.get_log_length(&id.log) <= id.index
+        && log.is_none_or(|log| !log.is_closed || log.header.writer == own_key)
+    {
+        let message = format!(
+            "entry {id} is saved behind a damaged entry of its log; do not enter it again, and follow `kumo status`"
+        );
+        return Err(ApiError::new(
+            StatusCode::CONFLICT,
+            "entry_detached",
+            message,
+        ));
+    }
+    match log {
         Some(log) if log.header.writer == own_key => read_own_receipt(reader, id),
         _ => Ok(reader.get_receipt(id)?.ok_or(NodeError::UnknownEntry(id))?),
     }

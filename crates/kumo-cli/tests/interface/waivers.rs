@@ -65,6 +65,13 @@ fn a_waiver_confirms_the_intact_write_behind_a_damaged_one_under_a_new_id() {
     wait_until("the status names the command", || {
         (hub.run_text(&["status"], b"")).contains(&format!("`kumo log waive {log}` on a hub"))
     });
+    device.wait_until_ready();
+    (device.get(&format!("/v1/operations/{id}"))).assert_error(409, "entry_detached", "is saved");
+    assert!(
+        device
+            .run_text(&["status"], b"")
+            .contains("do not enter them again")
+    );
     assert_eq!(hub.run_json(&["log", "waive", log])["outcome"], "applied");
     let receipt = device
         .get(&format!(

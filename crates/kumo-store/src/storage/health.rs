@@ -126,6 +126,11 @@ impl Storage {
         (self.tail.as_ref()).is_some_and(|tail| tail.has_detached_entries())
     }
 
+    /// The ranges of the stored entries that follow a lost entry of their log.
+    pub fn list_detached_ranges(&self) -> Vec<(LogId, std::ops::Range<u64>)> {
+        (self.tail.as_ref()).map_or_else(Vec::new, |tail| tail.list_detached_ranges())
+    }
+
     /// Loads the runs of `writer` that follow a lost entry of their log, by ascending log and start.
     pub fn load_detached_runs(&self, writer: PublicKey) -> Result<Vec<Run>, StoreError> {
         let tail = self.tail.as_ref().ok_or(StoreError::NoGenesis)?;
