@@ -1,6 +1,6 @@
-"""A `guaranteed` issue is rejected after an admin releases the reservation, removes the writer, or demotes it.
+"""A `guaranteed` issue is rejected after an admin removes or demotes its writer.
 
-README.md, docs/api.md and docs/console.md state no exception; no document states the demotion. `--control` does none of them.
+It survives a release of its reservation. `--control` makes none of these changes.
 """
 
 from ledger_support import *
