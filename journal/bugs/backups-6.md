@@ -1,11 +1,12 @@
 # backups-6: `choose-chain` ordered a write before an entry that it had seen
 
-- **Found by:** A model tester.
-- **Symptom:** An issue preceded its receipt of stock, which a later bundle of the command had.
-- **Cause:** Each bundle's unconfirmed entries were merged before the next bundle's checkpoints.
-- **Fix:** A command with several bundles first merges the checkpoints of all, and then their unconfirmed entries.
-  **Still open** if the bundles are merged by separate commands or requests. Refusing such a write would block it for
-  good if no node has those checkpoints.
-- **Test:** `a_write_is_merged_after_the_checkpoints_of_a_later_bundle`, and for the open case
-  `known_issue_an_earlier_merge_orders_a_write_before_the_checkpoint_that_its_bundle_lacks`.
-- **Cost:** See backups-4.
+- **Found by:** A model tester, on real processes.
+- **Symptom:** An issue preceded its receipt of stock, which a later bundle had.
+- **Cause:** A bundle's unconfirmed entries were merged whatever they followed.
+- **Fix:** A command with several bundles first merges the checkpoints of all. If an unconfirmed entry still follows an
+  unmerged checkpoint or entry, the bundle's unconfirmed entries are withheld with a warning, and `follow` refuses. For
+  an `unmerged-*` bundle, whose node is replaced already, the command fails.
+- **Test:** `a_write_is_refused_until_the_checkpoint_that_its_bundle_lacks_is_merged` and
+  `a_write_that_follows_a_missing_entry_is_merged_only_if_that_is_allowed`.
+- **Cost:** If no node has the missing data, the operator must pass `--allow-missing`. Two abandoned chains that fork at
+  the same index are not told apart.

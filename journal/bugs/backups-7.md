@@ -1,9 +1,10 @@
-# backups-7: a bundle without a checkpoint carries a write to the other chain (open)
+# backups-7: a bundle without a checkpoint carried a write to the other chain
 
-- **Found by:** A model tester.
-- **Symptom:** A device that had only a snapshot of the abandoned chain exported a write. `choose-chain` answered
-  `same_chain`, and `bundle import` confirmed the write without the entries that it had seen.
-- **Cause:** The device stores no checkpoint, and no record of a bundle has the chain's last hash.
-- **Fix:** None was tried, for lack of time. It needs a record with the checkpoint count and the last hash, and so a new
-  version of the bundle format.
-- **Test:** The tester's script `bundle_without_checkpoint_crosses_chains.py`.
+- **Found by:** A model tester, on real processes.
+- **Symptom:** A device had only a snapshot of the abandoned chain. `choose-chain` answered `same_chain`, and `bundle
+  import` confirmed its write without the entries that it had seen.
+- **Cause:** No record of the bundle had the chain's last hash.
+- **Fix:** Such a bundle has a position record. It is a batch without runs, which earlier releases import as nothing; a
+  new format version would have made them refuse the file.
+- **Test:** `the_bundle_of_a_device_with_only_a_snapshot_shows_the_other_chain`.
+- **Cost:** A node with fewer checkpoints than the position refuses the bundle.

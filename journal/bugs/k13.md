@@ -12,6 +12,8 @@
 - **Cost:** A returning 0.1.0 device downloads one window of checkpoints that its snapshot replaces.
 - **No fix:** A chain whose start every node has pruned cannot be merged: its entries exist nowhere. `choose-chain` and
   `follow` refuse, and the hubs can move to that chain
-  (`known_issue_a_chain_whose_start_every_node_has_pruned_is_not_merged`). A 0.1.0 device still takes the snapshot of a relay that has
-  pruned its next checkpoint, or that runs an earlier release: the relay has no checkpoint to send, and the device
-  checks nothing.
+  (`known_issue_a_chain_whose_start_every_node_has_pruned_is_not_merged`).
+- **Pruned relay:** It asks a 0.1.0 device for its last four checkpoints, compares their log ends with its chain state,
+  and offers a snapshot only if they fit (`a_pruned_node_compares_the_last_checkpoints_of_a_peer_of_version_1`, and a run
+  with that release's binary). This cannot work if the relay runs an earlier release, or was enrolled after the device's
+  last checkpoint: 0.1.0 tells a non-member nothing, and looks like a new device.

@@ -1,9 +1,8 @@
-# merges-4: a gateway's JSON with `id` and `status` counts as success
+# merges-4: a gateway's JSON with `id` and `status` counted as success
 
-- **Found by:** A model tester.
-- **Symptom:** `member remove` exits 0 and reports a pending removal after a gateway answers
-  `200 {"id":"request-17","status":"login_required"}`.
-- **Cause:** `fetch_object` checks only that the fields exist, and `describe_change` treats each status but `confirmed`
-  as pending.
-- **Fix:** None. The bug is open; there was no time for an attempt.
-- **Test:** The tester's script `gateway_json_with_status_counts_as_success.py`.
+- **Found by:** A model tester, on real processes.
+- **Symptom:** `member remove` exited with 0 after `200 {"id":"request-17","status":"login_required"}`.
+- **Cause:** Only the presence of the fields was checked.
+- **Fix:** Each command checks their values: an entry id and a known status, `true`, or a count.
+- **Test:** `a_replaced_or_truncated_response_fails_and_keeps_the_backup`.
+- **Cost:** None.

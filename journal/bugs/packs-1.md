@@ -1,5 +1,10 @@
-# packs-1: the advised command misspells a name (open)
+# packs-1: an advised command misspelled a name
 
-Found by a model tester, on real processes.
-`choose-chain` prints the name with Rust escapes for combining marks, so the `member add` command that it advises fails. See [merges-2](merges-2.md).
-No fix was tried, and it has no test.
+- **Found by:** A model tester, on real processes.
+- **Symptom:** `choose-chain` printed a name with Rust's escapes for combining marks, so its `member add` command
+  failed.
+- **Cause:** `{:?}` is not shell quoting.
+- **Fix:** `shlex` quotes the name. The same mistake was in the advice of `recover follow`, `join` and
+  `--idempotency-key`.
+- **Test:** `a_merge_that_lacks_a_revocation_names_the_command_that_lets_it_finish`.
+- **Cost:** None.

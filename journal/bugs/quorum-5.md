@@ -6,5 +6,5 @@
 - **Fix.** A used key with no WAL directory also requires the marker. A flag beside `data/` would not survive a new disk.
 - **Tests.** `lost_disks::a_hub_neither_votes_nor_starts_without_the_medium_of_its_marker`.
 - **Cost.** A wiped hub with a new medium needs the empty file that the error names.
-- **Limit.** A backup from before the marker was enabled, started with the setting and without the medium, looks like its
-  first use (`known_issue_a_backup_from_before_the_durable_marker_starts_without_its_medium`).
+- **Later.** A backup from before the marker was enabled looked like its first use. A copy of the flag is therefore kept
+  beside the growth record (`a_backup_from_before_the_durable_marker_does_not_start_without_its_medium`).

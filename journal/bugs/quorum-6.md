@@ -8,5 +8,6 @@
 - **Tests.** `hub_changes::a_running_hub_refetches_a_deleted_history_file_that_it_has_open` and
   `a_hub_that_starts_without_a_history_file_is_not_current`.
 - **Cost.** Up to four segments are indexed again per pass.
-- **Limit.** The scrub does not notice a deleted active segment
-  (`known_issue_a_running_hub_does_not_notice_a_deleted_active_history_file`).
+- **Later.** The active segment stays open, so the scrub missed its deletion. A node checks its path every 2 s, before
+  sealing it and at a clean stop, and writes it again from the open file
+  (`a_running_hub_writes_a_deleted_active_history_file_again`).

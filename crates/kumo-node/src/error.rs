@@ -21,6 +21,11 @@ pub enum NodeError {
     /// The view could not be read.
     #[error(transparent)]
     View(#[from] ViewError),
+    /// The write would be ordered before this node's writes on its former chain.
+    #[error(
+        "this node's earlier writes are not merged yet; run `kumo recover choose-chain` with its unmerged-*.kumo on a hub"
+    )]
+    UnmergedWrites,
     /// The view has no such entry.
     #[error("this node has no entry with id {0}")]
     UnknownEntry(EntryId),

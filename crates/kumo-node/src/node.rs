@@ -186,6 +186,9 @@ impl Node {
             precheck,
             idempotency,
         } = options;
+        if self.inner.unmerged_bundles.iter().any(|path| path.exists()) {
+            self.check_unmerged_writes()?;
+        }
         self.save_entries(Request::Write {
             operations,
             precheck,

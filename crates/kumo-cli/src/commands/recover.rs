@@ -67,7 +67,13 @@ enum RecoverCommand {
     /// Let this node follow a takeover, from its next start on.
     Accept {
         /// What `kumo recover takeover` printed. Take it only from the person who ran that.
-        code: Hash,
+        #[arg(
+            value_name = "CODE",
+            required = true,
+            num_args = 1,
+            value_delimiter = '_'
+        )]
+        codes: Vec<Hash>,
     },
     /// Make a member an admin after the last one is gone. Run it on a majority of running hubs within an hour.
     Admin {
@@ -125,17 +131,22 @@ pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> 
             require_confirmation(&format!(
                 "changes these members without the confirmers, which splits the database if a majority of them ever runs again:{changes}"
             ))?;
-            let code = takeover.commit()?;
+            let mut codes = takeover.list_earlier_codes();
+            codes.push(takeover.commit()?);
+            let code = join_codes(&codes);
             let text = format!(
                 "The takeover is saved.{changes}\nStart this node. On every other node, run this command and restart it:\n  kumo recover accept {code} --yes"
             );
             (json!({"code": code}), text)
         }
-        RecoverCommand::Accept { code } => {
+        RecoverCommand::Accept { codes } => {
             require_confirmation(
                 "lets the author of the code replace this node's confirmers and admins",
             )?;
-            get_directory()?.accept_takeover(code)?;
+            for code in &codes {
+                get_directory()?.accept_takeover(*code)?;
+            }
+            let code = join_codes(&codes);
             (
                 json!({"code": code}),
                 "The takeover is accepted. Restart this node.".to_owned(),
@@ -149,6 +160,11 @@ pub async fn run_recover_command(arguments: RecoverArguments, is_json: bool) -> 
         }
     };
     Ok(print_result(is_json, &result, &text)?)
+}
+
+/// Joins `codes` into one word, so that it is copied whole.
+fn join_codes(codes: &[Hash]) -> String {
+    Vec::from_iter(codes.iter().map(Hash::to_string)).join("_")
 }
 
 fn describe_change(change: &Change) -> String {

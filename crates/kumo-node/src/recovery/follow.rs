@@ -2,20 +2,22 @@
 //!
 //! The peer's chain is downloaded into a second directory, so the node's data is unchanged until it is complete.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kumo_chain::ChainState;
-use kumo_log::{DecodeError, Hash, Payload, Slice, batch::Batch, pack};
-use kumo_order::recovery::{ChainPosition, LostChainError};
+use kumo_chain::{ChainState, Genesis};
+use kumo_log::{DecodeError, Hash, Head, LogId, Payload, PublicKey, Slice, batch::Batch, pack};
+use kumo_order::recovery::{ChainPosition, LostChainError, SharedPrefixFinder};
 use kumo_replica::{Reply, Request, copy_idempotency_records, record_chain_choice};
-use kumo_sync::replication::Message;
+use kumo_sync::replication::{CheckpointItem, Message};
 use kumo_view::Application;
 
 use super::RecoveryError;
+use super::unmerged_writes::save_unmerged_ends;
 use crate::bundle::BundleReader;
 use crate::directory::{RunMode, create_private_directory, sync_directory};
 use crate::{
@@ -34,6 +36,9 @@ const NO_PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const STALL_TIMEOUT: Duration = Duration::from_secs(300);
 /// How long a hub waits for the peer to supply older history.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The decompressed bytes from which copied checkpoints are imported.
+const COPY_BYTES: usize = 1 << 20;
+const MAX_COPY_CHECKPOINTS: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The result of [`follow_chain`].
@@ -119,6 +124,11 @@ pub async fn follow_chain(
                 .join(format!("{UNMERGED_PREFIX}{suffix}.kumo"));
             rename_durably(&bundle_path, summary.unmerged_bundle.insert(path))?;
         }
+        let ends = counts
+            .own_lengths
+            .into_iter()
+            .map(|(log, length)| Head { log, length });
+        save_unmerged_ends(&follower.download.data_path(), &directory.data_path(), ends)?;
         let path = directory.path().join(format!("replaced-data-{suffix}"));
         follower.replace_data(summary.replaced_directory.insert(path))?;
     } else {
@@ -239,16 +249,19 @@ impl Follower {
                 changed_at = Instant::now();
             }
         }
-        let lacks_history = is_hub && first_index > 0 && get_first_index(own) == 0;
-        let Some(shared_count) = count_shared_checkpoints(own, &chosen).filter(|_| lacks_history)
-        else {
-            return Ok(chosen);
+        let shared_count = match is_hub && first_index > 0 {
+            true => count_copied_checkpoints(own, &chosen)?,
+            false => 0,
         };
+        if shared_count == 0 {
+            return Ok(chosen);
+        }
+        let genesis = chosen.read_confirmed_chain()?.genesis().clone();
         chosen.shutdown().await?;
         drop(chosen);
         self.remove_download()?;
         let target = self.start_node(&self.download, None)?;
-        copy_checkpoints(own, &target, shared_count).await?;
+        copy_checkpoints(own, &target, genesis, shared_count).await?;
         target.shutdown().await?;
         drop(target);
         self.catch_up(peer).await
@@ -313,6 +326,18 @@ impl Follower {
             record_chain_choice(&mut target)?;
         }
         target.close()?;
+        let [source_path, target_path] = [&self.directory, &self.download]
+            .map(|directory| directory.data_path().join("addresses"));
+        if source_path.exists() {
+            fs::copy(&source_path, &target_path)
+                .and_then(|_| {
+                    fs::File::options()
+                        .write(true)
+                        .open(&target_path)?
+                        .sync_all()
+                })
+                .map_err(SetupError::for_file(&source_path))?;
+        }
         let flag_path = self.download.path().join(STAGED_FLAG_FILE);
         fs::File::create(&flag_path)
             .and_then(|file| file.sync_all())
@@ -395,33 +420,76 @@ async fn read_exported_position(node: &Node) -> Result<Option<ChainPosition>, Re
     }
 }
 
-async fn copy_checkpoints(source: &Node, target: &Node, count: u64) -> Result<(), RecoveryError> {
-    let mut cursor = None;
-    loop {
-        let first_checkpoint = Some(0);
-        let request = Request::ExportRecords {
-            cursor,
-            first_checkpoint,
-        };
-        let Reply::Records { records, next } = source.send_request(request).await? else {
-            unreachable!("the reply to ExportRecords has records");
-        };
-        for record in records {
-            let mut message = Message::decode(&record).map_err(LostChainError::from)?;
-            match &mut message {
-                Message::Genesis(_) => {}
-                Message::Checkpoints(items) if items[0].checkpoint.index < count => {
-                    items.retain(|item| item.checkpoint.index < count)
-                }
-                _ => return Ok(()),
-            }
-            target
-                .send_request(Request::ImportRecord(message.encode()))
-                .await?;
-        }
-        let Some(next) = next else { return Ok(()) };
-        cursor = Some(next);
+/// The number of first checkpoints that `own` stores and `chosen` shares, also if that has pruned them.
+fn count_copied_checkpoints(own: &Node, chosen: &Node) -> Result<u64, RecoveryError> {
+    let (history, chain) = (&own.shared().history, chosen.read_confirmed_chain()?);
+    let stored_count =
+        (history.list_gaps().first()).map_or(history.checkpoint_count(), |gap| gap.start);
+    if let Some(count) = count_shared_checkpoints(own, chosen) {
+        return Ok(count.min(stored_count));
     }
+    let finder = SharedPrefixFinder::new(&chain);
+    let mut counts = (0..history.checkpoint_count()).rev().filter_map(|index| {
+        let record = history.read_record(index).ok()?;
+        let slices = pack::decode(&record.pack).ok()?;
+        Some(
+            finder
+                .count_shared_checkpoints(&record.checkpoint, &slices)
+                .min(stored_count),
+        )
+    });
+    let is_shared = |count: &u64| {
+        *count > 0
+            && history
+                .read_chain_state(*count)
+                .is_ok_and(|state| state.can_lead_to(&chain))
+    };
+    Ok(counts.find(is_shared).unwrap_or(0))
+}
+
+/// Copies the first `count` checkpoints up to an unreadable one, and waits until `target` has their outcomes.
+async fn copy_checkpoints(
+    source: &Node,
+    target: &Node,
+    genesis: Genesis,
+    count: u64,
+) -> Result<(), RecoveryError> {
+    let import_record =
+        |message: Message| target.send_request(Request::ImportRecord(message.encode()));
+    import_record(Message::Genesis(genesis)).await?;
+    let mut records = (0..count)
+        .map_while(|index| source.shared().history.read_record(index).ok())
+        .fuse()
+        .peekable();
+    while records.peek().is_some() {
+        let (mut items, mut byte_count) = (Vec::new(), 0);
+        while byte_count < COPY_BYTES
+            && items.len() < MAX_COPY_CHECKPOINTS
+            && let Some(record) = records.next()
+        {
+            byte_count += pack::read_content_length(&record.pack).map_err(LostChainError::from)?
+                + record.checkpoint.estimate_memory_bytes();
+            items.push(CheckpointItem {
+                checkpoint: record.checkpoint,
+                pack: record.pack,
+                is_partial: false,
+                certificate: record.certificate,
+            });
+        }
+        import_record(Message::Checkpoints(items)).await?;
+    }
+    let shared = target.shared();
+    let (mut applied_count, mut progress_at) = (0, Instant::now());
+    while applied_count < shared.history.checkpoint_count()
+        && progress_at.elapsed() < NO_PEER_TIMEOUT
+    {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        let count = shared.view.get_status().applied_checkpoint_count;
+        if std::mem::replace(&mut applied_count, count) != count {
+            progress_at = Instant::now();
+        }
+    }
+    Ok(())
 }
 
 /// The entries of a bundle that the chosen chain lacks.
@@ -431,6 +499,8 @@ struct UnmergedCounts {
     write_count: u64,
     /// Those in checkpoints, of any kind.
     confirmed_count: u64,
+    /// The length after the last such write in each log of this node.
+    own_lengths: BTreeMap<LogId, u64>,
 }
 
 /// Writes the bundle of `own` from `first_index` on, and counts its entries that `chosen` lacks.
@@ -448,11 +518,12 @@ async fn export_lost_chain(
         .await
         .map_err(SetupError::for_file(path))?;
     let mut bundle = BundleReader::open(file, own.database()).await?;
-    let mut counts = UnmergedCounts::default();
+    let (mut counts, own_key) = (UnmergedCounts::default(), own.keypair().public_key());
+    let mut writers = BTreeMap::new();
     while let Some(record) = bundle.read_record().await? {
         let message = Message::decode(&record).map_err(LostChainError::from)?;
         let is_confirmed = matches!(message, Message::Checkpoints(_));
-        for slice in decode_slices(message).map_err(LostChainError::from)? {
+        for slice in decode_slices(message, &mut writers).map_err(LostChainError::from)? {
             let missing = slice.intersect(chosen.get_log_length(&slice.log)..u64::MAX);
             let writes = (missing.entries.iter()).filter(|entry| {
                 matches!(
@@ -460,7 +531,15 @@ async fn export_lost_chain(
                     Payload::Operation { .. } | Payload::Membership(_) | Payload::ForkProof(_)
                 )
             });
-            counts.write_count += writes.count() as u64;
+            let write_count = writes.count() as u64;
+            counts.write_count += write_count;
+            let state = chosen.logs().get(&slice.log);
+            let writer = writers
+                .get(&slice.log)
+                .or(state.map(|state| &state.header.writer));
+            if write_count > 0 && writer == Some(&own_key) {
+                counts.own_lengths.insert(slice.log, slice.end());
+            }
             if is_confirmed {
                 counts.confirmed_count += missing.entries.len() as u64;
             }
@@ -469,18 +548,22 @@ async fn export_lost_chain(
     Ok(counts)
 }
 
-fn decode_slices(message: Message) -> Result<Vec<Slice>, DecodeError> {
+/// The entries of `message`. Adds the writers that it names to `writers`.
+fn decode_slices(
+    message: Message,
+    writers: &mut BTreeMap<LogId, PublicKey>,
+) -> Result<Vec<Slice>, DecodeError> {
     Ok(match message {
         Message::Checkpoints(items) => {
+            let updates = items.iter().flat_map(|item| &item.checkpoint.logs);
+            writers.extend(updates.filter_map(|update| Some((update.log, update.header?.writer))));
             let packs = items.iter().map(|item| pack::decode(&item.pack));
             packs.collect::<Result<Vec<_>, _>>()?.concat()
         }
         Message::Batch(bytes) if ChainPosition::decode_batch(&bytes).is_none() => {
-            (Batch::decode(bytes)?
-                .runs()
-                .iter()
-                .map(|run| run.slice.clone()))
-            .collect()
+            let (_, runs) = Batch::decode(bytes)?.into_parts();
+            writers.extend(runs.iter().map(|run| (run.slice.log, run.header.writer)));
+            runs.into_iter().map(|run| run.slice).collect()
         }
         _ => Vec::new(),
     })

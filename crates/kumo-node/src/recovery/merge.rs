@@ -80,7 +80,19 @@ impl Node {
                             continue;
                         }
                         let Checkpoint { index, parent, .. } = item.checkpoint;
-                        if let Ok((own, _)) = self.shared().history.read_header(index)
+                        let own_history = &self.shared().history;
+                        let own_header = own_history.read_header(index);
+                        if own_header.is_err() && reader.shared_count().is_none() {
+                            match !has_diverged && own_history.find_last_hash(index) == Some(parent)
+                            {
+                                true => reader.set_shared_count(index),
+                                false => reader.infer_shared_count(
+                                    &chain,
+                                    &item.checkpoint,
+                                    &item.pack,
+                                )?,
+                            }
+                        } else if let Ok((own, _)) = own_header
                             && own.parent == parent
                             && own != item.checkpoint
                         {

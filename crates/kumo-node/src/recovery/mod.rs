@@ -4,6 +4,7 @@ mod follow;
 mod merge;
 mod merged_prefixes;
 mod takeover;
+mod unmerged_writes;
 
 use std::time::Duration;
 
@@ -36,7 +37,9 @@ pub enum RecoveryError {
     /// The node has writes that it would lose by following the other chain.
     #[error(
         "the peer's chain lacks {0} writes of this node's chain, so nothing was replaced; start this node, run \
-         `kumo bundle export FILE` on it and `kumo recover choose-chain FILE` on a hub, and repeat this command"
+         `kumo bundle export FILE` on it (with --from-checkpoint 0 on a hub that is catching up) and \
+         `kumo recover choose-chain FILE` on a hub, and repeat this command; \
+         if that chain cannot confirm without this hub, repeat it with --merge-later instead"
     )]
     Unmerged(u64),
     /// The node has pruned confirmed entries that the other chain lacks, so no bundle of its own has them.

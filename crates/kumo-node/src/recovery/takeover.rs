@@ -61,6 +61,20 @@ impl Takeover {
         (self.record.as_ref()).map_or(&[], |record| &record.checkpoint.effects[0].changes)
     }
 
+    /// The codes of the takeovers that directly precede this one. Nothing was confirmed after them, so the other
+    /// nodes may not have them yet.
+    pub fn list_earlier_codes(&self) -> Vec<Hash> {
+        let history = self.storage.history();
+        let certificates = (0..history.checkpoint_count())
+            .rev()
+            .map_while(|index| history.read_header(index).ok()?.1);
+        let takeovers = certificates.take_while(|certificate| certificate.signatures.is_empty());
+        takeovers
+            .map(|certificate| certificate.vote.hash)
+            .filter(|code| *code != self.code)
+            .collect()
+    }
+
     /// Appends the checkpoint durably, and returns the code for [`DataDirectory::accept_takeover`]. If a
     /// majority of the former confirmers still runs, the database then has two chains.
     pub fn commit(mut self) -> Result<Hash, SetupError> {

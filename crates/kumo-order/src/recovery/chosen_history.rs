@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use kumo_chain::{ChainState, Change, Checkpoint, Member, Role, Roles};
 use kumo_log::{EntryId, PublicKey};
 
-use super::{LostChainError, LostEntries, MARKER_PREFIX, get_effect_source, is_merge};
+use super::shared_prefix::list_marker_indexes;
+use super::{LostChainError, LostEntries, get_effect_source, is_merge};
 
 /// Reads the checkpoints of the chosen chain that changed members, for the merge of one bundle.
 pub struct ChosenHistory<F> {
@@ -95,9 +96,7 @@ impl<F: Fn(u64) -> Option<Checkpoint>> ChosenHistory<F> {
             return;
         }
         self.scanned_count = indexes.end;
-        let states = chosen.logs().values();
-        let markers = states.filter(|state| state.header.nonce.starts_with(MARKER_PREFIX));
-        self.marker_indexes = markers.map(|state| state.checkpoint_index).collect();
+        self.marker_indexes = list_marker_indexes(chosen);
         let mut candidates = chosen.membership().list_change_indexes();
         candidates.extend(&self.marker_indexes);
         for &index in candidates.range(indexes) {

@@ -9,7 +9,7 @@ use kumo_log::{
 };
 
 use super::lost_members::{LostMembers, MergedPrefix, decode_removals};
-use super::{ChainPosition, LostChainError, LostEntries, LostLog};
+use super::{ChainPosition, LostChainError, LostEntries, LostLog, SharedPrefixFinder};
 use crate::order_segment;
 
 /// The limits of a part, unless it has only one checkpoint.
@@ -28,6 +28,8 @@ pub struct LostChainReader {
     /// The length of the chains' common prefix. It is known only if no unmerged checkpoint precedes the input,
     /// and only then is `members` exact.
     shared_count: Option<u64>,
+    /// The index from which the checkpoints of [`Self::infer_shared_count`] have had no effect.
+    unchanged_since: Option<u64>,
     merged_prefixes: Vec<MergedPrefix>,
     last_hash: Option<Hash>,
     checkpoint_count: u64,
@@ -78,6 +80,35 @@ impl LostChainReader {
     /// Reports that the next checkpoint, at index `shared_count`, is the first in which the chains differ.
     pub fn set_shared_count(&mut self, shared_count: u64) {
         (self.shared_count, self.members) = (Some(shared_count), None);
+    }
+
+    /// Sets the shared count if the entries of the next `checkpoint` show that the chains had the same members
+    /// before it. It is for a hub that lacks its own checkpoint at that index.
+    pub fn infer_shared_count(
+        &mut self,
+        chosen: &ChainState,
+        checkpoint: &Checkpoint,
+        pack_bytes: &[u8],
+    ) -> Result<(), LostChainError> {
+        if self.shared_count.is_some() || self.members.is_some() || !self.uncertified.is_empty() {
+            return Ok(());
+        }
+        let index = checkpoint.index;
+        let count = SharedPrefixFinder::new(chosen)
+            .count_shared_checkpoints(checkpoint, &pack::decode(pack_bytes)?);
+        if count >= *self.unchanged_since.get_or_insert(index)
+            && chosen
+                .membership()
+                .list_change_indexes()
+                .range(count..index)
+                .next()
+                .is_none()
+        {
+            self.set_shared_count(count);
+        } else if !checkpoint.effects.is_empty() {
+            self.unchanged_since = None;
+        }
+        Ok(())
     }
 
     /// Reports that the chains share at least `shared_count` checkpoints, although some of them were added.

@@ -8,6 +8,7 @@ mod chain_position;
 mod chosen_history;
 mod lost_chain;
 mod lost_members;
+mod shared_prefix;
 #[cfg(test)]
 mod tests;
 
@@ -28,6 +29,7 @@ pub use self::chain_position::ChainPosition;
 pub use self::chosen_history::ChosenHistory;
 pub use self::lost_chain::LostChainReader;
 pub use self::lost_members::MergedPrefix;
+pub use self::shared_prefix::SharedPrefixFinder;
 use crate::{Proposal, order_checkpoint};
 
 /// The start of a marker's log nonce.

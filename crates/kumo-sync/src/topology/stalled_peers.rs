@@ -54,8 +54,8 @@ impl Topology {
             return;
         };
         let (peer, route) = (state.peer, state.get_route(&self.members));
-        // With any other route, this node searches already.
-        if route.is_none_or(|route| route.group != Group::Majority) {
+        // With any other route, this node searches already. A relay that is stalled itself delegates no search.
+        if route.is_none_or(|route| ![Group::Majority, Group::STALLED].contains(&route.group)) {
             return;
         }
         let stalled = &mut self.stalled_peers;

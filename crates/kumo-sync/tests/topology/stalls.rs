@@ -139,3 +139,26 @@ fn a_device_leaves_a_stalled_relay_and_a_relay_leaves_a_stalled_hub() {
         network.run_until(600.0, |network| has_converged(network, 3, 2));
     }
 }
+
+#[test]
+fn a_device_leaves_a_stalled_relay_that_reports_its_hub_as_stalled() {
+    for seed in list_seeds(8) {
+        let mut network = start_converged(seed, 1, 1, 2);
+        let relay = find_relay(&network, 1..3).unwrap();
+        let device = 3 - relay;
+        for node in [relay, device] {
+            let mut links = network.nodes[node].links.iter();
+            let (&link, _) = links
+                .find(|(_, (_, kind))| *kind == LinkKind::Upstream)
+                .unwrap();
+            network.nodes[node]
+                .topology
+                .as_mut()
+                .unwrap()
+                .set_link_stalled(link, true);
+            network.set_upstream_responsiveness(node, Responsiveness::Responsive);
+            network.run_for(MINUTE / 2);
+        }
+        assert_eq!(find_upstream(&network, device), Some(0));
+    }
+}

@@ -386,3 +386,134 @@ fn a_write_is_merged_after_the_checkpoints_of_a_later_bundle() {
     );
     assert_applied_once(&hub, &[("tablet", receipt)]);
 }
+
+#[test]
+fn a_moved_hub_keeps_the_shared_history_and_writes_only_after_its_earlier_writes() {
+    let mut hub = TestNode::start_founder();
+    let [shared, _] = [(); 2].map(|()| confirm_write(&hub, build_receive("north", "rice", 1)));
+    let (_tablet, bundle) = super::merged_members::follow_pruned_device(&mut hub, |_| {});
+    let path = format!("/v1/history?limit=1&from={}", shared["position"]);
+    assert_eq!(hub.get_items(&path)[0]["id"], shared["id"]);
+    let issue = build_issue("south", "salt", 1);
+    let response = hub.post("/v1/operations", &issue);
+    assert_eq!(response.status, 503);
+    assert!(response.body.to_string().contains("choose-chain"));
+    run_recovery(&hub, &["choose-chain", &bundle]);
+    assert_eq!(confirm_write(&hub, issue)["outcome"], "applied");
+}
+
+#[test]
+fn a_hub_that_was_restored_from_a_pruned_device_merges_an_enrolment_after_it_moves() {
+    let mut hub = TestNode::start_founder();
+    hub.write_until_snapshot();
+    let mut near = hub.start_member("near", &["writer"]);
+    confirm_write(&near, build_receive("north", "rice", 1));
+    near.disconnect();
+    hub.write_until_snapshot();
+    wait_until("the second snapshot is certified", || {
+        get_status(&hub)["snapshot_length"].as_u64() > Some(135_000)
+    });
+    let mut far = hub.start_member("far", &["writer"]);
+    far.disconnect();
+    power_off(&mut hub);
+    fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    start_node(&mut hub, "hub", &[&near.listen_address]);
+    wait_until("the hub has the device's chain", || {
+        get_status(&hub)["confirmed_length"] == get_status(&near)["confirmed_length"]
+    });
+    near.kill();
+    hub.run_json(&["confirmer", "trust-disk"]);
+    hub.wait_until_ready();
+    let newcomer = hub.start_member("newcomer", &["writer"]);
+    confirm_write(&newcomer, build_receive("south", "salt", 100));
+    drop(newcomer);
+    hub.kill();
+
+    let summary = run_recovery(
+        &hub,
+        &["follow", "--peer", &far.listen_address, "--merge-later"],
+    );
+    start_trusted_hub(&mut hub);
+    run_recovery(
+        &hub,
+        &["choose-chain", summary["unmerged_bundle"].as_str().unwrap()],
+    );
+    assert_eq!(hub.get_quantities("")["south/salt/"], 100);
+}
+
+#[test]
+fn a_node_that_follows_keeps_its_learned_addresses() {
+    let mut hub = TestNode::start_founder();
+    let mut tablet = hub.start_member("tablet", &["writer"]);
+    back_up_hub(&mut hub);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    let bundle = export_bundle(&tablet);
+    assert!(tablet.terminate());
+    start_second_chain(&mut hub);
+    run_recovery(&hub, &["choose-chain", &bundle]);
+    let summary = run_recovery(&tablet, &["follow", "--peer", &hub.listen_address]);
+    let former_path = std::path::PathBuf::from(summary["replaced_directory"].as_str().unwrap());
+    let [expected, actual] = [former_path, tablet.data_directory().join("data")]
+        .map(|path| fs::read(path.join("addresses")).unwrap());
+    assert_eq!(actual, expected);
+}
+
+#[test]
+fn the_code_of_a_corrected_takeover_suffices() {
+    let mut founder = TestNode::start_founder();
+    let [mut survivor, mut tablet] =
+        ["survivor", "tablet"].map(|name| founder.start_member(name, &["writer"]));
+    survivor.wait_for_same_view(&founder);
+    founder.kill();
+    assert!(survivor.terminate() && tablet.terminate());
+    run_recovery(&survivor, &["takeover", "--confirmer", "tablet"]);
+    let takeover = run_recovery(&survivor, &["takeover", "--confirmer", "survivor"]);
+    run_recovery(&tablet, &["accept", takeover["code"].as_str().unwrap()]);
+    start_trusted_hub(&mut survivor);
+    restart_node(&mut tablet, "tablet", &[&survivor.listen_address]);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+}
+
+#[test]
+#[should_panic(expected = "the wiped hub took the abandoned chain")]
+fn known_issue_a_wiped_hub_takes_the_chain_of_a_device_that_has_yet_to_follow() {
+    let founder = TestNode::start_founder();
+    let mut tablet = founder.start_member("tablet", &["writer"]);
+    let [second, third] = add_two_hubs(&founder);
+    let mut hubs = [founder, second, third];
+    hubs.iter_mut().for_each(TestNode::kill);
+    hubs.iter().for_each(|hub| back_up(hub, "node"));
+    start_hubs(&mut hubs);
+    confirm_write(&tablet, build_receive("north", "rice", 1));
+    tablet.disconnect();
+    hubs.iter_mut().for_each(power_off);
+    hubs.iter().for_each(|hub| restore_backup(hub, "node"));
+    start_hubs(&mut hubs);
+    for hub in &hubs {
+        wait_until("the disk is trusted", || {
+            hub.post("/v1/confirmer/trust-disk", &json!({})).status == 200
+        });
+        hub.wait_until_ready();
+    }
+    confirm_write(&hubs[0], build_receive("south", "salt", 1));
+    run_recovery(&hubs[0], &["choose-chain", &export_bundle(&tablet)]);
+
+    hubs.iter_mut().for_each(TestNode::kill);
+    let [intact, _, wiped] = &mut hubs;
+    fs::remove_dir_all(wiped.data_directory().join("data")).unwrap();
+    start_node(wiped, "hub-2", &[&tablet.listen_address]);
+    let get_count = |node: &TestNode| get_status(node)["checkpoint_count"].as_u64();
+    wait_until("the hub has a chain", || {
+        get_count(wiped) == get_count(&tablet)
+    });
+    start_node(intact, "hub-0", &[&wiped.listen_address]);
+    let is_diverged = || {
+        get_status(wiped)["problems"]
+            .to_string()
+            .contains("another confirmed chain")
+    };
+    wait_until("the chains are compared", || {
+        is_diverged() || get_count(wiped) > get_count(&tablet)
+    });
+    assert!(!is_diverged(), "the wiped hub took the abandoned chain");
+}

@@ -107,7 +107,7 @@ fn a_hub_without_the_checkpoints_of_shared_role_changes_merges_its_former_chain(
 }
 
 /// Moves `hub` to the chain of a pruned device. Returns that device, and the bundle of the hub's former chain.
-fn follow_pruned_device(
+pub(super) fn follow_pruned_device(
     hub: &mut TestNode,
     extend_former_chain: impl FnOnce(&TestNode),
 ) -> (TestNode, String) {
