@@ -71,7 +71,14 @@ fn a_bad_chunk_in_the_camp_is_fetched_from_a_hub() {
             *bytes.last_mut().unwrap() ^= 1;
             std::fs::write(&path, bytes).unwrap();
         }
+        // The joiner would otherwise download from the hub if the resident is slow to answer.
+        let emulator = test.cluster.get_emulator();
+        emulator.set_partition(&[vec![HUB]]);
         test.start_node(JOINER);
+        wait_until("the joiner has the resident's status", || {
+            test.get_count(JOINER, "/known_checkpoint_count") > 0
+        });
+        emulator.set_partition(&[]);
         test.wait_for_same_view(JOINER);
         assert_eq!(test.count_fast_forwards(JOINER), 1);
         wait_until("the resident has replaced its chunk", || {
