@@ -153,9 +153,14 @@ impl Overlay {
     pub fn reset(&mut self, confirmed: &ConfirmedView) {
         let position = confirmed.point().digest.length;
         // Readers may have seen entries that the overlay has already discarded.
-        self.changes.record_undo(0);
-        self.changes.is_incomplete = true;
-        self.unrecorded = None;
+        if self.unrecorded.take().is_some()
+            || self.is_spilled()
+            || self.window.has_records()
+            || self.changes.discarded_end > 0
+        {
+            self.changes.record_undo(0);
+            self.changes.is_incomplete = true;
+        }
         self.spill.clear();
         self.window = self.window.clone_empty(position);
         self.outcomes = OutcomeList::new(position);
