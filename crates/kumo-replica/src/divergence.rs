@@ -66,6 +66,8 @@ pub(crate) enum Comparison {
     LogEnds { index: u64, updates: Vec<LogUpdate> },
     /// A message for one member. Earlier releases ignore it.
     Routed(crate::routed_messages::RoutedMessage),
+    /// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`. Earlier releases ignore it.
+    UncertifiedEnd { index: u64, hash: Hash },
 }
 
 #[derive(Default)]

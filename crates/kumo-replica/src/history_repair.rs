@@ -30,6 +30,8 @@ use crate::{
 /// The pack bytes from which a reply takes no further checkpoint. Each reply becomes one file.
 const REPLY_BYTES: usize = 2 << 20;
 const MAX_REPLY_CHECKPOINTS: usize = 4096;
+/// The bytes of a reply from which it keeps another certificate. The receiver's subscribers commit only at those.
+const CERTIFICATE_INTERVAL_BYTES: usize = 32 << 10;
 /// How often the history is checked for damage that a read on another thread has found.
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// How long a peer may take to reply before the next one is asked.
@@ -439,7 +441,7 @@ pub(crate) fn handle_history_request(
     if !peers.get(link).is_some_and(Peer::has_reply_capacity) {
         return;
     }
-    let (mut items, mut byte_count, mut has_certificate) = (Vec::new(), 0, false);
+    let (mut items, mut byte_count, mut certificate_offset) = (Vec::new(), 0, 0);
     for index in indexes.rev().take(MAX_REPLY_CHECKPOINTS) {
         if byte_count >= REPLY_BYTES {
             break;
@@ -447,8 +449,10 @@ pub(crate) fn handle_history_request(
         let Ok(record) = storage.history().read_record(index) else {
             break;
         };
-        let is_needed = !has_certificate || !record.checkpoint.effects.is_empty();
-        has_certificate |= record.certificate.is_some();
+        let is_needed = byte_count >= certificate_offset || !record.checkpoint.effects.is_empty();
+        if is_needed && record.certificate.is_some() {
+            certificate_offset = byte_count + CERTIFICATE_INTERVAL_BYTES;
+        }
         byte_count += record.pack.len()
             + size_of::<CheckpointItem>()
             + record.checkpoint.estimate_memory_bytes();

@@ -729,6 +729,7 @@ impl Replica {
                 self.divergence
                     .handle_comparison(storage, peers, link, &bytes);
                 if is_member && !is_diverged && !self.is_observer {
+                    self.replicator.handle_comparison(storage, link, &bytes);
                     self.history_repair
                         .handle_comparison(storage, peers, env, link, &bytes);
                     self.forks

@@ -1,13 +1,13 @@
 //! Verifying and committing the certified checkpoints that peers send.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use kumo_chain::{Certificate, CertificateError, Checkpoint};
 use kumo_confirm::HashedCheckpoint;
 use kumo_log::{DecodeError, pack};
 use kumo_order::TailSnapshot;
-use kumo_store::{HistoryRecord, StoreError};
+use kumo_store::StoreError;
 use kumo_sync::{
     replication::{Access, ChainRelation, CheckpointItem, Message, Peers, Subscriptions},
     topology::LinkId,
@@ -22,14 +22,11 @@ use crate::{
         decoder_load::DecoderLoad,
         early_checkpoints::EarlyCheckpoints,
         message_jobs::{ReplicationJobOutput, prepare_pack_completion},
+        uncertified_chain::{MAX_UNCERTIFIED_BYTES, SuspendedChains, UncertifiedChain},
     },
     storage::ChainStorage,
 };
 
-/// The pack and header bytes from one source that may wait for their certificate.
-const MAX_UNCERTIFIED_BYTES: usize = 96 << 20;
-/// Counted for each such checkpoint, which also limits their number.
-const RECORD_OVERHEAD_BYTES: usize = 4096;
 /// The delay before checkpoints that storage refused are requested again.
 const STORAGE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -40,11 +37,14 @@ pub(crate) struct CheckpointIntake {
     decoder_loads: BTreeMap<LinkId, DecoderLoad>,
     early: EarlyCheckpoints,
     streams: BTreeMap<Option<LinkId>, Stream>,
+    suspended: SuspendedChains,
 }
 
 impl CheckpointIntake {
     pub fn remove_link(&mut self, link: LinkId) {
-        self.streams.remove(&Some(link));
+        if let Some(stream) = self.streams.remove(&Some(link)) {
+            self.suspended.suspend_download(stream.uncertified);
+        }
         self.coded_stream.remove_link(link);
         self.decoder_loads.remove(&link);
         self.early.remove_link(link);
@@ -57,6 +57,10 @@ impl CheckpointIntake {
             .into_iter()
             .flat_map(|stream| stream.uncertified.iter());
         checkpoints.cloned().collect()
+    }
+
+    fn count_uncertified(&self, link: LinkId) -> usize {
+        (self.streams.get(&Some(link))).map_or(0, |stream| stream.uncertified.items.len())
     }
 
     pub fn coded_stream(&self) -> &FanoutIntake {
@@ -188,7 +192,12 @@ impl CheckpointIntake {
         if keeps_link {
             peers.set_chain_relation(link, ChainRelation::Diverged);
         }
+        let uncertified_count = self.count_uncertified(link);
         let result = self.receive_checkpoints(storage, peers, env, Some(link), items);
+        let is_member = (peers.get(link)).is_some_and(|peer| peer.access == Access::Member);
+        if is_member && self.count_uncertified(link) > uncertified_count {
+            subscriptions.record_uncertified_progress(env.now(), link);
+        }
         if let Err(IntakeError::Certificate(CertificateError::Takeover(_))) = result {
             env.emit_event(Event::TakeoverRefused(link));
         }
@@ -257,6 +266,12 @@ impl CheckpointIntake {
         items: Vec<CheckpointItem>,
     ) -> Result<(), IntakeError> {
         let mut stream = self.streams.remove(&source).unwrap_or_default();
+        let resumed = items.first().and_then(|item| match source {
+            Some(_) if !stream.uncertified.items.is_empty() => None,
+            Some(_) => self.suspended.resume_download(&item.checkpoint),
+            None => self.suspended.resume_import(&item.checkpoint),
+        });
+        stream.uncertified = resumed.unwrap_or(stream.uncertified);
         // A non-member may relay certified checkpoints, but not make this node encode packs.
         let is_unknown = |link| {
             peers
@@ -275,7 +290,10 @@ impl CheckpointIntake {
         if result.is_err() {
             stream.uncertified = UncertifiedChain::default();
         }
-        self.streams.insert(source, stream);
+        match source {
+            Some(_) => drop(self.streams.insert(source, stream)),
+            None => self.suspended.suspend_import(stream.uncertified),
+        }
         result
     }
 
@@ -287,6 +305,8 @@ impl CheckpointIntake {
         env: &mut Environment,
         checkpoint_count: u64,
     ) {
+        self.suspended.discard_committed(checkpoint_count);
+        subscriptions.set_resume_message(self.suspended.build_resume_message());
         let mut deadline = subscriptions.advance(env.now(), peers);
         let now = env.now();
         self.streams.retain(|source, stream| {
@@ -306,57 +326,12 @@ impl CheckpointIntake {
                 );
             }
             deadline = deadline.min(stream.restart_at.unwrap_or(Duration::MAX));
+            if !is_source {
+                (self.suspended).suspend_download(std::mem::take(&mut stream.uncertified));
+            }
             is_source
         });
         env.wake_at(deadline);
-    }
-}
-
-/// Consecutive checkpoints that wait for a certificate.
-#[derive(Debug, Default)]
-struct UncertifiedChain {
-    /// Each with its pack and the estimated memory of both.
-    items: Vec<(HashedCheckpoint, Bytes, usize)>,
-    memory_bytes: usize,
-}
-
-impl UncertifiedChain {
-    fn iter(&self) -> impl DoubleEndedIterator<Item = &HashedCheckpoint> + Clone {
-        self.items.iter().map(|(checkpoint, ..)| checkpoint)
-    }
-
-    fn push(&mut self, checkpoint: HashedCheckpoint, pack: Bytes) {
-        let memory_bytes = pack.len() + checkpoint.estimate_memory_bytes() + RECORD_OVERHEAD_BYTES;
-        self.memory_bytes += memory_bytes;
-        self.items.push((checkpoint, pack, memory_bytes));
-    }
-
-    /// Drops the checkpoints whose indexes are outside `indexes`.
-    fn retain_range(&mut self, indexes: Range<u64>) {
-        let count_before = |items: &[(HashedCheckpoint, _, _)], index| {
-            items.partition_point(|(checkpoint, ..)| checkpoint.index < index)
-        };
-        let end = count_before(&self.items, indexes.end);
-        let start = count_before(&self.items, indexes.start).min(end);
-        for range in [end..self.items.len(), 0..start] {
-            let dropped = self.items.drain(range);
-            self.memory_bytes -= dropped.map(|(.., bytes)| bytes).sum::<usize>();
-        }
-    }
-
-    /// Removes all checkpoints. The last record gets `certificate`.
-    fn take_records(&mut self, certificate: Certificate) -> Vec<HistoryRecord> {
-        let build_record = |(checkpoint, pack, _): (HashedCheckpoint, _, _)| HistoryRecord {
-            certificate: (checkpoint.index == certificate.vote.index).then(|| certificate.clone()),
-            checkpoint: checkpoint.into(),
-            pack,
-            audit_signatures: Vec::new(),
-        };
-        std::mem::take(self)
-            .items
-            .into_iter()
-            .map(build_record)
-            .collect()
     }
 }
 
@@ -554,6 +529,7 @@ mod tests {
     use kumo_order::{BatchId, BatchLoader};
 
     use super::*;
+    use crate::replication::uncertified_chain::RECORD_OVERHEAD_BYTES;
     use crate::test_support::{STOLEN, append_run, create_graph, open_log};
 
     fn create_checkpoint(index: u64, logs: Vec<LogUpdate>) -> Checkpoint {

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use kumo_chain::ChainState;
-use kumo_log::pack;
+use kumo_log::{codec, pack};
 use kumo_store::{HistoryRecord, StoreError};
 use kumo_sync::{
     replication::{CheckpointItem, EntryExchange, Message, Peer, Peers, Subscriber, Subscriptions},
@@ -17,6 +17,7 @@ use kumo_sync::{
 
 use crate::{
     confirmation::ConfirmerRole,
+    divergence::Comparison,
     environment::Environment,
     replication::{
         checkpoint_limits::MessageCost,
@@ -29,6 +30,8 @@ use crate::{
 
 /// The bytes from which a message takes no further checkpoint.
 pub(crate) const MESSAGE_BYTES: usize = 192 << 10;
+/// The same for the first message on a link.
+const FIRST_MESSAGE_BYTES: usize = 4 << 10;
 /// The smallest pack from which it pays to remove the entries that the subscriber stores.
 const MIN_PARTIAL_PACK_BYTES: usize = 8 << 10;
 /// The fewest entries that a subscriber must store for packs to be decoded in search of them.
@@ -68,6 +71,8 @@ pub(crate) struct CheckpointSupply {
     paused_links: BTreeSet<LinkId>,
     /// The last period in which each of these subscribers gets no coded checkpoints.
     pack_periods: BTreeMap<LinkId, Range<Duration>>,
+    /// The checkpoint index from which the next subscription on each of these links is served.
+    resume_indexes: BTreeMap<LinkId, u64>,
 }
 
 /// The recently confirmed entries beyond [`MAX_PACK_ENTRY_RATE`]. Unlike a subscriber's lag, it does not fall when
@@ -105,14 +110,31 @@ struct EncodedCheckpoints {
 }
 
 impl CheckpointSupply {
-    pub fn handle_subscribe(&mut self, link: LinkId) {
+    pub fn handle_subscribe(&mut self, subscriptions: &mut Subscriptions, link: LinkId) {
         self.fanout.handle_subscribe(link);
+        if let Some(index) = self.resume_indexes.remove(&link) {
+            subscriptions.resume_subscriber(link, index);
+        }
+    }
+
+    /// Records how far the peer of `link` holds this node's chain without a certificate.
+    pub fn handle_comparison(&mut self, storage: &ChainStorage, link: LinkId, bytes: &[u8]) {
+        if let Ok(Comparison::UncertifiedEnd { index, hash }) =
+            codec::decode("chain comparison", bytes)
+            && index < storage.checkpoint_count()
+            && storage.find_checkpoint_hash(index) == Some(hash)
+        {
+            // The last checkpoint is always sent, for its certificate.
+            let next_index = (index + 1).min(storage.checkpoint_count() - 1);
+            self.resume_indexes.insert(link, next_index);
+        }
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
         self.fanout.remove_link(link);
         self.paused_links.remove(&link);
         self.pack_periods.remove(&link);
+        self.resume_indexes.remove(&link);
     }
 
     pub fn prefer_packs(&mut self, now: Duration, link: LinkId) {
@@ -193,10 +215,7 @@ impl CheckpointSupply {
                     continue;
                 }
             };
-            let max_bytes = peers
-                .get(link)
-                .map_or(0, Peer::get_bulk_limit)
-                .min(MESSAGE_BYTES);
+            let max_bytes = peers.get(link).map_or(0, compute_message_bytes);
             let message = messages
                 .entry((first_index, end_index, receiver, max_bytes))
                 .or_insert_with(|| {
@@ -341,6 +360,12 @@ impl CheckpointSupply {
         lag.flatten()
             .map_or(0, |lag| storage.graph().counts().held + lag)
     }
+}
+
+/// A closed link loses its incomplete message, so a message is no larger than all earlier ones together.
+fn compute_message_bytes(peer: &Peer) -> usize {
+    let sent_bytes = (peer.get_queued_offsets().end).min(MESSAGE_BYTES as u64) as usize;
+    (peer.get_bulk_limit()).min(sent_bytes.max(FIRST_MESSAGE_BYTES))
 }
 
 fn send_stream_ends(peers: &mut Peers, links: Vec<LinkId>) {

@@ -16,6 +16,7 @@ pub(crate) mod fork_search;
 pub(crate) mod local_logs;
 pub(crate) mod message_jobs;
 pub(crate) mod quotas;
+mod uncertified_chain;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -93,6 +94,11 @@ impl Replicator {
     /// See [`Subscriptions::skip_checkpoints`].
     pub fn skip_checkpoints(&mut self, link: LinkId, checkpoint_count: u64) {
         self.subscriptions.skip_checkpoints(link, checkpoint_count);
+    }
+
+    /// Handles a member's [`Message::ChainComparison`].
+    pub fn handle_comparison(&mut self, storage: &ChainStorage, link: LinkId, bytes: &[u8]) {
+        (self.checkpoint_supply).handle_comparison(storage, link, bytes);
     }
 
     pub fn pause_camps_until(&mut self, time: Duration) {
@@ -335,9 +341,9 @@ impl Replicator {
                 first_index,
                 allows_partial_packs,
             } => {
-                self.checkpoint_supply.handle_subscribe(link);
                 self.subscriptions
                     .handle_subscribe(peers, link, first_index, allows_partial_packs);
+                (self.checkpoint_supply).handle_subscribe(&mut self.subscriptions, link);
             }
             Message::PacksPreferred => self.checkpoint_supply.prefer_packs(env.now(), link),
             Message::Unsubscribe => self.subscriptions.handle_unsubscribe(peers, link),

@@ -50,6 +50,8 @@ pub struct Statistics {
     pub checked_view_count: u64,
     /// The bytes of all messages.
     pub message_bytes: u64,
+    /// The bytes of those on the bulk lane.
+    pub bulk_message_bytes: u64,
     /// A hash of every message and its time, which is equal in equal runs.
     pub trace_hash: u64,
     /// How often each fault was injected and each notable state was reached.
@@ -63,7 +65,12 @@ impl Statistics {
 
     fn record_message(&mut self, now: Duration, bytes: &[u8]) {
         self.message_bytes += bytes.len() as u64;
-        match Message::decode(bytes) {
+        let message = Message::decode(bytes);
+        if (message.as_ref()).is_ok_and(|message| message.lane() == kumo_sync::topology::Lane::Bulk)
+        {
+            self.bulk_message_bytes += bytes.len() as u64;
+        }
+        match message {
             Ok(Message::CodedBatch { .. }) => self.count_event("coded batch"),
             Ok(Message::CodedCheckpoint { .. }) => self.count_event("coded checkpoint"),
             Ok(Message::StreamRefused) => self.count_event("stream refused"),

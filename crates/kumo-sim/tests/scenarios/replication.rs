@@ -5,7 +5,7 @@ use std::time::Duration;
 use kumo_chain::Role;
 use kumo_log::{DatabaseId, Head, LogWriter};
 use kumo_replica::RequestError;
-use kumo_sim::{Cluster, ClusterConfig, NodeId};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId};
 use kumo_view::{Outcome, Reason};
 
 use crate::support::*;
@@ -183,4 +183,123 @@ fn a_device_carries_the_writes_of_one_that_never_meets_a_hub() -> TestResult {
     wait_until_confirmed(&mut cluster, write)?;
     assert!(!find_receipt(&cluster, 2, write).unwrap().is_confirmed);
     finish_scenario(&mut cluster)
+}
+
+/// The entropy of the operation of [`save_random_value`].
+const VALUE_BYTES: u64 = 8192;
+const SLOW_BYTES_PER_SECOND: u32 = 4096;
+
+fn save_random_value(cluster: &mut Cluster, node: NodeId, seed: u64) -> Result<WriteId, Violation> {
+    let hash_index =
+        |index: u64| kumo_log::Hash::compute("value", &[&(seed << 32 | index).to_le_bytes()]);
+    let value = String::from_iter((0..VALUE_BYTES / 32).map(|index| hash_index(index).to_string()));
+    let operation = format!(r#"{{"type":"kv.put","key":"k","value":"{value}"}}"#);
+    save_operations(cluster, node, &[operation])
+}
+
+fn confirm_random_values(cluster: &mut Cluster, value_count: u64) -> TestResult {
+    (0..value_count).try_for_each(|seed| {
+        let write = save_random_value(cluster, 0, seed)?;
+        wait_until_confirmed(cluster, write)
+    })
+}
+
+/// Starts `node` on slow links, and checks that it downloads `value_count` values about once.
+fn check_slow_download(cluster: &mut Cluster, node: NodeId, value_count: u64) -> TestResult {
+    let max_bytes = value_count * VALUE_BYTES * 3 / 2;
+    let start_bytes = cluster.statistics().bulk_message_bytes;
+    cluster.set_lane_rate(Some(SLOW_BYTES_PER_SECOND));
+    cluster.start_node(node)?;
+    for _ in 0..max_bytes / u64::from(SLOW_BYTES_PER_SECOND) {
+        cluster.report_bulk_progress(node);
+        run_seconds(cluster, 1)?;
+    }
+    let byte_count = cluster.statistics().bulk_message_bytes - start_bytes;
+    assert!(byte_count < max_bytes, "{byte_count} of {max_bytes} bytes");
+    let [length, expected] = [node, 0].map(|node| read_view(cluster, node).length());
+    assert_eq!(length, expected);
+    cluster.set_lane_rate(None);
+    finish_scenario(cluster)
+}
+
+#[test]
+fn a_hub_on_a_slow_link_downloads_each_checkpoint_once() -> TestResult {
+    let mut cluster = start_cluster(5, 0)?;
+    cluster.stop_node(4, false);
+    confirm_random_values(&mut cluster, 60)?;
+    check_slow_download(&mut cluster, 4, 60)
+}
+
+#[test]
+fn a_hub_on_a_slow_link_downloads_each_unconfirmed_entry_once() -> TestResult {
+    let mut cluster = start_cluster(7, 0)?;
+    (2..7).for_each(|hub| cluster.stop_node(hub, false));
+    run_seconds(&mut cluster, 20)?;
+    for seed in 0..60 {
+        save_random_value(&mut cluster, 0, seed)?;
+    }
+    run_seconds(&mut cluster, 5)?;
+    check_slow_download(&mut cluster, 2, 60)
+}
+
+/// Leaves one running hub, which stores one certificate for many of the checkpoints that the stopped device 3 lacks.
+fn start_with_sparse_certificates() -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster(3, 1)?;
+    (2..4).for_each(|node| cluster.stop_node(node, false));
+    confirm_random_values(&mut cluster, 80)?;
+    cluster.start_node(2)?;
+    run_seconds(&mut cluster, 10)?;
+    (0..2).for_each(|hub| cluster.stop_node(hub, false));
+    Ok(cluster)
+}
+
+#[test]
+fn contacts_that_are_too_short_for_the_next_certificate_complete_a_download() -> TestResult {
+    for (contact_seconds, contact_count) in [(25, 16), (6, 80)] {
+        let mut cluster = start_with_sparse_certificates()?;
+        cluster.set_lane_rate(Some(SLOW_BYTES_PER_SECOND));
+        cluster.start_node(3)?;
+        for _ in 0..contact_count {
+            for _ in 0..contact_seconds {
+                cluster.report_bulk_progress(3);
+                run_seconds(&mut cluster, 1)?;
+            }
+            cluster.reset_links(3);
+        }
+        assert_eq!(
+            get_status(&cluster, 3).checkpoint_count,
+            cluster.chain().checkpoint_count(),
+            "contacts of {contact_seconds} s"
+        );
+        cluster.set_lane_rate(None);
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn imports_whose_records_alternate_do_not_discard_each_others_checkpoints() -> TestResult {
+    use kumo_sync::replication::Message;
+
+    let mut cluster = start_with_sparse_certificates()?;
+    let mut records = Vec::new();
+    for record in cluster.export_bundle(2)? {
+        if let Ok(Message::Checkpoints(items)) = Message::decode(&record) {
+            records
+                .extend((items.chunks(2)).map(|part| Message::Checkpoints(part.into()).encode()));
+        }
+    }
+    cluster.stop_node(2, false);
+    restart_node(&mut cluster, 3, false)?;
+    for index in 0..records.len() {
+        for record_index in [Some(index), index.checked_sub(3)].into_iter().flatten() {
+            let request = kumo_replica::Request::ImportRecord(records[record_index].clone());
+            assert_eq!(cluster.run_command(3, request)?.err(), None);
+        }
+    }
+    assert_eq!(
+        get_status(&cluster, 3).checkpoint_count,
+        cluster.chain().checkpoint_count()
+    );
+    Ok(())
 }

@@ -48,6 +48,11 @@ impl<P: Ord> SourceSelector<P> {
         self.candidates.is_empty()
     }
 
+    /// Whether `link` is a candidate.
+    pub fn contains(&self, link: LinkId) -> bool {
+        self.candidates.iter().any(|(_, other)| *other == link)
+    }
+
     /// Among the candidates of the best rank, the one with the least `get_key`.
     pub fn select_best<K: Ord>(&self, get_key: impl Fn(LinkId) -> K) -> Option<LinkId> {
         let candidates = self.candidates.iter();

@@ -16,6 +16,9 @@ const LAG_TIMEOUT: Duration = Duration::from_millis(300);
 /// How long an auxiliary source may deliver nothing before the next peer is tried. It doubles with
 /// each such change, so that a slow link completes a large message.
 const STALL_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(120));
+/// The same timeout for a responsive source that has begun to deliver. What it has queued would share this node's
+/// downlink with the next source, and then be discarded.
+const TRANSFER_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(10), Duration::from_secs(120));
 
 /// A peer that receives this node's checkpoints.
 #[derive(Clone, Copy, Debug)]
@@ -46,8 +49,11 @@ pub struct Subscriptions {
     standing_source: Option<LinkId>,
     /// The auxiliary subscription. Any new checkpoint is progress, and so is the start of a lag.
     auxiliary: RequestTracker,
+    /// Whether the auxiliary source has delivered checkpoints.
+    has_auxiliary_delivered: bool,
     checkpoint_count: u64,
     was_behind: bool,
+    resume_message: Option<Message>,
 }
 
 impl Subscriptions {
@@ -85,6 +91,18 @@ impl Subscriptions {
         };
         self.subscribers.insert(link, subscriber);
         peers.raise_checkpoint_count(link, first_index);
+    }
+
+    /// Continues the subscription of `link` at `next_index`, since its peer holds the earlier checkpoints uncommitted.
+    pub fn resume_subscriber(&mut self, link: LinkId, next_index: u64) {
+        if let Some(subscriber) = self.subscribers.get_mut(&link) {
+            subscriber.next_index = subscriber.next_index.max(next_index);
+        }
+    }
+
+    /// Sets the message of link protocol version 2 that precedes each new subscription of this node.
+    pub fn set_resume_message(&mut self, message: Option<Message>) {
+        self.resume_message = message;
     }
 
     /// Ends a peer's subscription.
@@ -164,9 +182,19 @@ impl Subscriptions {
 
     /// Records that the checkpoints below `checkpoint_count` arrived on `link`.
     pub fn record_received(&mut self, peers: &mut Peers, link: LinkId, checkpoint_count: u64) {
+        if self.auxiliary.source() == Some(link) {
+            self.has_auxiliary_delivered = true;
+        }
         peers.raise_checkpoint_count(link, checkpoint_count);
         if let Some(peer) = peers.get_mut(link) {
             peer.reported_count = peer.reported_count.max(checkpoint_count);
+        }
+    }
+
+    /// Records that further checkpoints from `link` wait for their certificate.
+    pub fn record_uncertified_progress(&mut self, now: Duration, link: LinkId) {
+        if self.auxiliary.source() == Some(link) {
+            self.auxiliary.record_progress(now);
         }
     }
 
@@ -189,7 +217,7 @@ impl Subscriptions {
 
     /// Ends the auxiliary subscription, because checkpoints arrive another way.
     pub fn end_auxiliary(&mut self, peers: &mut Peers) {
-        replace_source(&mut self.auxiliary.cancel_request(), None, peers);
+        replace_source(&mut self.auxiliary.cancel_request(), None, None, peers);
     }
 
     /// Chooses the sources. Returns when to call again.
@@ -199,7 +227,7 @@ impl Subscriptions {
             return Duration::MAX;
         }
         if peers.is_download_paused() {
-            replace_source(&mut self.standing_source, None, peers);
+            replace_source(&mut self.standing_source, None, None, peers);
             self.end_auxiliary(peers);
             return Duration::MAX;
         }
@@ -219,7 +247,12 @@ impl Subscriptions {
         if standing.is_some() && standing == self.auxiliary.source() {
             self.end_auxiliary(peers);
         }
-        replace_source(&mut self.standing_source, standing, peers);
+        replace_source(
+            &mut self.standing_source,
+            standing,
+            self.resume_message.as_ref(),
+            peers,
+        );
 
         let ahead = peers.iter().filter(|(link, peer)| {
             Some(*link) != standing
@@ -237,6 +270,22 @@ impl Subscriptions {
         self.select_auxiliary(now, peers, &ahead)
     }
 
+    /// When the auxiliary source is replaced. Only one that is `ahead` may be sending checkpoints.
+    fn get_auxiliary_deadline(&self, peers: &Peers, ahead: &SourceSelector) -> Option<Duration> {
+        let link = self.auxiliary.source()?;
+        let is_supplier = |peer: &&Peer| peer.access == Access::Member && ahead.contains(link);
+        let Some(peer) = peers.get(link).filter(is_supplier) else {
+            return self.auxiliary.get_failover_deadline(peers, STALL_TIMEOUT);
+        };
+        let has_delivered =
+            self.has_auxiliary_delivered || peer.bulk_progress_at > self.auxiliary.progress_at();
+        let timeout = match has_delivered && !peer.is_silent {
+            true => TRANSFER_TIMEOUT,
+            false => STALL_TIMEOUT,
+        };
+        self.auxiliary.get_deadline(peers, timeout)
+    }
+
     fn select_auxiliary(
         &mut self,
         now: Duration,
@@ -244,7 +293,7 @@ impl Subscriptions {
         ahead: &SourceSelector,
     ) -> Duration {
         let mut source = self.auxiliary.source();
-        let deadline = match self.auxiliary.get_failover_deadline(peers, STALL_TIMEOUT) {
+        let deadline = match self.get_auxiliary_deadline(peers, ahead) {
             None if ahead.is_empty() => return Duration::MAX,
             None => self.auxiliary.progress_at() + LAG_TIMEOUT,
             Some(deadline) => deadline,
@@ -256,17 +305,22 @@ impl Subscriptions {
             Some(_) => ahead.select_next(&self.auxiliary),
             None => ahead.select_best(|link| link),
         };
-        replace_source(&mut source, next, peers);
+        replace_source(&mut source, next, self.resume_message.as_ref(), peers);
         if let Some(link) = next {
             self.auxiliary.start_request(now, link);
+            self.has_auxiliary_delivered = false;
         }
-        self.auxiliary
-            .get_failover_deadline(peers, STALL_TIMEOUT)
+        self.get_auxiliary_deadline(peers, ahead)
             .unwrap_or(Duration::MAX)
     }
 }
 
-fn replace_source(source: &mut Option<LinkId>, next: Option<LinkId>, peers: &mut Peers) {
+fn replace_source(
+    source: &mut Option<LinkId>,
+    next: Option<LinkId>,
+    resume_message: Option<&Message>,
+    peers: &mut Peers,
+) {
     if *source == next {
         return;
     }
@@ -274,6 +328,11 @@ fn replace_source(source: &mut Option<LinkId>, next: Option<LinkId>, peers: &mut
         peers.send(link, &Message::Unsubscribe);
     }
     if let Some(link) = next {
+        if let Some(message) = resume_message
+            && (peers.get(link)).is_some_and(|peer| peer.protocol_version >= 2)
+        {
+            peers.send(link, message);
+        }
         let first_index = peers.local_status().checkpoint_count;
         peers.send(
             link,

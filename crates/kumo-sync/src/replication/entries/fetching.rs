@@ -243,8 +243,8 @@ impl EntryExchange {
                 Some(request) if peers.get(request.link).is_some_and(|peer| peer.is_silent) => {}
                 Some(request) => {
                     let other = self.sessions.get(&request.link);
-                    let deadline = other
-                        .and_then(|other| other.wants.get_failover_deadline(peers, STALL_TIMEOUT));
+                    let deadline =
+                        other.and_then(|other| get_failover_time(&other.wants, peers, link));
                     ready_at = ready_at.max(deadline.unwrap_or(now));
                 }
                 None => {}
@@ -276,6 +276,18 @@ impl EntryExchange {
         }
         self.sessions.insert(link, session);
         request_at
+    }
+}
+
+/// When the peer of `link` is asked for entries that the source of `wants` has yet to deliver. Unless it is
+/// nearer, the links may share their bottleneck, so a second copy would only delay the message that is arriving.
+fn get_failover_time(wants: &RequestTracker, peers: &Peers, link: LinkId) -> Option<Duration> {
+    let (source, candidate) = (peers.get(wants.source()?)?, peers.get(link)?);
+    let is_nearer = (candidate.estimate.is_local() && !source.estimate.is_local())
+        || (candidate.kind == LinkKind::Mesh && source.kind != LinkKind::Mesh);
+    match is_nearer || source.access != Access::Member {
+        true => wants.get_failover_deadline(peers, STALL_TIMEOUT),
+        false => wants.get_deadline(peers, STALL_TIMEOUT),
     }
 }
 
