@@ -63,6 +63,7 @@ impl World {
                 reason => return Err(Violation::RejectedGuarantee(id, reason)),
             }
         }
+        self.check_books(&self.devices[0], &mut Coverage::default())?;
         self.check_correction_orders(coverage)?;
         // Recounts would hide a wrong correction, so most seeds check the decisions alone first.
         let mut has_recounts = self.random.random_bool(0.3);
@@ -129,7 +130,7 @@ impl World {
         Ok(())
     }
 
-    /// Lists the shelves whose records are wrong or incomplete through no fault of the rules.
+    /// Lists the shelves that an open conflict names, or whose records are wrong or incomplete through no fault of the rules.
     fn list_unverifiable_keys(&self, hub: &Device) -> BTreeSet<ShelfKey> {
         let mut keys = BTreeSet::new();
         for movement in self
@@ -139,15 +140,18 @@ impl World {
         {
             keys.extend(movement.changes.iter().map(|(key, _)| key));
         }
-        let conflicts = hub.list_conflicts();
+        for goods in hub
+            .list_conflicts()
+            .into_iter()
+            .flat_map(|conflict| conflict.goods)
+        {
+            let sites = goods.from.iter().chain(&goods.to);
+            keys.extend(sites.filter_map(|site| self.find_shelf(site, &goods.item)));
+        }
         for truck in &self.trucks {
-            let has_conflict = conflicts
-                .iter()
-                .any(|conflict| truck.has_end(conflict.id.parse().unwrap()));
-            if has_conflict
-                || truck
-                    .unchecked_id
-                    .is_some_and(|id| hub.get_outcome(id) != APPLIED)
+            if truck
+                .unchecked_id
+                .is_some_and(|id| hub.get_outcome(id) != APPLIED)
             {
                 keys.extend([truck.source, truck.destination]);
             }
