@@ -134,7 +134,7 @@ impl Application for Ledger {
         {
             // This changes no quantity, so no check fails.
             let _ = ExactExecutor::new(&mut Executor::new(context, transaction))
-                .record_refused_counts(bytes, reason);
+                .record_refused_entry(bytes);
         }
     }
 
@@ -239,8 +239,10 @@ impl Application for Ledger {
         let verdict = visit_operations::<false, Reason>(operation, |operation, observed| {
             let withdrawal = operation.withdrawal().ok_or(reason::NOT_FOUND)?;
             let name = withdrawal.reservation.ok_or(reason::NOT_FOUND)?;
-            // Its writer knew that the reserved goods were gone, so it depends on later inflows.
-            if observed.get(Fact::Shortage).is_some() {
+            // Its writer saw no reservation or no goods that cover it, so it depends on other entries.
+            if observed.get(Fact::Shortage).is_some()
+                || observed.state.is_some_and(|state| !state.is_settled)
+            {
                 return Err(reason::INSUFFICIENT_STOCK);
             }
             let row = confirmed.get(&Table::Reservation.encode_key(&[name]));

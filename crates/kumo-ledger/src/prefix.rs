@@ -17,13 +17,15 @@ pub(crate) struct ObservedState<'a> {
     pub source_counts: Identity,
     /// The counts of the row that it credits. For a count, the row's refused counts.
     pub destination_counts: Identity,
-    /// For a count, the row's movements. For a step of a handoff, the steps of its waybill.
+    /// For a count or an import, the row's movements. For a step of a handoff, the steps of its waybill.
     pub history: Identity,
     /// The task, handoff or reservation that had the operation's name, if there was one.
     pub instance: Option<Identity>,
     /// Whether a withdrawal's reservation covered it, a correction's conflict was closed, or the end of a
     /// handoff fitted no other offer of its waybill.
     pub is_settled: bool,
+    /// Whether the row that it credits had an import.
+    pub has_seen_import: bool,
     /// For an adjustment in a batch with `conflict.resolve`, the row's unreserved quantity.
     pub unreserved_quantity: u64,
     /// For `conflict.resolve`, the encoded keys of the conflict's stock rows. For the end of a handoff that

@@ -106,7 +106,8 @@ impl<'a> Goods<'a> {
                 let sites = match operation {
                     Operation::OfferHandoff(_, transfer) => [from, Some(transfer.to)],
                     Operation::AcceptHandoff(_, acceptance) => {
-                        [acceptance.route.map(|route| route.source.site), to]
+                        let route = acceptance.route.or_else(|| observed.handoff?.get_route());
+                        [route.map(|route| route.source.site), to]
                     }
                     Operation::CancelHandoff(_) => [to, Some(observed.handoff?.destination.site)],
                     _ => [from, to],

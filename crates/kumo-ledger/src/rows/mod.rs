@@ -42,10 +42,14 @@ pub(crate) enum Table {
     UnmatchedSources = b'e',
     /// By a hash of a handoff's name and destination: the routes of its latest offers.
     OfferedRoutes = b'f',
+    /// By name: an empty row if an acceptance of no visible handoff was saved and stayed rejected.
+    RefusedAcceptance = b'g',
     /// By name: a [`Handoff`].
     Handoff = b'h',
     /// By site: its [`Inflows`].
     Inflows = b'i',
+    /// By name: the [`Handoff`] that was last cancelled, or rejected as a conflict.
+    UndeliveredOffer = b'j',
     /// By key: JSON text.
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].
@@ -56,6 +60,8 @@ pub(crate) enum Table {
     LegacyOffers = b'n',
     /// By the identity of an offer: an [`OfferRow`].
     Offer = b'o',
+    /// By the identity of an acceptance or cancellation with an idempotency key: the offer that its writer saw.
+    RequestedEnd = b'p',
     /// By a hash of a request and its writer: the parts of it that are in the order.
     Request = b'q',
     /// By name: an open [`Reservation`].

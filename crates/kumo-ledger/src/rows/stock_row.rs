@@ -19,7 +19,7 @@ pub(crate) struct StockRow {
 pub(crate) struct StockHistory {
     pub movements: Identity,
     pub counts: Identity,
-    /// The counts and acceptances that their own writer saw rejected. They affect `needs_recount`, and never a quantity.
+    /// The operations that their own writer saw rejected, or whose goods are a guess. They affect `needs_recount`, and never a quantity.
     pub refused_counts: Identity,
     /// The quantities of the open conflicts since the last count.
     pub pending_inflow: u64,
@@ -33,8 +33,14 @@ pub(crate) struct StockHistory {
     pub has_correction: bool,
     /// Whether an earlier version wrote the row after its last count. That may have ended handoffs without a record.
     pub has_legacy_quantity: bool,
-    /// With `has_legacy_quantity`, the unmatched early receipts from or to the row. Each sets `needs_recount`.
+    /// The waybills from or to the row whose early receipt may have no offer to come. Each sets `needs_recount`.
     pub unmatched_receipt_count: u64,
+    /// Whether a revoked writer's entry puts the row in doubt. The next decision requests a recount.
+    pub has_revoked_request: bool,
+    /// Whether an outflow was saved and stayed rejected. It sets `needs_recount` while the row has stock.
+    pub has_refused_outflow: bool,
+    /// Whether an import of opening stock has reported the shelf.
+    pub has_import: bool,
 }
 
 impl StockRow {
@@ -54,7 +60,8 @@ impl StockRow {
     pub fn encode(mut self) -> Vec<u8> {
         self.balance.needs_recount = self.history.is_recount_requested
             || self.get_shortfall() > 0
-            || self.history.unmatched_receipt_count > 0;
+            || self.history.unmatched_receipt_count > 0
+            || (self.history.has_refused_outflow && self.balance.quantity > 0);
         self.balance.is_disputed &= self.balance.reserved > 0;
         self.balance.is_disputed |= self.balance.reserved > self.balance.quantity;
         codec::encode(&(
@@ -62,6 +69,12 @@ impl StockRow {
             self.balance.list_optional_fields(),
             self.history,
         ))
+    }
+
+    /// Whether no applied operation or conflict has reported on the row, as with a mistyped name.
+    pub fn is_unused(&self) -> bool {
+        !self.history.has_legacy_quantity
+            && [self.history.movements, self.history.counts] == [Identity::ZERO; 2]
     }
 
     pub fn get_unreserved_quantity(&self) -> u64 {

@@ -90,6 +90,10 @@ pub(crate) struct WaybillRow {
     pub matched_receipt_count: u64,
     /// Whether, since `last_delivery`, a writer saved an acceptance that it saw rejected. It never affects a quantity.
     pub has_refused_acceptance: bool,
+    /// For the source and the destination: its counts when an early receipt set its `needs_recount`.
+    pub flagged_counts: [Option<Identity>; 2],
+    /// The name in the offer that was last opened with this name as its alias.
+    pub aliased_name: Option<Vec<u8>>,
 }
 
 impl WaybillRow {

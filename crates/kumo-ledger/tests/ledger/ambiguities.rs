@@ -1,5 +1,6 @@
 //! Records that leave a quantity in doubt under rules version 3.
 
+use kumo_log::EntryId;
 use serde_json::{Value, json};
 
 use crate::device::{Device, WriteOptions};
@@ -23,6 +24,13 @@ fn build_content_acceptance(quantity: u64) -> Value {
         "handoff.accept",
         json!({"handoff": "h", "quantity": quantity}),
     )
+}
+
+fn build_import(quantity: u64) -> Value {
+    build_batch([
+        json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": quantity}]}),
+        build_receipt(quantity),
+    ])
 }
 
 fn build_cancellation() -> Value {
@@ -116,10 +124,7 @@ fn differing_reports_give_one_quantity_in_either_order() {
         let mut device = tablet.clone();
         device.incarnation = quantity as u8;
         device.write(build_acceptance("h", quantity));
-        device.write(build_batch([
-            json!({"type": "kv.transact", "conditions": [{"key": "import/a", "absent": true}], "mutations": [{"key": "import/a", "put": quantity}]}),
-            build_receipt(quantity),
-        ]));
+        device.write(build_import(quantity));
         hub.pull_entries(&device);
     }
     assert_corrected_stock(&hub, &["north rice 99?", "south rice 9?"]);
@@ -186,7 +191,7 @@ fn early_receipt_flags_a_legacy_source_until_its_offer_arrives() {
     let (mut hub, _) = create_devices(1, &[build_offer(10), build_cancellation()]);
     hub.confirm_change(3, None);
     hub.write(build_content_acceptance(10));
-    assert_eq!(hub.format_stock(), ["north rice 100?", "south rice 10"]);
+    assert_eq!(hub.format_stock(), ["north rice 100?", "south rice 10?"]);
     hub.write(build_offer(10));
     assert_eq!(hub.format_stock(), ["north rice 90", "south rice 10"]);
 }
@@ -243,4 +248,215 @@ fn correction_leaves_an_acceptance_of_version_1_open_if_history_has_two_routes()
     hub.correct_group(id);
     assert_eq!(hub.format_stock(), ["north rice 100"]);
     assert_eq!(hub.list_conflicts().len(), 1);
+}
+
+const UNCHECKED: WriteOptions = WriteOptions {
+    skips_precheck: true,
+    idempotency_key: None,
+};
+
+fn build_resolution(id: EntryId) -> Value {
+    json!({"type": "conflict.resolve", "id": id.to_string()})
+}
+
+/// Returns a hub that has applied `operations`, and the conflicts of a removed tablet's `reports`.
+fn create_conflicts<const N: usize>(
+    operations: &[Value],
+    reports: [Value; N],
+) -> (Device, [EntryId; N]) {
+    let (mut hub, mut tablet) = create_devices(3, operations);
+    let ids = reports.map(|report| tablet.write(report));
+    hub.confirm_change(3, Some("tablet"));
+    hub.pull_entries(&tablet);
+    (hub, ids)
+}
+
+#[test]
+fn repetition_after_a_count_in_its_batch_requests_a_recount() {
+    let (mut hub, [id]) = create_conflicts(&[], [build_batch([build_count(100), build_issue(30)])]);
+    hub.write(build_batch([
+        build_resolution(id),
+        build_count(100),
+        build_issue(30),
+    ]));
+    assert_eq!(hub.format_stock(), ["north rice 100?"]);
+}
+
+#[test]
+fn acceptance_that_is_entered_again_after_a_count_requests_a_recount() {
+    let (mut hub, [id]) = create_conflicts(&[build_offer(40)], [build_acceptance("h", 40)]);
+    assert_eq!(
+        hub.list_conflicts()[0].goods[0].from.as_deref(),
+        Some("north")
+    );
+    hub.write(build_stock(
+        "count",
+        json!({"site": "south", "counted": 40}),
+    ));
+    hub.write(build_resolution(id));
+    hub.write(build_acceptance("h", 40));
+    assert_eq!(hub.format_stock(), ["north rice 60", "south rice 80?"]);
+}
+
+#[test]
+fn retry_that_ends_another_offer_requests_recounts_of_both_routes() {
+    let (mut hub, mut restored) = create_devices(3, &[build_offer(10)]);
+    let other_offer = build_transfer(
+        "handoff.offer",
+        json!({"handoff": "h", "to": "east", "quantity": 5}),
+    );
+    hub.write(build_batch([build_acceptance("h", 10), other_offer]));
+    let mut tablet = hub.create_peer("tablet", 2);
+    restored.incarnation = 1;
+    for device in [&mut restored, &mut tablet] {
+        let options = WriteOptions {
+            idempotency_key: Some(7),
+            ..WriteOptions::default()
+        };
+        device
+            .write_with_options(json!({"type": "handoff.accept", "handoff": "h"}), options)
+            .unwrap();
+        hub.pull_entries(device);
+    }
+    assert_eq!(
+        hub.format_stock(),
+        ["east rice 0?", "north rice 85?", "south rice 10?"]
+    );
+}
+
+#[test]
+fn alias_is_accepted_once() {
+    let (mut hub, [id]) = create_conflicts(&[], [build_offer(40)]);
+    hub.write(build_transfer(
+        "handoff.offer",
+        json!({"handoff": "h", "to": "east", "quantity": 5}),
+    ));
+    hub.correct_conflict(id);
+    let acceptance = build_transfer("handoff.accept", json!({"handoff": "h~2", "quantity": 40}));
+    hub.write(&acceptance);
+    assert_eq!(hub.try_write(&acceptance), Err("not_found"));
+}
+
+#[test]
+fn issue_that_preceded_its_reservation_is_not_guaranteed() {
+    let (mut hub, mut tablet) = create_devices(3, &[]);
+    let id = tablet
+        .write_with_options(build_reserved_issue(8), UNCHECKED)
+        .unwrap();
+    hub.write(build_reservation("r", "tablet", 10));
+    hub.confirm_order();
+    tablet.pull_entries(&hub);
+    assert_eq!(tablet.get_outcome(id), "applied");
+    assert!(!tablet.is_last_issue_guaranteed());
+}
+
+#[test]
+fn saved_outflow_that_stays_rejected_flags_the_row_from_its_first_movement() {
+    let mut hub = Device::new("hub", 3);
+    hub.write_with_options(build_issue(30), UNCHECKED).unwrap();
+    assert!(hub.format_stock().is_empty());
+    hub.write(build_receipt(100));
+    assert_eq!(hub.format_stock(), ["north rice 100?"]);
+}
+
+#[test]
+fn saved_acceptance_by_name_flags_the_destination_of_the_next_offer() {
+    let (mut hub, _) = create_devices(3, &[]);
+    hub.write_with_options(build_acceptance("h", 10), UNCHECKED)
+        .unwrap();
+    hub.write(build_offer(10));
+    assert_eq!(hub.format_stock(), ["north rice 90", "south rice 0?"]);
+}
+
+#[test]
+fn second_acceptance_with_a_misspelt_source_requests_a_recount() {
+    let misspelt = build_transfer(
+        "handoff.accept",
+        json!({"handoff": "h", "from": "east", "quantity": 10}),
+    );
+    let other_receipt = build_stock("receive", json!({"site": "east", "quantity": 1}));
+    let (hub, _) = create_devices(
+        3,
+        &[
+            other_receipt,
+            build_offer(10),
+            build_acceptance("h", 10),
+            misspelt,
+        ],
+    );
+    assert_eq!(
+        hub.format_stock(),
+        ["east rice 1", "north rice 90", "south rice 20?"]
+    );
+}
+
+#[test]
+fn resolved_count_of_a_removed_writer_requests_a_recount() {
+    let (mut hub, [id]) = create_conflicts(&[], [build_count(70)]);
+    hub.write(build_resolution(id));
+    assert_eq!(hub.format_stock(), ["north rice 100?"]);
+}
+
+#[test]
+fn acceptance_in_a_resolving_batch_ends_the_new_offer() {
+    let (mut hub, ids) = create_conflicts(&[], [build_offer(40), build_acceptance("h", 40)]);
+    let offer = build_transfer(
+        "handoff.offer",
+        json!({"handoff": "h", "to": "east", "quantity": 40}),
+    );
+    hub.write(build_batch(
+        ids.map(build_resolution)
+            .into_iter()
+            .chain([offer, build_acceptance("h", 40)]),
+    ));
+    assert_eq!(hub.format_stock(), ["east rice 40?", "north rice 60?"]);
+}
+
+#[test]
+fn corrected_acceptance_of_a_resolved_offer_requests_recounts() {
+    let (mut hub, [offer_id, acceptance_id]) =
+        create_conflicts(&[], [build_offer(40), build_acceptance("h", 40)]);
+    hub.write(build_resolution(offer_id));
+    hub.write(build_batch([build_offer(40), build_acceptance("h", 40)]));
+    hub.correct_conflict(acceptance_id);
+    assert_eq!(hub.format_stock(), ["north rice 60?", "south rice 80?"]);
+}
+
+#[test]
+fn early_receipt_flags_a_row_that_version_1_emptied() {
+    let issue = build_stock("issue", json!({"site": "south", "quantity": 100}));
+    let (mut hub, _) = create_devices(1, &[build_offer(100), build_acceptance("h", 100), issue]);
+    hub.confirm_change(3, None);
+    hub.write(build_content_acceptance(100));
+    assert_eq!(hub.format_stock(), ["south rice 100?"]);
+}
+
+#[test]
+fn import_that_is_concurrent_with_a_receipt_requests_a_recount() {
+    for clock in [-1, 1] {
+        let mut hub = Device::new("hub", 3);
+        let mut tablet = hub.create_peer("tablet", clock);
+        hub.write(build_receipt(100));
+        tablet.write(build_import(100));
+        hub.pull_entries(&tablet);
+        assert_eq!(hub.format_stock(), ["north rice 200?"]);
+    }
+}
+
+#[test]
+fn count_that_missed_an_acceptance_of_version_1_keeps_the_flag() {
+    let (mut hub, mut tablet) = create_devices(1, &[]);
+    hub.confirm_change(3, None);
+    let mut clerk = hub.create_peer("clerk", 2);
+    clerk.write(build_stock(
+        "count",
+        json!({"site": "south", "counted": 10}),
+    ));
+    hub.write(build_issue(100));
+    let [id, _] =
+        [build_offer(40), build_acceptance("h", 40)].map(|operation| tablet.write(operation));
+    hub.pull_entries(&tablet);
+    hub.correct_group(id);
+    hub.pull_entries(&clerk);
+    assert_eq!(hub.format_stock(), ["north rice 0?", "south rice 10?"]);
 }

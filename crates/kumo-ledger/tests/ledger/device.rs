@@ -142,11 +142,8 @@ impl Device {
             parse_recorded_operation(json.get().as_bytes()).as_ref(),
             Ok(&bytes)
         );
-        // Only these can change a row although their writer sees them rejected.
-        let previous_replay = ["stock.count", "handoff.accept"]
-            .iter()
-            .any(|name| json.get().contains(name))
-            .then(|| self.replay.clone());
+        // From version 3 on, an entry can set flags although its writer sees it rejected.
+        let previous_replay = (self.rules_version >= 3).then(|| self.replay.clone());
         let outcome = self.replay.apply_operation(&context, &bytes, false);
         if let Some(reason) = outcome.reason().filter(|_| !options.skips_precheck) {
             if let Some(replay) = previous_replay {

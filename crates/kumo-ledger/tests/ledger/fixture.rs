@@ -87,38 +87,30 @@ impl View {
     }
 
     /// Signs and applies an operation. A rejection is no conflict, and must change no row.
-    /// Under version 3, it may change the stock rows that it counts, but not their quantities.
+    /// Under version 3, it may set flags, but changes no quantity.
     pub fn write(&mut self, writer: &str, operation: impl ToString) -> &'static str {
         let signed = self.sign(writer, operation);
-        let rows = self.read_invariant_rows(&signed);
+        let rows = self.read_invariant_rows();
         let outcome = self.apply(&signed, false);
-        assert!(outcome == APPLIED || self.read_invariant_rows(&signed) == rows);
+        assert!(outcome == APPLIED || self.read_invariant_rows() == rows);
         outcome
     }
 
-    /// Returns every row. Under version 3, one that `signed` counts is reduced to `quantity` and `reserved`.
-    fn read_invariant_rows(&self, signed: &Signed) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    /// Returns every row. Under version 3, a stock row is reduced to `quantity` and `reserved`, and the tables
+    /// that record refused acceptances are left out.
+    fn read_invariant_rows(&self) -> BTreeMap<Vec<u8>, Vec<u8>> {
         let mut rows = self.replay.rows().clone();
-        let text = kumo_ledger::format_operation(&signed.bytes);
-        if self.rules_version < 3 || !text.get().contains("stock.count") {
-            return rows;
-        }
-        let entry: Value = serde_json::from_str(text.get()).unwrap();
-        let operations = entry["operations"].as_array().into_iter().flatten();
-        for count in operations
-            .chain([&entry])
-            .filter(|operation| operation["type"] == "stock.count")
-        {
-            let names @ [site, item, lot] =
-                ["site", "item", "lot"].map(|field| count[field].as_str().unwrap_or_default());
-            let stock = query::list_stock(&self.replay, Some(site), Some(item), ALL).unwrap();
-            let row = stock.items.iter().find(|row| row.lot == lot);
-            let quantities = row.map_or([0, 0], |row| [row.quantity, row.reserved]);
-            rows.insert(
-                encode_stock_key(names),
-                quantities.map(u64::to_le_bytes).concat(),
-            );
-        }
+        rows.retain(|key, value| match key[0] {
+            _ if self.rules_version < 3 => true,
+            b's' => {
+                let mut fields = &value[..];
+                let quantities =
+                    [(); 2].map(|()| kumo_log::codec::read_varint(&mut fields).unwrap_or(0));
+                *value = quantities.map(u64::to_le_bytes).concat();
+                quantities != [0, 0]
+            }
+            table => !b"gy".contains(&table),
+        });
         rows
     }
 
@@ -136,11 +128,6 @@ impl View {
         let page = query::list_stock(&self.replay, Some(site), Some("rice"), ALL).unwrap();
         page.items.first().map(|row| (row.quantity, row.reserved))
     }
-}
-
-fn encode_stock_key(names: [&str; 3]) -> Vec<u8> {
-    let names = names.map(|name| Vec::from_iter(name.bytes().map(|byte| byte + 1)));
-    [vec![b's'], names.join(&0)].concat()
 }
 
 pub fn merge_objects(mut object: Value, fields: Value) -> Value {

@@ -27,3 +27,23 @@ fn known_issue_a_correction_records_no_acceptance_that_lost_to_a_cancellation_of
         "the corrected row is wrong, and has no flag"
     );
 }
+
+#[test]
+#[should_panic(expected = "the first destination is wrong, and has no flag")]
+fn known_issue_an_acceptance_of_version_1_ends_a_later_handoff_of_its_name() {
+    let mut hub = Device::new("hub", 1);
+    hub.write(build_receipt(70));
+    hub.write(build_offer(30));
+    let mut tablet = hub.create_peer("tablet", 1);
+    tablet.write(build_acceptance("h", 30));
+    hub.write(json!({"type": "handoff.cancel", "handoff": "h"}));
+    let mut later_offer = build_offer(30);
+    later_offer["to"] = "east".into();
+    hub.write(later_offer);
+    hub.confirm_change(Ledger.rules_version(), None);
+    hub.pull_entries(&tablet);
+    assert!(
+        hub.list_stock().iter().any(|row| row.site == "south"),
+        "the first destination is wrong, and has no flag"
+    );
+}

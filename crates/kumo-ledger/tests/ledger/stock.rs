@@ -399,7 +399,7 @@ fn conflicts_are_listed_until_resolved() {
     let goods = build_transfer("handoff.offer", json!({"lot": "", "quantity": 1}));
     let mut operation = build_batch([build_offer(1)]);
     if super::RULES_VERSION >= 3 {
-        operation["observed_state"] = "00".repeat(7).into();
+        operation["observed_state"] = "00".repeat(8).into();
     }
     let expected = json!([{"id": id, "writer": "bo", "operation": operation, "reason": "insufficient_stock", "goods": [goods], "tasks": []}]);
     assert_eq!(list(&view, Some("bo"), None), expected);

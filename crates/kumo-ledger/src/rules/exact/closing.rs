@@ -31,13 +31,13 @@ impl OfferBuffer {
 fn get_content<'a>(
     name: &'a [u8],
     acceptance: Option<Acceptance<'a>>,
-    report: Report<'_>,
+    report: Report<'a>,
 ) -> Option<(Waybill<'a>, u64)> {
     let Acceptance { route, quantity } =
         acceptance.filter(|_| report.observed.handoff.is_none())?;
     Some((
         Waybill {
-            name,
+            name: report.get_offer_name(name),
             route: route?,
         },
         quantity?,
@@ -61,9 +61,13 @@ impl ExactExecutor<'_, '_> {
             self.request_legacy_recounts(name, report)?;
         }
         let Some(buffer) = buffer else {
-            return ensure(report.mode != Mode::Normal, NOT_FOUND);
+            return ensure(report.mode == Mode::Correction, NOT_FOUND);
         };
         let offer = buffer.decode_offer()?;
+        // The waybill is reused, and no row shows whether this writer saw that.
+        if report.is_legacy() && self.has_legacy_delivery(offer.get_waybill())? {
+            self.request_route_recounts(offer.handoff.route)?;
+        }
         if report.mode == Mode::Normal {
             // An acceptance by content may belong to a later offer, which then needs this cancellation.
             let row = self.read_offer(offer.compute_identity())?;
@@ -97,15 +101,7 @@ impl ExactExecutor<'_, '_> {
                 .filter(|_| report.mode == Mode::Normal));
         };
         let route = observed.get_route().ok_or(Reason::MALFORMED)?;
-        let name = if state.names.is_empty() {
-            name
-        } else {
-            state.names
-        };
-        ensure(
-            name.len() <= crate::MAX_NAME_BYTES && str::from_utf8(name).is_ok(),
-            Reason::MALFORMED,
-        )?;
+        let name = report.get_offer_name(name);
         let row = self.read_offer(id)?;
         // Only forged fields name an offer of another waybill.
         let is_consistent = !row.is_open()
@@ -215,6 +211,14 @@ impl ExactExecutor<'_, '_> {
         }
         self.check_other_open_offers(offer, report)?;
         self.record_route_step(offer.get_waybill(), false, report)?;
+        self.index_undelivered_offer(offer);
+        self.check_refused_name(offer.get_waybill(), report)?;
+        if self
+            .read_waybill(offer.get_waybill())?
+            .has_refused_acceptance
+        {
+            self.request_recount(&route.source)?;
+        }
         self.update_offer(offer, |row| {
             (row.cancellation, row.is_cancellation_corrected) = (Some(counts), is_corrected)
         })?;
@@ -291,6 +295,9 @@ impl ExactExecutor<'_, '_> {
         } else if let Some(buffer) = self.find_offer(name, report)? {
             if report.is_legacy() {
                 self.store_legacy_match(&buffer, report);
+                // Its conflict may not name both rows, so not even a revoked writer's request is deferred.
+                ExactExecutor::new(self.base)
+                    .record_unlisted_goods(buffer.decode_offer()?.handoff.route, report)?;
             }
             self.record_waybill_step(buffer.decode_offer()?.get_waybill(), report)?;
         }

@@ -7,7 +7,7 @@ use super::offer::{Offer, Waybill};
 use super::{ExactExecutor, Report};
 use crate::identity::Identity;
 use crate::reason::NOT_FOUND;
-use crate::rows::{Delivery, OfferState, Route, Table};
+use crate::rows::{Delivery, OfferState, Table};
 use crate::rules::{Mode, Verdict, ensure};
 
 /// An acceptance is compared with this many open offers or early receipts of its waybill. Two already
@@ -129,7 +129,8 @@ impl ExactExecutor<'_, '_> {
         }
         self.request_recounts_if_reused(waybill)?;
         let delivery = self.build_delivery(waybill.route, quantity, true, report)?;
-        if self.may_repeat_legacy_delivery(waybill, report)? {
+        let is_alias = self.read_waybill(waybill)?.aliased_name.is_some();
+        if is_alias || report.is_legacy() || self.has_legacy_delivery(waybill)? {
             self.request_recount(destination)?;
         }
         match content_match {
@@ -196,7 +197,7 @@ impl ExactExecutor<'_, '_> {
         let slot = self.resolve_early_receipt(waybill, number);
         self.write_record(slot, &delivery);
         self.set_unmatched(waybill, true)?;
-        self.count_unmatched_receipts(waybill.route, 1)?;
+        self.update_receipt_flags(waybill)?;
         self.check_open_near_match(waybill)
     }
 
@@ -220,21 +221,36 @@ impl ExactExecutor<'_, '_> {
             waybill,
             row.matched_receipt_count + 1 < row.early_receipt_count,
         )?;
-        self.count_unmatched_receipts(waybill.route, -1)?;
+        self.update_receipt_flags(waybill)?;
         self.update_offer(offer, |row| row.delivery = delivery)?;
         self.request_recounts_if_reused(waybill)
     }
 
     /// Until its offer arrives, an early receipt may mean a handoff that an earlier version ended without a record.
-    fn count_unmatched_receipts(&mut self, route: Route<'_>, change: i64) -> Verdict {
-        for stock in [route.source, route.destination()] {
-            let mut row = self.read_stock(&stock)?;
-            if row.history.has_legacy_quantity {
-                let count = &mut row.history.unmatched_receipt_count;
-                *count = count.saturating_add_signed(change);
-                self.write_stock(&stock, row)?;
+    /// Those versions delete an empty row, so a source without any movement may have had such a handoff too.
+    fn update_receipt_flags(&mut self, waybill: Waybill<'_>) -> Verdict {
+        let (row, source) = (
+            self.read_waybill(waybill)?,
+            self.read_stock(&waybill.route.source)?,
+        );
+        let is_source_in_doubt = source.history.has_legacy_quantity || source.is_unused();
+        let sides = [
+            (waybill.route.source, false),
+            (waybill.route.destination(), is_source_in_doubt),
+        ];
+        let mut flagged_counts = row.flagged_counts;
+        for ((stock, is_in_doubt), counts) in sides.iter().zip(&mut flagged_counts) {
+            let history = self.read_stock(stock)?.history;
+            let was_flagged = *counts == Some(history.counts);
+            let is_flagged = row.has_unmatched_receipt()
+                && (was_flagged || *is_in_doubt || history.has_legacy_quantity);
+            *counts = is_flagged.then_some(history.counts);
+            if is_flagged != was_flagged {
+                let count = (history.unmatched_receipt_count + u64::from(is_flagged))
+                    .saturating_sub(was_flagged.into());
+                self.update_stock(stock, |row| row.history.unmatched_receipt_count = count)?;
             }
         }
-        Ok(())
+        self.update_waybill(waybill, |row| row.flagged_counts = flagged_counts)
     }
 }

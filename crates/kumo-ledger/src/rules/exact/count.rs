@@ -38,7 +38,11 @@ impl ExactExecutor<'_, '_> {
             true => count.counted,
             false => (row.balance.quantity + count.counted).saturating_sub(observed_quantity),
         };
-        let may_be_short = is_exact && (row.balance.is_disputed || row.balance.needs_recount);
+        let may_be_short = is_exact
+            && (row.balance.is_disputed
+                || row.history.is_recount_requested
+                || row.get_shortfall() > 0
+                || row.history.unmatched_receipt_count > 0);
         ensure(
             row.balance.quantity >= row.balance.reserved
                 || may_be_short
@@ -52,6 +56,8 @@ impl ExactExecutor<'_, '_> {
             is_recount_deferred: false,
             depends_on_pending_inflow: false,
             has_correction: false,
+            has_revoked_request: false,
+            has_refused_outflow: false,
             has_legacy_quantity: false,
             unmatched_receipt_count: 0,
             ..row.history

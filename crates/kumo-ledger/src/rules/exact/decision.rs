@@ -159,14 +159,23 @@ impl ExactExecutor<'_, '_> {
         Ok(true)
     }
 
+    pub(super) fn update_reported_rows(
+        &mut self,
+        operation: &Operation<'_>,
+        report: Report<'_>,
+        update: impl Fn(&mut StockRow),
+    ) -> Verdict {
+        let mut keys = StockKeys::new();
+        self.collect_stock_keys(operation, report, &mut keys)?;
+        self.update_rows(&keys, update)
+    }
+
     pub(super) fn mark_rows_corrected(
         &mut self,
         operation: &Operation<'_>,
         report: Report<'_>,
     ) -> Verdict {
-        let mut keys = StockKeys::new();
-        self.collect_stock_keys(operation, report, &mut keys)?;
-        self.update_rows(&keys, |row| {
+        self.update_reported_rows(operation, report, |row| {
             mark_corrected(row, report);
             // Whether this operation changes the row may depend on the order of the corrections.
             if report.mode == Mode::Correction {
@@ -232,7 +241,7 @@ impl ExactExecutor<'_, '_> {
                             return Ok(());
                         }
                         decision = Decision::Resolved;
-                        executor.discard_operation(operation, report, repetitions)
+                        executor.discard_operation(operation, report)
                     },
                 )
             })?;
@@ -240,12 +249,10 @@ impl ExactExecutor<'_, '_> {
         self.close_conflict(id, decision)
     }
 
-    fn discard_operation(
-        &mut self,
-        operation: &Operation<'_>,
-        report: Report<'_>,
-        repetitions: &Repetitions<'_>,
-    ) -> Verdict {
+    fn discard_operation(&mut self, operation: &Operation<'_>, report: Report<'_>) -> Verdict {
+        self.update_reported_rows(operation, report, |row| {
+            row.history.is_recount_requested |= row.history.has_revoked_request
+        })?;
         for (stock, direction, quantity) in list_changes(operation, report) {
             let (mut row, follows_counts) =
                 self.begin_movement(&stock, direction, quantity, report)?;
@@ -254,7 +261,7 @@ impl ExactExecutor<'_, '_> {
             }
             // This entry or another may replace a movement that a count already includes.
             if !follows_counts
-                && (!operation.is_handoff_end() || repetitions.has_other_movement(&stock))
+                || (report.is_legacy() && self.may_miss_version_1_count(&stock, &row)?)
             {
                 row.request_recount();
             }

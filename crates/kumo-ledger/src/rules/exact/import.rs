@@ -1,13 +1,40 @@
-//! Corrections of imports of opening stock.
+//! Imports of opening stock.
 
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
 use crate::identity::Identity;
+use crate::operation::Operation;
 use crate::rows::{Delivery, StockKey, Table};
 use crate::rules::Verdict;
-use crate::rules::import::MarkerState;
+use crate::rules::import::{MarkerState, find_marker};
+
+/// Recognizes the receipts that an import marker guards.
+#[derive(Default)]
+pub(super) struct ImportTracker {
+    follows_marker: bool,
+}
+
+impl ImportTracker {
+    /// Returns the row of `operation`, which is the next one of its entry, if it is such a receipt.
+    pub fn find_imported_row<'a>(&mut self, operation: &Operation<'a>) -> Option<StockKey<'a>> {
+        if let Operation::Receive(stock, _) = *operation {
+            return self.follows_marker.then_some(stock);
+        }
+        self.follows_marker = find_marker(operation).is_some();
+        None
+    }
+}
 
 impl ExactExecutor<'_, '_> {
+    /// Call it before the receipt of an import, whose stocktake may include any concurrent movement.
+    pub(super) fn begin_import(&mut self, stock: &StockKey<'_>, report: Report<'_>) -> Verdict {
+        self.update_stock(stock, |row| {
+            row.history.is_recount_requested |=
+                row.history.movements != report.observed.state.unwrap_or_default().history;
+            row.history.has_import = !report.is_legacy();
+        })
+    }
+
     /// Corrects a receipt that an import marker guards. `position` is the marker's key and the receipt's index after it.
     pub(super) fn correct_import(
         &mut self,

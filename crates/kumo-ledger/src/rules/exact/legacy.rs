@@ -28,6 +28,9 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn convert_legacy_rows(&mut self, name: &[u8]) -> Verdict {
         let mut list = self.base.read_shipments(name)?;
         if !list.items.is_empty() {
+            // Rejected offers come last, so that they match the early receipts.
+            list.items
+                .sort_by_key(|shipment| shipment.state == ShipmentState::OfferRejected);
             for shipment in std::mem::take(&mut list.items) {
                 self.convert_shipment(get_base_name(name), &shipment)?;
             }
@@ -93,7 +96,11 @@ impl ExactExecutor<'_, '_> {
                 }
             }
         }
-        self.insert_offer(offer, row, writer)
+        self.insert_offer(offer, row, writer)?;
+        match shipment.state {
+            ShipmentState::OfferRejected => self.match_early_receipt(offer),
+            _ => Ok(()),
+        }
     }
 
     fn read_legacy_index(&mut self, name: &[u8]) -> Verdict<(Slot, Vec<LegacyOffer>)> {
@@ -253,19 +260,15 @@ impl ExactExecutor<'_, '_> {
         let candidates = self.list_legacy_candidates(name, report.observed)?;
         if candidates.len() > 1 || report.observed.handoff.is_none() {
             for (buffer, _) in candidates {
-                self.request_route_recounts(buffer.decode_offer()?.handoff.route)?;
+                self.record_unlisted_goods(buffer.decode_offer()?.handoff.route, report)?;
             }
         }
         Ok(())
     }
 
-    /// Whether an acceptance by content may repeat a delivery that was ordered under an earlier version.
-    pub(super) fn may_repeat_legacy_delivery(
-        &mut self,
-        waybill: Waybill<'_>,
-        report: Report<'_>,
-    ) -> Verdict<bool> {
+    /// Whether `waybill` may be among the last deliveries that version 2 recorded.
+    pub(super) fn has_legacy_delivery(&mut self, waybill: Waybill<'_>) -> Verdict<bool> {
         let (_, deliveries) = self.base.read_deliveries(waybill.route.to)?;
-        Ok(report.is_legacy() || deliveries.contains(waybill.name, waybill.route))
+        Ok(deliveries.contains(waybill.name, waybill.route))
     }
 }

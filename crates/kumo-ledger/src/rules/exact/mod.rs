@@ -7,11 +7,13 @@ mod closing;
 mod content;
 mod count;
 mod decision;
+mod duplicate;
 mod import;
 mod legacy;
 mod near_match;
 mod observe;
 mod offer;
+mod refusal;
 mod rejection;
 mod repetition;
 mod reservation;
@@ -25,6 +27,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use self::decision::preview_exact_correction;
+use self::import::ImportTracker;
 use self::repetition::Repetitions;
 use super::{Executor, Mode, Step, Verdict, declare_keys, decode_row, ensure};
 use crate::MAX_NAMED_VALUE_BYTES;
@@ -58,9 +61,19 @@ impl<'a> Report<'a> {
     }
 
     /// Offers and early receipts are matched at their own positions, so that the order of corrections has no
-    /// effect. An earlier version has not done that for its conflicts.
+    /// effect.
     fn may_match_receipts(&self) -> bool {
-        self.mode != Mode::Correction || self.is_legacy()
+        self.mode != Mode::Correction
+    }
+
+    /// Returns the name in the offer that the writer saw under `name`, which may be an alias.
+    fn get_offer_name(&self, name: &'a [u8]) -> &'a [u8] {
+        let is_valid = |name: &&[u8]| {
+            (1..=crate::MAX_NAME_BYTES).contains(&name.len()) && str::from_utf8(name).is_ok()
+        };
+        Some(self.get_state().names)
+            .filter(is_valid)
+            .unwrap_or(name)
     }
 
     fn get_state(&self) -> ObservedState<'a> {
@@ -90,7 +103,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         self.check_value_bytes(bytes)?;
         let conflict_rows = self.read_resolved_conflicts(bytes)?;
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows)?;
-        let (mut index, mut keys) = (0, KeyList::default());
+        let (mut index, mut keys, mut imports) = (0, KeyList::default(), ImportTracker::default());
         visit_operations::<true, Reason>(bytes, |operation, observed| {
             let id = prefix.compute_identity(self.base.id, index);
             let report = Report {
@@ -99,8 +112,16 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
                 mode: Mode::Normal,
             };
             self.base.next_slot = keys.len();
+            let imported_row = imports.find_imported_row(operation);
+            if prefix.request.is_some() {
+                self.record_requested_end(report);
+            }
             visit(self.base, operation, observed, &mut |base| {
-                ExactExecutor::new(base).execute_in_entry(operation, report, index, &repetitions)
+                let mut executor = ExactExecutor::new(base);
+                if let Some(stock) = &imported_row {
+                    executor.begin_import(stock, report)?;
+                }
+                executor.execute_in_entry(operation, report, index, &repetitions)
             })?;
             declare_keys(operation, &mut keys);
             index += 1;

@@ -85,21 +85,21 @@ impl ExactExecutor<'_, '_> {
         Ok((slot, self.read_record(slot)?.unwrap_or_default()))
     }
 
-    /// Requests recounts if the early receipt `report` nearly matches a handoff that may have ended concurrently.
+    /// Requests recounts if the early receipt `report` nearly matches an open or ended handoff.
     pub(super) fn check_offered_routes(
         &mut self,
         waybill: Waybill<'_>,
         report: Report<'_>,
     ) -> Verdict {
         let (_, row) = self.read_offered_routes(waybill)?;
-        if report.mode != Mode::Normal || row.steps != report.get_state().source_counts {
-            for (source, is_accepted) in &row.sources {
-                self.compare_routes(
-                    waybill.route,
-                    build_route(source, waybill.route.to),
-                    *is_accepted,
-                )?;
-            }
+        let may_be_concurrent =
+            report.mode != Mode::Normal || row.steps != report.get_state().source_counts;
+        for (source, is_accepted) in &row.sources {
+            self.compare_routes(
+                waybill.route,
+                build_route(source, waybill.route.to),
+                *is_accepted && may_be_concurrent,
+            )?;
         }
         Ok(())
     }

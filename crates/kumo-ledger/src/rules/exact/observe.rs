@@ -5,6 +5,7 @@ use kumo_log::field::write_integer;
 use kumo_view::{KeyList, Reason};
 
 use super::closing::OfferBuffer;
+use super::import::ImportTracker;
 use super::offer::{Offer, Waybill};
 use super::repetition::Repetitions;
 use super::{ExactExecutor, Report};
@@ -24,7 +25,7 @@ impl ExactExecutor<'_, '_> {
     /// fails if the entry is malformed or has recorded fields other than the ended offers of a correction.
     pub fn prepare_entry(&mut self, bytes: &[u8]) -> Verdict<Vec<u8>> {
         let (prefix, bytes) = Prefix::split_entry(bytes)?;
-        let mut client_prefix = prefix;
+        let (mut client_prefix, mut imports) = (prefix, ImportTracker::default());
         let conflict_rows = self.read_resolved_conflicts(bytes).unwrap_or_default();
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows).unwrap_or_default();
         let (mut prepared, mut states, mut keys) = (Vec::new(), Vec::new(), KeyList::default());
@@ -43,8 +44,10 @@ impl ExactExecutor<'_, '_> {
             let start = prepared.len() + range.start - copied_length;
             prepared.extend_from_slice(&bytes[copied_length..range.end - instance_length]);
             copied_length = range.end;
+            let imported_row = imports.find_imported_row(operation);
             let state = self.observe_operation(
                 operation,
+                imported_row.is_some(),
                 instance,
                 client_state.unwrap_or_default().names,
                 !conflict_rows.is_empty(),
@@ -63,6 +66,9 @@ impl ExactExecutor<'_, '_> {
                             observed,
                             mode: Mode::Normal,
                         };
+                        if let Some(stock) = &imported_row {
+                            self.begin_import(stock, report)?;
+                        }
                         self.execute_in_entry(operation, report, index, &repetitions)
                     },
                 );
@@ -84,6 +90,7 @@ impl ExactExecutor<'_, '_> {
     fn observe_operation(
         &mut self,
         operation: &Operation<'_>,
+        is_import: bool,
         client_instance: Option<u64>,
         ended_offers: &[u8],
         has_resolution: bool,
@@ -93,6 +100,7 @@ impl ExactExecutor<'_, '_> {
             self.observe_conflict_keys(operation)?,
             self.observe_offer(operation)?,
         );
+        let aliased_name = self.find_aliased_name(operation)?;
         let mut observed = Observed::default();
         let mut state = ObservedState {
             names: &conflict_keys,
@@ -123,6 +131,8 @@ impl ExactExecutor<'_, '_> {
                 }
             }
             (Operation::AcceptHandoff(name, acceptance), None) => {
+                state.names = aliased_name.as_deref().unwrap_or_default();
+                let name = aliased_name.as_deref().unwrap_or(name);
                 waybill = acceptance.route.map(|route| Waybill { name, route });
                 if let Some(waybill) = waybill {
                     state.source_counts = self.read_offered_routes(waybill)?.1.steps;
@@ -156,6 +166,10 @@ impl ExactExecutor<'_, '_> {
             if let Some(stock) = movement.credited {
                 let row = self.read_stock(&stock)?;
                 state.destination_counts = row.history.counts;
+                state.has_seen_import = is_import || row.history.has_import;
+                if is_import {
+                    state.history = row.history.movements;
+                }
                 if has_resolution {
                     state.unreserved_quantity = row.get_unreserved_quantity();
                 }
@@ -188,6 +202,21 @@ impl ExactExecutor<'_, '_> {
             row.last_cancelled_quantity,
         ];
         Ok(quantity < offer.handoff.quantity && earlier_quantities.contains(&Some(quantity)))
+    }
+
+    /// Returns the name in the offer, if `operation` is an acceptance by content whose name was only ever an alias.
+    fn find_aliased_name(&mut self, operation: &Operation<'_>) -> Verdict<Option<Vec<u8>>> {
+        let Operation::AcceptHandoff(
+            name,
+            Acceptance {
+                route: Some(route), ..
+            },
+        ) = *operation
+        else {
+            return Ok(None);
+        };
+        let row = self.read_waybill(Waybill { name, route })?;
+        Ok(row.aliased_name.filter(|_| row.offer_count == 0))
     }
 
     fn observe_conflict_keys(&mut self, operation: &Operation<'_>) -> Verdict<Vec<u8>> {

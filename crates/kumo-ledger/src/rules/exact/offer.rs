@@ -99,6 +99,7 @@ impl ExactExecutor<'_, '_> {
         self.convert_legacy_rows(name)?;
         let offer = self.build_offer(name, transfer, report);
         let (waybill, mut delivery) = (offer.get_waybill(), None);
+        let is_new = !self.has_offer(offer);
         if report.mode == Mode::Normal {
             let slot = self.base.resolve_row(Table::Handoff, &[name]);
             let is_open = self.base.transaction.get(slot).is_some()
@@ -107,14 +108,15 @@ impl ExactExecutor<'_, '_> {
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
             self.record_waybill_step(waybill, report)?;
-        } else if !self.has_offer(offer) {
+        } else if is_new {
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
         }
         self.withdraw_stock(&transfer.source, report)?;
         self.update_offer(offer, |row| {
             (row.state, row.delivery) = (OfferState::Recorded, row.delivery.or(delivery))
         })?;
-        if report.may_match_receipts() {
+        self.check_refused_name(waybill, report)?;
+        if is_new || report.may_match_receipts() {
             self.match_early_receipt(offer)?;
         }
         self.record_route_step(waybill, false, report)
@@ -137,6 +139,7 @@ impl ExactExecutor<'_, '_> {
         };
         self.insert_offer(offer, row, self.base.writer)?;
         if state == OfferState::Conflict {
+            self.index_undelivered_offer(offer);
             self.match_early_receipt(offer)?;
         }
         self.record_waybill_step(offer.get_waybill(), report)
@@ -214,6 +217,7 @@ impl ExactExecutor<'_, '_> {
         let slot = self.resolve_record(Table::Offer, id);
         row.quantity = offer.handoff.quantity;
         self.write_record(slot, &row);
+        self.index_alias(&row, offer.handoff.route)?;
         if offer.handoff.id == Identity::ZERO {
             self.index_legacy_offer(offer, writer)?;
         }
@@ -243,6 +247,7 @@ impl ExactExecutor<'_, '_> {
             new.alias = self
                 .open_handoff(offer)?
                 .map(|alias| (offer.name.to_vec(), alias));
+            self.index_alias(&new, route)?;
             self.update_waybill(offer.get_waybill(), |row| row.open_offers.push(id))?;
         } else if old.is_open() && !new.is_open() {
             let name = old.alias.as_ref().map_or(offer.name, |(_, alias)| alias);
@@ -279,9 +284,23 @@ impl ExactExecutor<'_, '_> {
         if new.is_contradictory() {
             self.request_recount(&route.source)?;
         }
+        // The offer may have been entered again, and accepted too.
+        if new.state == OfferState::Discarded && new.delivery.is_some() {
+            self.request_recount(&route.destination())?;
+        }
         let slot = self.resolve_record(Table::Offer, id);
         self.write_record(slot, &new);
         Ok(())
+    }
+
+    /// Lets an acceptance by content find the offer in `row` by its alias, also after it has ended.
+    fn index_alias(&mut self, row: &OfferRow, route: Route<'_>) -> Verdict {
+        let Some((name, alias)) = &row.alias else {
+            return Ok(());
+        };
+        self.update_waybill(Waybill { name: alias, route }, |row| {
+            row.aliased_name = Some(name.clone())
+        })
     }
 
     /// Opens `offer` under its name, or else under the returned alias.

@@ -4,7 +4,7 @@ use kumo_log::codec;
 use kumo_view::Reason;
 
 use super::decision::StockKeys;
-use super::offer::Waybill;
+use super::import::ImportTracker;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
 use crate::application::contains_operation;
@@ -53,7 +53,10 @@ impl ExactExecutor<'_, '_> {
     /// Records the entry `bytes`, which its writer saw applied. Returns whether it is a conflict.
     pub fn record_rejection(&mut self, bytes: &[u8], reason: Reason) -> Verdict<bool> {
         self.defers_recounts = reason == Reason::WRITER_REVOKED;
-        if !self.insert_request(Prefix::split_entry(bytes)?.0.request)? {
+        let request = Prefix::split_entry(bytes)?.0.request;
+        if !self.insert_request(request)? {
+            // No decision follows a duplicate.
+            self.defers_recounts = false;
             self.visit_reports(bytes, Mode::Normal, Self::record_duplicate)?;
             return Ok(false);
         }
@@ -69,9 +72,18 @@ impl ExactExecutor<'_, '_> {
         } else {
             OfferState::Conflict
         };
-        let mut marker_state = MarkerState::Absent;
+        let (mut marker_state, mut imports) = (MarkerState::Absent, ImportTracker::default());
         self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
             marker_state = marker_state.advance(operation, executor.base.transaction);
+            if let Some(stock) = imports.find_imported_row(operation)
+                && marker_state == MarkerState::Absent
+                && !executor.read_stock(&stock)?.history.has_import
+            {
+                executor.begin_import(&stock, report)?;
+            }
+            if request.is_some() {
+                executor.record_requested_end(report);
+            }
             match *operation {
                 Operation::Count(ref count) => executor.record_rejected_count(count, report)?,
                 Operation::Receive(stock, _) if marker_state == MarkerState::OtherQuantity => {
@@ -90,7 +102,9 @@ impl ExactExecutor<'_, '_> {
                 Operation::CancelHandoff(name) => {
                     executor.record_rejected_end(name, None, report)?
                 }
-                Operation::CorrectConflict(id) => executor.dispute_resolution(id, report)?,
+                Operation::CorrectConflict(id) => {
+                    ExactExecutor::new(executor.base).dispute_resolution(id, report)?
+                }
                 _ => {}
             }
             for (stock, direction, quantity) in list_changes(operation, report) {
@@ -122,21 +136,6 @@ impl ExactExecutor<'_, '_> {
         Ok(is_unknown)
     }
 
-    /// The first entry of the request has recorded the goods. Either one may tell when they moved.
-    fn record_duplicate(&mut self, operation: &Operation<'_>, report: Report<'_>) -> Verdict {
-        if let Operation::Count(count) = operation {
-            self.request_recount(&count.stock)?;
-        }
-        for (stock, direction, _) in list_changes(operation, report) {
-            if self.get_observed_counts(&stock, direction, report)?
-                != self.read_stock(&stock)?.history.counts
-            {
-                self.request_recount(&stock)?;
-            }
-        }
-        Ok(())
-    }
-
     /// The writer of a rejected `conflict.resolve` may have entered the movements separately, or knew that
     /// the goods did not move. The entry that it names may even be applied in this order.
     pub(super) fn record_rejected_resolution(
@@ -155,37 +154,5 @@ impl ExactExecutor<'_, '_> {
         };
         self.count_decided_rows(&keys)?;
         self.request_recounts(&keys)
-    }
-
-    /// Records the counts and the acceptances by content of the entry `bytes`, which its own writer saw rejected
-    /// and saved anyway. An acceptance that equals the last delivery may be that of the next shipment.
-    pub fn record_refused_counts(&mut self, bytes: &[u8], reason: Reason) -> Verdict {
-        self.defers_recounts = reason == Reason::WRITER_REVOKED;
-        self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
-            let stock = match *operation {
-                Operation::Count(ref count) => count.stock,
-                Operation::AcceptHandoff(name, acceptance) if !executor.defers_recounts => {
-                    let Some(waybill) = acceptance.route.map(|route| Waybill { name, route })
-                    else {
-                        return Ok(());
-                    };
-                    executor.update_waybill(waybill, |row| row.has_refused_acceptance = true)?;
-                    // It may also contradict the cancellation of an earlier offer.
-                    if executor.read_waybill(waybill)?.offer_count > 1 {
-                        executor.record_refusal(&waybill.route.source, report)?;
-                    }
-                    waybill.route.destination()
-                }
-                _ => return Ok(()),
-            };
-            executor.record_refusal(&stock, report)
-        })
-    }
-
-    fn record_refusal(&mut self, stock: &StockKey<'_>, report: Report<'_>) -> Verdict {
-        self.update_stock(stock, |row| {
-            row.history.refused_counts += report.id;
-            row.request_recount();
-        })
     }
 }

@@ -17,7 +17,7 @@ use crate::observed::{Fact, Observed};
 use crate::operation::{Operation, count_operations, list_resolved_ids, visit_operations};
 use crate::prefix::Prefix;
 use crate::reason::OVERFLOW;
-use crate::rows::{Route, StockKey};
+use crate::rows::{Route, StockKey, StockRow};
 use crate::rules::{Mode, Verdict, ensure};
 use crate::{MAX_LIST_LENGTH, MAX_QUANTITY};
 
@@ -71,10 +71,8 @@ impl Original<'_> {
 pub(super) struct Repetitions<'a> {
     /// By the index of the batch's operation that repeats it.
     originals: BTreeMap<usize, Original<'a>>,
-    /// The rows of the batch's other movements.
-    other_rows: Vec<StockKey<'a>>,
-    /// Whether those may replace a legacy movement, which does not show the counts that it preceded.
-    has_legacy_original: bool,
+    /// Whether the batch also counts or moves other goods. Its movements may then be at any time before or after a count.
+    is_inexact: bool,
 }
 
 impl<'a> Repetitions<'a> {
@@ -104,39 +102,38 @@ impl<'a> Repetitions<'a> {
                 ensure(unmatched.len() <= MAX_LIST_LENGTH, OVERFLOW)
             })?;
         }
-        let mut index = 0;
-        visit_operations::<false, Reason>(bytes, |operation, _| {
-            if let Some(content) = Content::from_operation(operation) {
-                if let Some(position) = unmatched
-                    .iter()
-                    .position(|original| original.content == content)
-                {
+        let (has_movements, mut index, mut has_adjustment) = (!unmatched.is_empty(), 0, false);
+        visit_operations::<false, Reason>(bytes, |operation, observed| {
+            let content = Content::from_operation(operation);
+            let get_instance = |observed: &Observed<'_>| {
+                observed
+                    .state?
+                    .instance
+                    .filter(|_| operation.is_handoff_end())
+            };
+            let position = unmatched.iter().position(|original| {
+                let instances = get_instance(&original.observed).zip(get_instance(observed));
+                content.as_ref() == Some(&original.content)
+                    && instances.is_none_or(|(first, second)| first == second)
+            });
+            match (position, operation) {
+                (Some(position), _) => drop(
                     repetitions
                         .originals
-                        .insert(index, unmatched.remove(position));
-                } else if let Some(movement) = content.movement {
-                    repetitions
-                        .other_rows
-                        .extend(movement.debited.into_iter().chain(movement.credited));
-                }
+                        .insert(index, unmatched.remove(position)),
+                ),
+                (None, Operation::Adjust(_, 0..)) => has_adjustment = true,
+                (None, _) => repetitions.is_inexact |= has_movements && operation.reports_goods(),
             }
             index += 1;
             Ok(())
         })?;
-        repetitions.has_legacy_original = unmatched
-            .iter()
-            .any(|original| original.get_report().is_legacy());
+        repetitions.is_inexact |= has_adjustment && !unmatched.is_empty();
         Ok(repetitions)
     }
 
     pub fn is_repeated(&self, id: Identity) -> bool {
         self.originals.values().any(|original| original.id == id)
-    }
-
-    pub fn has_other_movement(&self, stock: &StockKey<'_>) -> bool {
-        self.other_rows
-            .iter()
-            .any(|other| other.names() == stock.names())
     }
 }
 
@@ -170,9 +167,10 @@ impl ExactExecutor<'_, '_> {
         index: usize,
         repetitions: &Repetitions<'_>,
     ) -> Verdict {
-        if repetitions.has_legacy_original {
-            for (stock, ..) in list_changes(operation, report) {
-                self.request_recount(&stock)?;
+        if repetitions.is_inexact {
+            let original = repetitions.originals.get(&index).map(Original::get_report);
+            for report in [report].into_iter().chain(original) {
+                self.update_reported_rows(operation, report, StockRow::request_recount)?;
             }
         }
         match (repetitions.originals.get(&index), operation) {

@@ -22,8 +22,8 @@ impl ExactExecutor<'_, '_> {
 
     pub(super) fn write_stock(&mut self, stock: &StockKey<'_>, mut row: StockRow) -> Verdict {
         ensure(row.balance.quantity <= MAX_QUANTITY, OVERFLOW)?;
-        if self.defers_recounts && !row.balance.needs_recount {
-            row.history.is_recount_deferred |=
+        if self.defers_recounts && !self.read_stock(stock)?.history.is_recount_requested {
+            row.history.has_revoked_request |=
                 std::mem::take(&mut row.history.is_recount_requested);
         }
         let slot = self.base.resolve_row(Table::Stock, &stock.names());
@@ -72,7 +72,11 @@ impl ExactExecutor<'_, '_> {
     }
 
     /// A count that was ordered under version 1 has no stamp, so only its own log is known to have seen it.
-    fn may_miss_version_1_count(&mut self, stock: &StockKey<'_>, row: &StockRow) -> Verdict<bool> {
+    pub(super) fn may_miss_version_1_count(
+        &mut self,
+        stock: &StockKey<'_>,
+        row: &StockRow,
+    ) -> Verdict<bool> {
         let slot = self.base.resolve_row(Table::LastCount, &stock.names());
         let count_id = self.base.read_count_id(slot)?;
         Ok(row.balance.count_stamp == 0 && count_id.is_some_and(|id| id.log != self.base.id.log))
@@ -147,6 +151,9 @@ impl ExactExecutor<'_, '_> {
             self.begin_change(stock, Direction::Inflow, quantity, report)?;
         if is_effective {
             row.balance.quantity += quantity;
+            // The import's stocktake may include these goods.
+            row.history.is_recount_requested |=
+                row.history.has_import && !report.get_state().has_seen_import;
         }
         if report.mode != Mode::Normal {
             row.repay_shortfall();
@@ -228,6 +235,7 @@ fn get_pending_quantity(row: &mut StockRow, direction: Direction) -> &mut u64 {
 /// A legacy conflict does not show exactly which counts and shortfalls it preceded.
 pub(super) fn mark_corrected(row: &mut StockRow, report: Report<'_>) {
     row.history.has_correction = true;
-    row.history.is_recount_requested |= row.history.is_recount_deferred || report.is_legacy();
+    row.history.is_recount_requested |=
+        row.history.is_recount_deferred || row.history.has_revoked_request || report.is_legacy();
     row.balance.is_disputed = true;
 }

@@ -148,12 +148,18 @@ impl World {
             let sites = goods.from.iter().chain(&goods.to);
             keys.extend(sites.filter_map(|site| self.find_shelf(site, &goods.item)));
         }
-        for truck in &self.trucks {
-            if truck
-                .unchecked_id
-                .is_some_and(|id| hub.get_outcome(id) != APPLIED)
+        // Version 1 recorded only the name of a handoff, so the group's preview names those rows.
+        if hub
+            .list_conflicts()
+            .iter()
+            .any(|conflict| conflict.goods.is_empty())
+        {
+            for change in hub
+                .list_groups()
+                .into_iter()
+                .flat_map(|group| group.changes)
             {
-                keys.extend([truck.source, truck.destination]);
+                keys.extend(self.find_shelf(&change.site, &change.item));
             }
         }
         keys
@@ -180,6 +186,9 @@ impl World {
                     });
                 }
             }
+        }
+        if !hub.list_conflicts().is_empty() {
+            return Ok(());
         }
         match [ReusedWaybills, Upgrade, SkippedPrechecks]
             .iter()

@@ -28,6 +28,7 @@ impl World {
         let may_resolve = self.is_enabled(Resolves) && self.device().rules_version == RULES_VERSION;
         let entries = match self.movements.get(&id).filter(|_| may_resolve).cloned() {
             Some(movement) if self.random.random_bool(0.7) => self.build_resolution(id, &movement),
+            None if may_resolve && self.random.random_bool(0.3) => self.build_new_report(id),
             _ => None,
         };
         let mut trial_device = self.device().clone();
@@ -39,10 +40,33 @@ impl World {
             for entry in &entries {
                 self.write_entry(entry, WriteOptions::default());
             }
-            self.movements.get_mut(&id).unwrap().is_resolved = true;
+            self.movements
+                .entry(id)
+                .and_modify(|movement| movement.is_resolved = true);
         } else {
             self.write_entry(&build_decision("correct", id), WriteOptions::default());
         }
+    }
+
+    /// Returns the entries that dismiss the count `id`, or resolve a truck's report and enter it again.
+    fn build_new_report(&mut self, id: EntryId) -> Option<Vec<Value>> {
+        let (operation, mut entries) = (
+            self.operations[&id].clone(),
+            vec![build_decision("resolve", id)],
+        );
+        if operation["type"] == "stock.count" {
+            return Some(entries);
+        }
+        // Another truck may have a shared name by now.
+        self.trucks.iter().find(|truck| truck.has_end(id))?;
+        operation["handoff"]
+            .as_str()?
+            .starts_with("unique")
+            .then(|| entries.push(operation))?;
+        Some(match self.random.random_bool(0.5) {
+            true => vec![build_batch(entries)],
+            false => entries,
+        })
     }
 
     /// Returns the entries that resolve the conflict `id`, and record what really moved.

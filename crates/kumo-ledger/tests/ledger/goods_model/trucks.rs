@@ -27,10 +27,10 @@ pub struct Truck {
     pub quantity: u64,
     pub state: TruckState,
     offer_id: EntryId,
+    /// Whether version 1 may have ended its handoff, which leaves no row that a name could find.
+    is_of_version_1: bool,
     acceptance_ids: Vec<EntryId>,
     cancellation_ids: Vec<EntryId>,
-    /// An acceptance by name that was saved although its writer saw no handoff.
-    pub unchecked_id: Option<EntryId>,
 }
 
 impl Truck {
@@ -44,7 +44,7 @@ impl Truck {
     }
 
     pub fn has_end(&self, id: EntryId) -> bool {
-        self.acceptance_ids.contains(&id) || self.cancellation_ids.contains(&id)
+        self.list_end_ids().contains(&id)
     }
 
     pub fn matches(&self, handoff: &HandoffItem) -> bool {
@@ -95,9 +95,9 @@ impl World {
                 quantity,
                 state: TruckState::InTransit,
                 offer_id,
+                is_of_version_1: self.devices[0].rules_version == 1,
                 acceptance_ids: Vec::new(),
                 cancellation_ids: Vec::new(),
-                unchecked_id: None,
             });
         }
     }
@@ -221,17 +221,17 @@ impl World {
             }
             None if self.is_enabled(SkippedPrechecks)
                 && truck.waybill.starts_with("unique")
+                && !truck.is_of_version_1
                 && change > 0 =>
             {
                 let options = WriteOptions {
                     skips_precheck: true,
                     ..WriteOptions::default()
                 };
-                self.trucks[index].unchecked_id =
-                    self.write_entry(&build_acceptance(&truck.waybill), options);
-                (self.trucks[index].unchecked_id).inspect(|_| {
-                    self.shelves.get_mut(&truck.destination).unwrap().quantity += change
-                })
+                self.write_entry(&build_acceptance(&truck.waybill), options)
+                    .inspect(|_| {
+                        self.shelves.get_mut(&truck.destination).unwrap().quantity += change
+                    })
             }
             _ => self.record_changes(
                 build_waybill(
@@ -245,9 +245,7 @@ impl World {
             ),
         };
         // The crew insists on goods that have arrived. Only version 3 records that.
-        let is_insistent = change > 0
-            && self.device().rules_version >= 3
-            && !(self.features.contains(&Removal) && self.device().name == "cy");
+        let is_insistent = change > 0 && self.device().rules_version >= 3;
         let id = id.or_else(|| {
             let acceptance = build_waybill(
                 "handoff.accept",

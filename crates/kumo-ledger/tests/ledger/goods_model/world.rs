@@ -49,6 +49,7 @@ pub struct World {
     pub shelves: BTreeMap<ShelfKey, Shelf>,
     pub trucks: Vec<Truck>,
     pub movements: BTreeMap<EntryId, Movement>,
+    pub operations: BTreeMap<EntryId, Value>,
     pub guaranteed_ids: Vec<EntryId>,
     /// The retry of each write that has one.
     retry_ids: BTreeMap<EntryId, EntryId>,
@@ -83,6 +84,7 @@ impl World {
             shelves: keys.map(|key| (key, Shelf::default())).collect(),
             trucks: Vec::new(),
             movements: BTreeMap::new(),
+            operations: BTreeMap::new(),
             guaranteed_ids: Vec::new(),
             retry_ids: BTreeMap::new(),
             trace: vec![format!("rules version {rules_version}")],
@@ -216,6 +218,7 @@ impl World {
 
     pub fn write_entry(&mut self, operation: &Value, options: WriteOptions) -> Option<EntryId> {
         let id = self.device().write_with_options(operation, options).ok()?;
+        self.operations.insert(id, operation.clone());
         let (name, outcome) = (self.device().name, self.device().get_outcome(id));
         self.trace.push(format!(
             "{name} writes {id} ({outcome}): {operation:.400}",
@@ -240,7 +243,24 @@ impl World {
             && self.random.random_bool(0.08)
         {
             true => self.write_twice(&operation)?,
-            false => self.write_entry(&operation, WriteOptions::default())?,
+            false => {
+                let is_plain = ["stock.issue", "stock.move"]
+                    .iter()
+                    .any(|name| operation["type"] == *name);
+                // A mistaken entry has other `changes`, and is saved only if its device applies it.
+                let is_accurate = changes
+                    .first()
+                    .is_some_and(|(key, _)| operation["item"] == key.1);
+                let options = WriteOptions {
+                    skips_precheck: self.is_enabled(SkippedPrechecks)
+                        && !self.is_enabled(UnrecordedGoods)
+                        && is_plain
+                        && is_accurate
+                        && operation["reservation"].is_null(),
+                    ..WriteOptions::default()
+                };
+                self.write_entry(&operation, options)?
+            }
         };
         self.shelves = shelves;
         Some(id)
@@ -424,10 +444,8 @@ impl World {
     }
 
     pub fn count_shelf(&mut self, key: ShelfKey, counted: u64) {
-        // A removed member's entry that it saw rejected is no conflict, so no member can vouch for it.
-        let may_be_removed = self.features.contains(&Removal) && self.device().name == "cy";
         let options = WriteOptions {
-            skips_precheck: self.is_enabled(SkippedPrechecks) && !may_be_removed,
+            skips_precheck: self.is_enabled(SkippedPrechecks),
             ..WriteOptions::default()
         };
         if self

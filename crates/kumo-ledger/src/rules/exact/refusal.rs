@@ -1,0 +1,129 @@
+//! Entries that their own writer saw rejected and saved anyway. They set flags, and never change a quantity.
+
+use super::offer::{Offer, Waybill};
+use super::rejection::list_changes;
+use super::stock::Direction;
+use super::{ExactExecutor, Report};
+use crate::operation::Operation;
+use crate::rows::{Handoff, Route, StockKey, Table};
+use crate::rules::{Mode, Verdict, decode_row};
+
+impl ExactExecutor<'_, '_> {
+    /// Records the entry `bytes`, whose goods may have moved. It is no conflict, so no flag can be deferred.
+    pub fn record_refused_entry(&mut self, bytes: &[u8]) -> Verdict {
+        self.visit_reports(bytes, Mode::Normal, |executor, operation, report| {
+            for (stock, direction, _) in list_changes(operation, report) {
+                executor.record_refusal(&stock, direction, report)?;
+            }
+            match *operation {
+                Operation::Count(ref count) => {
+                    executor.record_refusal(&count.stock, Direction::Inflow, report)
+                }
+                Operation::AcceptHandoff(name, acceptance) => {
+                    match acceptance
+                        .route
+                        .or_else(|| report.observed.handoff?.get_route())
+                    {
+                        Some(route) => executor.record_refused_acceptance(
+                            Waybill {
+                                name: report.get_offer_name(name),
+                                route,
+                            },
+                            report,
+                        ),
+                        None => executor.record_refused_name(name, report),
+                    }
+                }
+                _ => Ok(()),
+            }
+        })
+    }
+
+    fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
+        self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)?;
+        let has_cancellation = self.update_waybill(waybill, |row| {
+            row.has_refused_acceptance = true;
+            row.cancelled_offer.is_some() || row.last_cancelled_quantity.is_some()
+        })?;
+        // It may also contradict a cancellation, or the offered quantity.
+        if has_cancellation || report.observed.handoff.is_some() {
+            self.record_refusal(&waybill.route.source, Direction::Inflow, report)?;
+        }
+        Ok(())
+    }
+
+    /// Records an acceptance whose writer saw no handoff under `name`. It may mean an earlier or a later offer.
+    fn record_refused_name(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
+        let slot = self.base.resolve_row(Table::RefusedAcceptance, &[name]);
+        self.base.transaction.put(slot, &[]);
+        let legacy_row = self
+            .list_legacy_candidates(name, report.observed)?
+            .pop()
+            .map(|(buffer, _)| buffer.handoff);
+        let slot = self.base.resolve_row(Table::UndeliveredOffer, &[name]);
+        let ended_row = self
+            .base
+            .transaction
+            .get(slot)
+            .map(<[u8]>::to_vec)
+            .or(legacy_row);
+        let open_row = self.read_open_offer(name)?.map(|buffer| buffer.handoff);
+        for row in [ended_row, open_row].into_iter().flatten() {
+            let route = decode_row(Some(&row), Handoff::decode)?.route;
+            self.record_refused_acceptance(Waybill { name, route }, report)?;
+        }
+        Ok(())
+    }
+
+    /// Lets a refused acceptance find the cancelled or rejected `offer` by its name.
+    pub(super) fn index_undelivered_offer(&mut self, offer: Offer<'_>) {
+        let slot = self
+            .base
+            .resolve_row(Table::UndeliveredOffer, &[offer.name]);
+        self.base.transaction.put(slot, &offer.handoff.encode());
+    }
+
+    /// Requests recounts for goods that are in no sum of movements. A count that has not seen `report` keeps them.
+    pub(super) fn record_unlisted_goods(
+        &mut self,
+        route: Route<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        self.record_refusal(&route.source, Direction::Inflow, report)?;
+        self.record_refusal(&route.destination(), Direction::Inflow, report)
+    }
+
+    fn record_refusal(
+        &mut self,
+        stock: &StockKey<'_>,
+        direction: Direction,
+        report: Report<'_>,
+    ) -> Verdict {
+        self.update_stock(stock, |row| {
+            row.history.refused_counts += report.id;
+            match direction {
+                Direction::Outflow => row.history.has_refused_outflow = true,
+                Direction::Inflow => row.request_recount(),
+            }
+        })
+    }
+
+    /// A refused acceptance that had only the name of `waybill` may mean its offer `report`.
+    pub(super) fn check_refused_name(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        let slot = self
+            .base
+            .resolve_row(Table::RefusedAcceptance, &[waybill.name]);
+        if self.base.transaction.get(slot).is_none() {
+            return Ok(());
+        }
+        if report.mode == Mode::Normal {
+            self.base.transaction.delete(slot);
+        }
+        self.update_waybill(waybill, |row| row.has_refused_acceptance = true)?;
+        self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)
+    }
+}

@@ -1,0 +1,9 @@
+# goods-14: an acceptance of version 1 ends a later handoff of its name (open)
+
+A model tester found it on real processes.
+
+- **Symptom.** Before the raise, a handoff is cancelled and its name reused. An offline acceptance of the first merges after the raise. It ends the second, whose rows
+  are flagged. The rows of the first are wrong, with no flag.
+- **Cause.** The entry has only the name, and version 1 kept no row of the first handoff.
+- **No fix in the rules.** Their input equals that of a history in which the first handoff never existed. Making every such acceptance a conflict would not name its rows either.
+- **Test.** `known_issue_an_acceptance_of_version_1_ends_a_later_handoff_of_its_name`, expected to fail.
