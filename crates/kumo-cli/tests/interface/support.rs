@@ -389,7 +389,7 @@ pub fn build_issue(site: &str, item: &str, quantity: u64) -> Value {
 
 /// Returns `operation` as history shows it, if its writer had seen no count of its rows.
 pub fn add_empty_state(mut operation: Value) -> Value {
-    operation["observed_state"] = "00".repeat(7).into();
+    operation["observed_state"] = "00".repeat(8).into();
     operation
 }
 

@@ -460,3 +460,17 @@ fn count_that_missed_an_acceptance_of_version_1_keeps_the_flag() {
     hub.pull_entries(&clerk);
     assert_eq!(hub.format_stock(), ["north rice 0?", "south rice 10?"]);
 }
+
+#[test]
+fn resolved_acceptance_of_a_cancelled_offer_flags_its_source() {
+    let (mut hub, mut tablet) = create_devices(3, &[build_offer(40)]);
+    let id = tablet.write(build_acceptance("h", 40));
+    hub.write(build_cancellation());
+    hub.pull_entries(&tablet);
+    assert_eq!(
+        hub.list_conflicts()[0].goods[0].from.as_deref(),
+        Some("north")
+    );
+    hub.write(build_resolution(id));
+    assert_eq!(hub.format_stock(), ["north rice 100?"]);
+}

@@ -3,9 +3,11 @@
 use kumo_view::Reason;
 use serde::{Deserialize, Serialize};
 
+use super::content::ContentMatch;
 use super::offer::{Offer, Waybill};
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
+use crate::identity::Identity;
 use crate::operation::Acceptance;
 use crate::reason::{EXCESS_QUANTITY, NOT_FOUND};
 use crate::rows::{Delivery, Handoff, OfferState, Route, Table};
@@ -304,6 +306,14 @@ impl ExactExecutor<'_, '_> {
         Ok(())
     }
 
+    /// A discarded acceptance still contradicts a cancellation of its offer `id`.
+    fn check_cancellation(&mut self, id: Identity, route: Route<'_>) -> Verdict {
+        match self.read_offer(id)?.cancellation {
+            Some(_) => self.request_recount(&route.source),
+            None => Ok(()),
+        }
+    }
+
     /// A duplicate that is closed without a change still shows when the goods arrived, and how many.
     pub(super) fn discard_end(
         &mut self,
@@ -312,7 +322,9 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         if let Some((waybill, quantity)) = get_content(name, acceptance, report) {
-            self.take_content_match(waybill, report)?;
+            if let ContentMatch::Offer(id) = self.take_content_match(waybill, report)? {
+                self.check_cancellation(id, waybill.route)?;
+            }
             if let first @ Some(_) = self.read_waybill(waybill)?.last_delivery {
                 let second = self.build_delivery(waybill.route, quantity, true, report)?;
                 self.compare_deliveries(waybill, first, second)?;
@@ -330,7 +342,9 @@ impl ExactExecutor<'_, '_> {
                         self.build_delivery(offer.handoff.route, quantity, false, report)?;
                     self.compare_deliveries(offer.get_waybill(), first, second)?;
                 }
-                (Some(_), None) => {}
+                (Some(_), None) => {
+                    self.check_cancellation(offer.compute_identity(), offer.handoff.route)?
+                }
             }
         }
         Ok(())

@@ -87,15 +87,15 @@ impl ExactExecutor<'_, '_> {
         &mut self,
         waybill: Waybill<'_>,
         report: Report<'_>,
-    ) -> Verdict<Option<ContentMatch>> {
+    ) -> Verdict<ContentMatch> {
         let slot = self.resolve_content_match(waybill, report);
-        let Some((stored_match, offer_count)) = self.read_record::<(ContentMatch, u64)>(slot)?
-        else {
-            return Ok(None);
-        };
+        // Version 2 stored none.
+        let (stored_match, offer_count) = self
+            .read_record(slot)?
+            .unwrap_or((ContentMatch::EarlyReceipt, 0_u64));
         self.base.transaction.delete(slot);
         let stored_offer = match stored_match {
-            ContentMatch::Duplicate => return Ok(Some(stored_match)),
+            ContentMatch::Duplicate => return Ok(stored_match),
             ContentMatch::Offer(id) => Some(id),
             ContentMatch::EarlyReceipt => None,
         };
@@ -105,10 +105,10 @@ impl ExactExecutor<'_, '_> {
             .filter(|_| row.offer_count == offer_count + 1);
         for id in [stored_offer, next_offer].into_iter().flatten() {
             if self.read_offer(id)?.state != OfferState::Discarded {
-                return Ok(Some(ContentMatch::Offer(id)));
+                return Ok(ContentMatch::Offer(id));
             }
         }
-        Ok(Some(ContentMatch::EarlyReceipt))
+        Ok(ContentMatch::EarlyReceipt)
     }
 
     pub(super) fn accept_content(
@@ -118,15 +118,14 @@ impl ExactExecutor<'_, '_> {
         report: Report<'_>,
     ) -> Verdict {
         let destination = &waybill.route.destination();
-        let mut content_match = self.match_content(waybill, quantity)?;
-        if report.mode == Mode::Normal {
+        let content_match = if report.mode == Mode::Normal {
+            let content_match = self.match_content(waybill, quantity)?;
             ensure(content_match != ContentMatch::Duplicate, NOT_FOUND)?;
             self.record_waybill_step(waybill, report)?;
+            content_match
         } else {
-            content_match = self
-                .take_content_match(waybill, report)?
-                .unwrap_or(content_match);
-        }
+            self.take_content_match(waybill, report)?
+        };
         self.request_recounts_if_reused(waybill)?;
         let delivery = self.build_delivery(waybill.route, quantity, true, report)?;
         let is_alias = self.read_waybill(waybill)?.aliased_name.is_some();

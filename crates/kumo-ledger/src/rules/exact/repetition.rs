@@ -7,7 +7,6 @@ use kumo_log::EntryId;
 use kumo_view::Reason;
 
 use super::decision::decode_conflict;
-use super::rejection::list_changes;
 use super::stock::Direction;
 use super::{ExactExecutor, Report};
 use crate::application::contains_operation;
