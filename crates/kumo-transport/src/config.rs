@@ -32,6 +32,8 @@ pub struct TransportConfig {
     pub lan_discovery: bool,
     /// Whether to dial only `peers`, and no learned address, as a node behind a proxy must.
     pub configured_peers_only: bool,
+    /// Whether other nodes may dial this one. Otherwise it closes each inbound connection unread.
+    pub accepts_connections: bool,
     /// Whether a device also dials hubs over QUIC, and a hub accepts it on the UDP port of `listen`.
     pub quic: bool,
 }
@@ -49,6 +51,7 @@ impl TransportConfig {
             address_file: None,
             lan_discovery: false,
             configured_peers_only: false,
+            accepts_connections: true,
             quic: true,
         }
     }

@@ -36,7 +36,9 @@ pub(crate) fn start_runtime(
 ) -> Result<Runtime, SetupError> {
     let mut locks = vec![directory.lock()?];
     let data_path = directory.data_path();
-    let transport_config = build_transport_config(identity, settings, &data_path)?;
+    let mut transport_config = build_transport_config(identity, settings, &data_path)?;
+    // A node of an abandoned chain could otherwise supply the download of `recover follow`.
+    transport_config.accepts_connections = directory.run_mode == RunMode::Member;
     directory.install_staged_data(identity, settings)?;
     directory.prepare_data_path()?;
     sync_directory(directory.path())?;

@@ -31,7 +31,10 @@ impl Engine {
     }
 
     pub(super) fn start_listener_tasks(&mut self, listener: TcpListener) -> ListenerTasks {
-        let acceptor = tokio::spawn(self.connector.clone().accept_connections(listener));
+        let acceptor = match self.config.accepts_connections {
+            true => tokio::spawn(self.connector.clone().accept_connections(listener)),
+            false => tokio::spawn(async move { while listener.accept().await.is_ok() {} }),
+        };
         self.is_listening = true;
         let mut tasks = ListenerTasks {
             _tcp_acceptor: TaskGuard(acceptor.abort_handle()),
@@ -53,7 +56,11 @@ impl Engine {
 
     /// Opens the UDP port once this node is a confirmer.
     pub(super) fn update_quic_acceptor(&self, tasks: &mut ListenerTasks) {
-        if tasks.quic_acceptor.is_none() && self.config.quic && self.is_confirmer() {
+        if tasks.quic_acceptor.is_none()
+            && self.config.quic
+            && self.config.accepts_connections
+            && self.is_confirmer()
+        {
             let acceptor = (self.connector.clone()).accept_quic_connections(self.config.listen);
             tasks.quic_acceptor = Some(TaskGuard(tokio::spawn(acceptor).abort_handle()));
         }

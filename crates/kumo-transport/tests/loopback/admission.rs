@@ -117,3 +117,22 @@ async fn address_in_use_is_an_error() {
     let result = Transport::start(config, MemberSet::default(), drop);
     assert!(matches!(result, Err(StartError::Listen { .. })));
 }
+
+#[tokio::test]
+async fn node_that_accepts_no_connections_only_dials() {
+    let create_closed_node = |peers: &[_]| {
+        let mut config = create_config(1, "", peers);
+        config.accepts_connections = false;
+        Node::start(config, create_members(2, 2))
+    };
+    let node = create_closed_node(&[]);
+    let mut stream = TcpStream::connect(node.address()).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\n\r\n").await.ok();
+    stream.read_to_end(&mut Vec::new()).await.ok();
+    assert_eq!(node.transport.bytes_received(), 0);
+    let hub = Node::start(create_config(0, "", &[]), create_members(2, 2));
+    assert_eq!(
+        create_closed_node(&[hub.address()]).wait_for_link().await.1,
+        get_key(0)
+    );
+}
