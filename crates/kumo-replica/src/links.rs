@@ -24,6 +24,9 @@ use crate::{
 const UNKNOWN_PEER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The error of the stored time of the last hub contact after a crash.
 const CONTACT_RECORD_INTERVAL: Duration = Duration::from_secs(300);
+/// How long a confirmer reports a quorum after its last evidence of one. Its election timeout is no measure of
+/// that, since failed leaderships raise it to 24 s.
+const QUORUM_EVIDENCE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct LinkMonitor {
@@ -53,7 +56,7 @@ impl LinkMonitor {
         readiness: &Readiness,
         env: &mut Environment,
     ) {
-        let has_majority = role.is_confirming;
+        let has_majority = role.is_confirming && has_quorum_evidence(role, peers, env);
         let first_checkpoint_index = storage.history().get_first_index();
         let complete_history_epoch = get_durable_epoch(storage, env)
             .filter(|_| storage.history().find_missing_range(0).is_none());
@@ -126,6 +129,22 @@ impl LinkMonitor {
             env.emit_event(Event::ProbeSucceeded(probe));
         }
     }
+}
+
+/// Whether this confirmer has recently heard a majority, or a leader that reports one. A leader that has lost its
+/// majority sends heartbeats until its own timeout, so they alone show none.
+fn has_quorum_evidence(role: ConfirmerRole, peers: &Peers, env: &mut Environment) -> bool {
+    let is_recent =
+        (role.quorum_seen_at).is_some_and(|time| !env.is_due(time + QUORUM_EVIDENCE_LIFETIME));
+    // Without a link to the leader, the report of the confirmer that relays its messages counts.
+    let leader_link = role.leader.and_then(|leader| peers.find_link(&leader));
+    let is_reported = || {
+        peers.iter().any(|(link, peer)| {
+            leader_link.is_none_or(|expected| link == expected)
+                && (peer.status).is_some_and(|status| status.quorum_distance == Some(0))
+        })
+    };
+    is_recent && (role.is_leader || is_reported())
 }
 
 pub(crate) fn has_confirmer_link(storage: &ChainStorage, peers: &Peers) -> bool {

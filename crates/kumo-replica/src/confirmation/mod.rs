@@ -65,6 +65,8 @@ pub(crate) struct ConfirmerRole {
     pub leader: Option<PublicKey>,
     /// Whether it is a confirmer in a majority that makes progress.
     pub is_confirming: bool,
+    /// When it last heard its leader or, as the leader, a majority.
+    pub quorum_seen_at: Option<Duration>,
 }
 
 pub(crate) struct ConfirmationDriver {
@@ -160,6 +162,7 @@ impl ConfirmationDriver {
             leader: self.get_leader(),
             is_confirming: self.has_quorum(env.now())
                 && env.now() < self.progress_at + STALL_TIMEOUT,
+            quorum_seen_at: self.machine().and_then(|machine| machine.quorum_seen_at()),
         }
     }
 

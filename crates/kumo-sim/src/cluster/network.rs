@@ -28,6 +28,8 @@ pub(crate) struct Network {
     /// The senders whose bulk messages stay queued.
     stalled_senders: BTreeSet<NodeId>,
     lane_bytes_per_second: Option<u32>,
+    /// The extra delay of the messages to and from each congested node.
+    queue_delays: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Debug)]
@@ -81,6 +83,11 @@ impl Cluster {
     /// Limits the rate of each lane of every link, or with `None` removes the limit.
     pub fn set_lane_rate(&mut self, bytes_per_second: Option<u32>) {
         self.network.lane_bytes_per_second = bytes_per_second;
+    }
+
+    /// Adds `delay` to every later message to or from `node`, as the queue of a congested uplink does.
+    pub fn set_queue_delay(&mut self, node: NodeId, delay: Duration) {
+        self.network.queue_delays.insert(node, delay);
     }
 
     /// Tells `receiver` that a part has arrived of each link's bulk message in flight, as its transport would.
@@ -204,6 +211,10 @@ impl Cluster {
             }
         }
         let mut time = self.now + self.draw_network_delay();
+        let queue_delays = nodes
+            .iter()
+            .filter_map(|node| self.network.queue_delays.get(node));
+        time += queue_delays.sum();
         if let Some(state) = self.network.links.get_mut(&link) {
             let queue = &mut state.queues[end][lane as usize];
             if let Some(rate) = self.network.lane_bytes_per_second {

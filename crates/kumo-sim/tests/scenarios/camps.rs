@@ -203,3 +203,63 @@ fn each_of_six_copies_of_a_device_keeps_the_uplink_for_several_seconds() -> Test
     }
     Ok(())
 }
+
+/// Cuts off four of 12 hubs with every device, after `election_count` elections. One of the four has `queue_delay`.
+/// Returns how long any of them reports a quorum.
+fn measure_false_quorum(
+    election_count: u32,
+    queue_delay: Duration,
+    includes_leader: bool,
+) -> Result<Duration, Violation> {
+    let (hubs, devices) = (0..12, 12..16);
+    let mut config = ClusterConfig::new(hubs.len(), devices.len());
+    config.camp_count = NonZeroUsize::new(2);
+    let mut cluster = start_cluster_with(config)?;
+    for _ in 0..election_count {
+        let leader = find_leader(&cluster);
+        cluster.pause_node(leader);
+        cluster.run_until(TIMEOUT, |cluster| {
+            let is_leader = |hub| get_status(cluster, hub).leader == Some(format!("node-{hub}"));
+            hubs.clone().any(|hub| hub != leader && is_leader(hub))
+        })?;
+        cluster.resume_node(leader)?;
+        run_seconds(&mut cluster, 1)?;
+    }
+    let first = find_leader(&cluster) + usize::from(!includes_leader);
+    let minority = (first..first + 4).map(|hub| hub % hubs.len());
+    let side = Vec::from_iter(minority.chain(devices));
+    cluster.set_queue_delay(side[1], queue_delay);
+    run_seconds(&mut cluster, 8)?;
+    assert!(
+        side.iter()
+            .all(|node| get_status(&cluster, *node).has_quorum)
+    );
+    cluster.isolate_nodes(&side);
+    let (start, mut duration) = (cluster.now(), Duration::ZERO);
+    for _ in 0..160 {
+        cluster.run_for(Duration::from_millis(250))?;
+        if side
+            .iter()
+            .any(|node| get_status(&cluster, *node).has_quorum)
+        {
+            duration = cluster.now() - start;
+        }
+    }
+    Ok(duration)
+}
+
+#[test]
+fn a_minority_reports_no_quorum_whatever_its_election_timeouts() -> TestResult {
+    for (election_count, delay_seconds) in [(0, 0), (6, 0), (0, 3), (6, 3)] {
+        for includes_leader in [false, true] {
+            let delay = Duration::from_secs(delay_seconds);
+            let duration = measure_false_quorum(election_count, delay, includes_leader)?;
+            // A link between hubs fails within 5 s, and a report can pass the queue in each direction.
+            assert!(
+                duration <= Duration::from_secs(6) + 2 * delay,
+                "a quorum is reported for {duration:?}: election_count {election_count}, delay {delay:?}, includes_leader {includes_leader}"
+            );
+        }
+    }
+    Ok(())
+}
