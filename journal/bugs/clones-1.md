@@ -8,5 +8,5 @@
 - **Fix:** the fix of K25 is undone. A pending promotion ends with its process, as the 202 says.
 - **Rejected:** resuming only under rules 2 misses an admin on 0dcaae3. An age limit would let a timeout decide safety.
 - **Test:** `a_withdrawn_promotion_does_not_complete_after_a_restart`.
-- **Cost:** [K25](k25-pending-promotion.md) is open again. A running process keeps the gap of
+- **Cost:** [K25](k25-pending-promotion.md) was open again, until the stored request learned to detect empty entries. A running process keeps the gap of
   [consensus-7](consensus-7.md).

@@ -8,7 +8,7 @@ use kumo_log::PublicKey;
 use crate::RequestError;
 
 /// What a membership request may do besides adding, removing and changing members. The default is neither.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ChangeOptions {
     /// Whether a removed key may become a member again.
     pub allows_readmission: bool,

@@ -374,7 +374,7 @@ pub enum RequestError {
     /// The change is accepted and incomplete. New confirmers that were no members have been added as
     /// readers, and this process appends the change once they have caught up.
     #[error(
-        "{name:?} is added as a reader, and the change follows once it has caught up; repeat the request if this node restarts before that"
+        "{name:?} is added as a reader, and the change follows once it has caught up; check its roles if this node restarts before that"
     )]
     PromotionPending {
         /// A new confirmer.

@@ -2,7 +2,9 @@
 //!
 //! A refused request has changed no member. A new confirmer that is no member must be one to catch up, so
 //! it is added as a reader once it is known to be connected. From then on the request is not refused: it
-//! is answered as pending, and continues.
+//! is answered as pending, and continues, also after a restart.
+
+mod stored_promotions;
 
 use std::{
     cmp::Reverse,
@@ -54,11 +56,20 @@ pub(crate) struct ChangeRequest {
 #[derive(Debug, Default)]
 pub(crate) struct MembershipChanges {
     probes: ProbeRouter,
-    requests: BTreeMap<RequestId, PendingChange>,
+    requests: BTreeMap<RequestKey, PendingChange>,
+    /// Whether this process has read the requests of earlier ones.
+    is_restored: bool,
     own_changes: OwnChanges,
     appended_changes: Vec<AppendedChange>,
     /// Replaces the planned confirmer count of the genesis record.
     planned_count: Option<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKey {
+    /// The index of a request that an earlier process stored.
+    Stored(usize),
+    Client(RequestId),
 }
 
 /// A change whose reply waits for the view.
@@ -112,35 +123,70 @@ enum Barrier {
 }
 
 /// The entry that added a request's new confirmers as readers.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 struct Enrolment {
     entry: EntryId,
     /// The name of the first reader.
     name: String,
-    /// The members before and after the entry.
-    memberships: [Membership; 2],
+    /// The members that the request names, before and after the entry.
+    members: [NamedMembers; 2],
+    /// The number of checkpoints that hide no withdrawal, or `None` once one may.
+    scanned_count: Option<u64>,
+}
+
+/// For each change of a request, its member and the number of changes that have named it.
+type NamedMembers = Vec<Option<(Member, usize)>>;
+
+fn list_named_members(membership: &Membership, changes: &[Change]) -> NamedMembers {
+    let find_member = |change: &Change| {
+        let member = match change {
+            Change::Put(member) => membership.get_member(&member.key),
+            Change::Remove(name) => membership.find_member(name),
+            Change::SetRulesVersion(_) => None,
+        };
+        member.map(|member| (member.clone(), membership.count_changes(&member.key)))
+    };
+    changes.iter().map(find_member).collect()
 }
 
 impl Enrolment {
     /// Whether a member that `changes` name has since been named by another request, which then prevails.
     fn is_superseded(&self, chain: &ChainState, changes: &[Change]) -> bool {
         let is_confirmed = chain.get_log_length(&self.entry.log) > self.entry.index;
-        let expected = &self.memberships[usize::from(is_confirmed)];
-        changes.iter().any(|change| {
-            let [expected, actual] = [expected, chain.membership()].map(|membership| {
-                let member = match change {
-                    Change::Put(member) => membership.get_member(&member.key),
-                    Change::Remove(name) => membership.find_member(name),
-                    Change::SetRulesVersion(_) => None,
-                };
-                member.map(|member| (member, membership.count_changes(&member.key)))
-            });
-            expected != actual
-        })
+        self.members[usize::from(is_confirmed)] != list_named_members(chain.membership(), changes)
     }
 }
 
 impl PendingChange {
+    fn new(
+        now: Duration,
+        changes: Vec<Change>,
+        options: ChangeOptions,
+        removed_keys: Vec<PublicKey>,
+    ) -> Self {
+        Self {
+            changes,
+            options,
+            removed_keys,
+            earlier_key_count: None,
+            barrier: Barrier::Absent,
+            is_promotion: false,
+            is_cancelled: false,
+            has_waited: false,
+            expires_at: now + REQUEST_TIMEOUT,
+            probe_at: now,
+            probes: Vec::new(),
+            has_majority: false,
+            required_count: None,
+            enrolment: None,
+            is_answered: false,
+            connected_confirmers: BTreeSet::new(),
+            history_holders: HistoryHolders::default(),
+            rules_support: RulesSupport::default(),
+            refusing_confirmer: None,
+        }
+    }
+
     /// Whether the names still have the keys that the request was made for.
     fn has_expected_keys(&self, membership: &Membership) -> bool {
         let is_invitation_valid = match (self.earlier_key_count, &self.changes[..]) {
@@ -213,28 +259,15 @@ impl MembershipChanges {
         let mut earlier = requests.values().filter(|other| other.changes == changes);
         let enrolment = earlier.find_map(|other| other.enrolment.clone());
         requests.retain(|_, other| !other.is_answered || other.changes != changes);
+        let removed_keys = list_removed_keys(storage.chain().membership(), &changes);
         let request = PendingChange {
-            removed_keys: list_removed_keys(storage.chain().membership(), &changes),
-            changes,
-            options,
             earlier_key_count,
             barrier: earlier_key_count.map_or(Barrier::Absent, |_| Barrier::Required),
             is_promotion: !new_confirmers.is_empty(),
-            is_cancelled: false,
-            has_waited: false,
-            expires_at: env.now() + REQUEST_TIMEOUT,
-            probe_at: env.now(),
-            probes: Vec::new(),
-            has_majority: false,
-            required_count: None,
             enrolment,
-            is_answered: false,
-            connected_confirmers: BTreeSet::new(),
-            history_holders: HistoryHolders::default(),
-            rules_support: RulesSupport::default(),
-            refusing_confirmer: None,
+            ..PendingChange::new(env.now(), changes, options, removed_keys)
         };
-        self.requests.insert(id, request);
+        self.requests.insert(RequestKey::Client(id), request);
         Ok(())
     }
 
@@ -246,10 +279,23 @@ impl MembershipChanges {
         writer: &mut LocalWriter,
         env: &mut Environment,
     ) {
+        if let Err(error) = self.restore_promotions(storage, env) {
+            tracing::debug!("cannot restore the pending promotions: {error}");
+        }
         for id in self.requests.keys().copied().collect::<Vec<_>>() {
             let Some(mut request) = self.requests.remove(&id) else {
                 continue;
             };
+            if let Some(enrolment) = &mut request.enrolment {
+                if !enrolment.scan_withdrawals(storage) {
+                    self.requests.insert(id, request);
+                    env.wake_now();
+                    continue;
+                }
+                // A stored request has any age, so it continues only if it cannot have been withdrawn.
+                request.is_cancelled |=
+                    matches!(id, RequestKey::Stored(_)) && enrolment.scanned_count.is_none();
+            }
             let probed_count = request.probes.len();
             let result = check_rules_version(view, &request.changes).and_then(|()| {
                 advance_request(
@@ -277,8 +323,10 @@ impl MembershipChanges {
                         .into_iter()
                         .for_each(|probe| self.handle_probe(peers, env, None, probe));
                 }
-                Ok(Some(_)) if request.is_answered => {}
                 Ok(Some(entry)) => {
+                    let (RequestKey::Client(id), false) = (id, request.is_answered) else {
+                        continue;
+                    };
                     let appended = AppendedChange {
                         request: id,
                         entry,
@@ -286,9 +334,10 @@ impl MembershipChanges {
                     };
                     self.appended_changes.push(appended);
                 }
-                Err(error) => self.handle_failed_attempt(env, id, request, error),
+                Err(error) => self.handle_failed_attempt(storage, env, id, request, error),
             }
         }
+        self.store_promotions(storage);
         self.answer_appended_changes(storage, view, env);
     }
 
@@ -337,8 +386,9 @@ impl MembershipChanges {
     /// Refuses `request`, unless it has added readers and can still succeed.
     fn handle_failed_attempt(
         &mut self,
+        storage: &mut ChainStorage,
         env: &mut Environment,
-        id: RequestId,
+        id: RequestKey,
         mut request: PendingChange,
         error: RequestError,
     ) {
@@ -367,7 +417,13 @@ impl MembershipChanges {
             }
             None => error,
         };
-        if !was_answered {
+        let (RequestKey::Client(id), false) = (id, was_answered) else {
+            return;
+        };
+        if matches!(answer, RequestError::PromotionPending { .. }) {
+            self.store_promotions(storage);
+            env.defer_until_durable(storage, Waiter::Reply(id, Err(answer)));
+        } else {
             env.send_reply(id, Err(answer));
         }
     }
@@ -622,7 +678,8 @@ fn advance_request(
         }
         (true, _) => {
             if blocking.is_none() {
-                let enrolment = enrol_candidates(storage, writer, env, membership, &awaited)?;
+                let enrolment =
+                    enrol_candidates(storage, writer, env, membership, &awaited, &request.changes)?;
                 own_changes.record_entry(storage, enrolment.entry, &request.changes);
                 request.enrolment = Some(enrolment);
             }
@@ -691,6 +748,7 @@ fn enrol_candidates(
     env: &mut Environment,
     membership: Membership,
     candidates: &[Member],
+    requested_changes: &[Change],
 ) -> Result<Enrolment, RequestError> {
     let roles = Roles::from([Role::Reader]);
     let build_change = |member: &Member| {
@@ -704,7 +762,8 @@ fn enrol_candidates(
     Ok(Enrolment {
         entry: write_membership_entry(storage, writer, env, &changes)?,
         name: candidates[0].name.clone(),
-        memberships: [membership, next],
+        members: [membership, next].map(|members| list_named_members(&members, requested_changes)),
+        scanned_count: Some(storage.checkpoint_count()),
     })
 }
 

@@ -57,6 +57,8 @@ pub(crate) enum RecordKind {
     LegacyRows = b'L',
     /// Present from a candidate's answer that it stores all history until it does so as a confirmer.
     Candidacy = b'N',
+    /// The membership requests that have added readers, and have yet to promote them.
+    PendingPromotions = b'P',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.

@@ -1,7 +1,7 @@
 //! Membership changes by an admin that lacks other changes of the same members.
 
 use kumo_chain::{Change, Member, Role, Roles};
-use kumo_log::Keypair;
+use kumo_log::{EntriesBuilder, EntryFields, Keypair, LogWriter, Payload, batch::Batch, codec};
 use kumo_replica::{Request, RequestError};
 use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
 use kumo_view::Outcome;
@@ -231,11 +231,8 @@ fn an_invitation_is_enrolled_although_its_three_round_trips_exceed_one_timeout()
     Ok(())
 }
 
-/// Restarts the laptop while its promotion of the spare node is pending. Returns that node's final roles.
-fn restart_during_promotion(
-    rules_version: u32,
-    withdrawing_admin: Option<NodeId>,
-) -> Result<Roles, Violation> {
+/// Has the laptop promote the spare node, which is paused once it is a reader.
+fn start_pending_promotion(rules_version: u32) -> Result<Cluster, Violation> {
     let mut cluster = start_cluster_with(ClusterConfig {
         confirmer_count: 1,
         spare_count: 1,
@@ -250,6 +247,15 @@ fn restart_during_promotion(
         wait_for_reply(&mut cluster, promotion)?,
         WriteState::Unknown
     );
+    Ok(cluster)
+}
+
+/// Restarts the laptop while its promotion of the spare node is pending. Returns that node's final roles.
+fn restart_during_promotion(
+    rules_version: u32,
+    withdrawing_admin: Option<NodeId>,
+) -> Result<Roles, Violation> {
+    let mut cluster = start_pending_promotion(rules_version)?;
     restart_node(&mut cluster, LAPTOP, true)?;
     if withdrawing_admin == Some(HUB) {
         cluster.stop_node(LAPTOP, false);
@@ -266,7 +272,14 @@ fn restart_during_promotion(
 
 #[test]
 fn a_withdrawn_promotion_does_not_complete_after_a_restart() -> TestResult {
-    for (rules_version, admin) in [(2, HUB), (2, LAPTOP), (1, HUB), (1, LAPTOP)] {
+    for (rules_version, admin) in [
+        (3, HUB),
+        (3, LAPTOP),
+        (2, HUB),
+        (2, LAPTOP),
+        (1, HUB),
+        (1, LAPTOP),
+    ] {
         assert_eq!(
             restart_during_promotion(rules_version, Some(admin))?,
             [Role::Reader].into(),
@@ -277,13 +290,49 @@ fn a_withdrawn_promotion_does_not_complete_after_a_restart() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "a restart dropped a pending promotion")]
-fn known_issue_a_restart_drops_a_pending_promotion() {
-    let roles = restart_during_promotion(2, None).unwrap();
-    assert!(
-        roles.contains(Role::Confirmer),
-        "a restart dropped a pending promotion"
-    );
+fn a_pending_promotion_completes_after_a_restart() -> TestResult {
+    for rules_version in 1..=3 {
+        assert!(
+            restart_during_promotion(rules_version, None)?.contains(Role::Confirmer),
+            "a restart dropped a pending promotion under rules_version {rules_version}"
+        );
+    }
+    Ok(())
+}
+
+/// An admin of an earlier release omits the withdrawn member from its entry, whatever the rules' version.
+#[test]
+fn a_stored_promotion_ends_after_an_entry_that_may_hide_its_withdrawal() -> TestResult {
+    for (rules_version, change_count, is_promotion_expected) in
+        [(2, 0, false), (2, 1, false), (3, 0, false), (3, 1, true)]
+    {
+        let mut cluster = start_pending_promotion(rules_version)?;
+        cluster.stop_node(LAPTOP, true);
+        let changes = vec![cluster.build_change(TABLET, &[Role::Writer]); change_count];
+        let mut builder = EntriesBuilder::default();
+        builder.push(&EntryFields {
+            timestamp_ms: 0,
+            checkpoint_count: cluster.chain().checkpoint_count(),
+            heads: &[],
+            payload: Payload::Membership(&codec::encode(&changes)),
+        });
+        let (keypair, database) = (
+            cluster.get_keypair(HUB).clone(),
+            *cluster.chain().database(),
+        );
+        let run = LogWriter::new(keypair, database, [0; 16]).append(&builder.finish());
+        cluster.import_batch(HUB, &Batch::encode(run))?.unwrap();
+        run_seconds(&mut cluster, 2)?;
+        cluster.start_node(LAPTOP)?;
+        cluster.resume_node(SPARE)?;
+        run_seconds(&mut cluster, 30)?;
+        assert_eq!(
+            get_roles(&cluster, SPARE).contains(Role::Confirmer),
+            is_promotion_expected,
+            "rules_version {rules_version}, change_count {change_count}"
+        );
+    }
+    Ok(())
 }
 
 #[test]
