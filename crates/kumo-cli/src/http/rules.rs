@@ -25,8 +25,6 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 const REPORT_DELAY: Duration = Duration::from_secs(3);
 /// How often an admin's node checks whether it can raise the version. The first check follows one interval.
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(300);
-/// A device that is out of contact for this long may be lost, so the automatic upgrade stops waiting for it.
-const MAX_AWAITED_CONTACT_AGE: Duration = Duration::from_secs(7 * 24 * 3600);
 const MAX_NAMED_MEMBERS: usize = 10;
 
 #[derive(Serialize, Deserialize)]
@@ -37,18 +35,11 @@ struct MemberRelease {
     release: Option<String>,
     /// The newest rules version that it reported then. Earlier releases neither report nor list one.
     newest_rules_version: Option<u32>,
-    /// Whether it has been out of contact for [`MAX_AWAITED_CONTACT_AGE`].
-    #[serde(default)]
-    is_inactive: bool,
 }
 
 impl MemberRelease {
     fn is_too_old(&self) -> bool {
         self.newest_rules_version < Some(Ledger.rules_version())
-    }
-
-    fn blocks_automatic_upgrade(&self) -> bool {
-        self.is_too_old() && (self.is_hub || !self.is_inactive)
     }
 }
 
@@ -89,7 +80,7 @@ pub async fn upgrade_rules(State(state): State<ApiState>, parameters: Parameters
     apply_changes(&state, vec![change], &parameters.read).await
 }
 
-/// Raises the version once every hub and every active device has reported that it supports it, if `node` is an admin.
+/// Raises the version once every member has reported that it supports it, if `node` is an admin.
 pub async fn upgrade_rules_when_supported(node: Node) {
     loop {
         tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
@@ -97,7 +88,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
             .read_view(ViewKind::Confirmed)
             .is_ok_and(|reader| can_raise_version(&node, reader.chain()))
             && let Ok(members) = fetch_releases(&node).await
-            && !members.iter().any(MemberRelease::blocks_automatic_upgrade)
+            && !members.iter().any(MemberRelease::is_too_old)
         {
             let rules_version = Ledger.rules_version();
             match node
@@ -106,7 +97,7 @@ pub async fn upgrade_rules_when_supported(node: Node) {
             {
                 Ok(_) => tracing::info!(
                     rules_version,
-                    "every active member supports rules_version; raising the database to it"
+                    "every member supports rules_version; raising the database to it"
                 ),
                 Err(error) => tracing::warn!(
                     rules_version,
@@ -146,7 +137,7 @@ async fn fetch_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
         return list_releases(node).await;
     }
     let answer = node.query_hub(RELEASES_QUERY.into(), QUERY_TIMEOUT).await?.ok_or_else(|| {
-        let message = "no hub listed the members' releases; check this node's link, and upgrade every hub first";
+        let message = "no hub listed the members' releases; check this node's link, and upgrade its relay and every hub first";
         ApiError::new(StatusCode::CONFLICT, "old_hub", message)
     })?;
     serde_json::from_slice(&answer).map_err(ApiError::internal)
@@ -159,7 +150,6 @@ async fn list_releases(node: &Node) -> ApiResult<Vec<MemberRelease>> {
             is_hub: state.member.roles.contains(Role::Confirmer),
             release: state.profile.version,
             newest_rules_version: state.newest_rules_version,
-            is_inactive: Duration::from_millis(state.min_contact_age_ms) >= MAX_AWAITED_CONTACT_AGE,
         },
     )))
 }
@@ -183,7 +173,7 @@ pub async fn describe_old_rules(
     }
     let condition = if roles.contains(Role::Confirmer) {
         let mut members = list_releases(node).await?;
-        members.retain(MemberRelease::blocks_automatic_upgrade);
+        members.retain(MemberRelease::is_too_old);
         members.sort_by_key(|member| !member.is_hub);
         match members.is_empty() {
             true => "within 5 minutes of running".to_owned(),
@@ -243,23 +233,20 @@ mod tests {
     }
 
     #[test]
-    fn only_an_explicit_version_or_a_long_absence_of_a_device_allows_the_automatic_upgrade() {
+    fn only_an_explicit_report_of_the_newest_version_allows_the_upgrade() {
         let newest_version = Ledger.rules_version();
-        for (version, is_hub, is_inactive, expected) in [
-            (None, false, false, true),
-            (Some(newest_version - 1), false, false, true),
-            (None, true, true, true),
-            (None, false, true, false),
-            (Some(newest_version), true, false, false),
+        for (version, expected) in [
+            (None, true),
+            (Some(newest_version - 1), true),
+            (Some(newest_version), false),
         ] {
             let member = MemberRelease {
                 name: "member".to_owned(),
-                is_hub,
+                is_hub: false,
                 release: Some(env!("CARGO_PKG_VERSION").to_owned()),
                 newest_rules_version: version,
-                is_inactive,
             };
-            assert_eq!(member.blocks_automatic_upgrade(), expected);
+            assert_eq!(member.is_too_old(), expected);
         }
     }
 

@@ -522,13 +522,20 @@ mod tests {
         for row in [
             "north,5,\"rice, red\"",
             "north,5,rice,L1",
+            "north,5,rice,\"5, rice\"",
             "north, 5, rice, L1",
             "north,5, rice,L1",
         ] {
             assert_eq!(count_rows(row).unwrap(), 2);
         }
-        let message = count_rows("north,5,rice, red").unwrap_err().to_string();
-        assert!(message.contains("may be one cell or two"), "{message}");
+        for row in [
+            "north,5,rice, red",
+            "north,5,rice , red",
+            "north,5,rice,  red",
+        ] {
+            let message = count_rows(row).unwrap_err().to_string();
+            assert!(message.contains("may be one cell or two"), "{message}");
+        }
     }
 
     #[test]
@@ -538,7 +545,19 @@ mod tests {
                 "site,item,quantity,lot,note\nnorth,rice,5\nnorth,salt,{cells}\n"
             ))
         };
-        for cells in ["1,20,000", "12,5", "1200,50", "1,200 kg", "1,5kg"] {
+        for cells in [
+            "1,20,000",
+            "12,5",
+            "1200,50",
+            "1,200 kg",
+            "1,5kg",
+            "1,200 pcs.",
+            "1,200 kg (net)",
+            "12,5m3",
+            "12,5 m³",
+            "12,5 किलोग्राम",
+            "1, 200 kg",
+        ] {
             let message = count_rows(cells).unwrap_err().to_string();
             assert!(message.contains("may be one quantity"), "{message}");
         }

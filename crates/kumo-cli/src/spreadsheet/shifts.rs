@@ -35,9 +35,8 @@ pub fn check_shifts(
         {
             let is_digit_group = digit_count == 3 && quantity.chars().count() <= 3;
             let is_separated = next.contains(' ')
-                && [' ', '"']
-                    .iter()
-                    .any(|mark| line.contains(&format!("{quantity},{mark}{next}")));
+                && (line.contains(&format!("{quantity},\"{next}"))
+                    || (!is_digit_group && line.contains(&format!("{quantity}, {next}"))));
             if exceeds_header
                 || (exceeds_other_row && digit_count <= 3 && !is_separated)
                 || (is_digit_group && header[index + 1].is_empty())
@@ -60,7 +59,7 @@ pub fn check_shifts(
         }
         if exceeds_other_row
             && quantity_index.is_some()
-            && let Some(text) = find_punctuation(header, record, line)
+            && let Some(text) = find_punctuation(header, line)
         {
             bail!(
                 "row {number}: {text:?} may be one cell or two; quote it if it is one, or else remove the space"
@@ -71,25 +70,30 @@ pub fn check_shifts(
 }
 
 /// Returns two adjacent text cells that `line` separates with a comma and a space, unlike its other cells.
-fn find_punctuation(header: &[String], record: &StringRecord, line: &str) -> Option<String> {
-    let pairs = || record.iter().zip(record.iter().skip(1));
-    pairs().find(|(left, right)| !right.is_empty() && line.contains(&format!("{left},{right}")))?;
-    (pairs().zip(header.windows(2)))
-        .filter(|((left, right), columns)| {
-            !left.is_empty() && !right.is_empty() && columns.iter().all(|name| name != "quantity")
-        })
-        .map(|((left, right), _)| format!("{left}, {right}"))
-        .find(|text| line.contains(text))
+fn find_punctuation(header: &[String], line: &str) -> Option<String> {
+    let cells = Vec::from_iter(line.split(',').take_while(|cell| !cell.contains('"')));
+    let pairs = || {
+        (cells.windows(2).zip(header.windows(2)))
+            .filter(|(pair, _)| pair.iter().all(|cell| !cell.trim().is_empty()))
+    };
+    pairs().find(|(pair, _)| !pair[1].starts_with(' '))?;
+    let (pair, _) = pairs().find(|(pair, columns)| {
+        pair[1].starts_with(' ') && columns.iter().all(|name| name != "quantity")
+    })?;
+    Some(pair.join(","))
 }
 
-/// Counts the digits before the decimal point, if `cell` is a plain number with an optional unit.
+/// Counts the leading digits of `cell`, unless it is a code or a date, such as `12JAN27` or `27-01`.
 fn count_integer_digits(cell: &str) -> Option<usize> {
-    let cell = cell
-        .trim_end_matches(|character: char| character.is_alphabetic() || character.is_whitespace());
-    let (integer, fraction) = cell.split_once('.').unwrap_or((cell, ""));
-    let is_number = integer
+    let suffix = cell.trim_start_matches(char::is_numeric);
+    let digit_count = cell[..cell.len() - suffix.len()].chars().count();
+    let unit =
+        (suffix.strip_prefix('.')).map_or(suffix, |text| text.trim_start_matches(char::is_numeric));
+    // A unit has at most one digit, as `m3` does.
+    let attached = unit
         .chars()
-        .chain(fraction.chars())
-        .all(char::is_numeric);
-    (is_number && !integer.is_empty()).then(|| integer.chars().count())
+        .take_while(|character| !character.is_whitespace());
+    let is_code = attached.filter(|character| character.is_numeric()).count() > 1
+        || unit.starts_with(['-', '/']);
+    (digit_count > 0 && !is_code).then_some(digit_count)
 }

@@ -1,0 +1,7 @@
+# raise-8: an old device answers 404 for its own confirmed writes after the raise
+
+- **Found by** a model tester, with both released builds.
+- **Cause:** they stop applying entries at a rules version that they lack, but keep answering reads. The manual said otherwise.
+- **No fix exists** in this release, since the answers are the old build's. The automatic raise waits for every member
+  ([raise-10](raise-10.md)), so this needs `kumo rules upgrade`. The manual now describes it.
+- **Test:** none, since it needs an old binary.
