@@ -9,6 +9,8 @@ use kumo_sync::topology::Responsiveness;
 
 /// The longest heartbeat interval that a peer may announce, and the one assumed until it does.
 pub(crate) const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(4);
+/// After this long without a byte, a link is reported as silent, however long it stays open.
+const MAX_UNREPORTED_SILENCE: Duration = Duration::from_secs(8);
 /// The time allowed for an answer, besides multiples of the measured delay.
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The longest measured delay that counts.
@@ -229,16 +231,17 @@ impl Liveness {
     }
 
     /// When the state after `responsiveness` begins if no byte arrives until then. A link in a site or between
-    /// hubs has no such states: it is cheap to replace, and only fails.
+    /// hubs is cheap to replace, and has no such states before [`MAX_UNREPORTED_SILENCE`].
     pub fn get_end_time(&self, responsiveness: Responsiveness) -> Duration {
-        match responsiveness {
+        let time = match responsiveness {
+            Responsiveness::Silent => return self.get_failure_time(),
             _ if self.interval < MIN_UPLINK_INTERVAL => self.get_failure_time(),
             Responsiveness::Responsive => self.get_overdue_time(),
             Responsiveness::Overdue => {
                 self.get_expected_time() + MIN_TIMEOUT / 2 + 2 * self.peak_delay
             }
-            Responsiveness::Silent => self.get_failure_time(),
-        }
+        };
+        time.min(self.last_heard_at + MAX_UNREPORTED_SILENCE)
     }
 
     pub fn get_responsiveness(&self, now: Duration) -> Responsiveness {
@@ -286,6 +289,20 @@ mod tests {
     use super::*;
 
     const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn a_link_with_a_long_timeout_is_reported_as_silent_within_eight_seconds() {
+        // A transfer between hubs over a satellite, and an uplink with a slow handshake.
+        for (interval, handshake_time) in [(SECOND, SECOND), (3 * SECOND, 6 * SECOND)] {
+            let mut liveness = Liveness::new(interval, handshake_time);
+            liveness.is_quic = true;
+            liveness.record_transfer(SECOND, TRANSFER_THRESHOLD.0);
+            liveness.record_heard(SECOND);
+            let states = [2, 9].map(|seconds| liveness.get_responsiveness(seconds * SECOND));
+            assert_eq!(states, [Responsiveness::Responsive, Responsiveness::Silent]);
+            assert!(liveness.get_end_time(Responsiveness::Silent) > OUTAGE_ALLOWANCE);
+        }
+    }
 
     #[test]
     fn timeout_grows_with_the_round_trip() {
