@@ -47,6 +47,20 @@ impl Node {
         self.shared().history.get_first_index()
     }
 
+    /// Returns a position from which this node has pruned no history. It may block on the disk.
+    pub fn find_history_start(&self) -> Option<u64> {
+        let confirmed_length = self
+            .read_stored_view(ViewKind::Confirmed)?
+            .confirmed_length();
+        let stored_start = match self.get_first_checkpoint_index() {
+            0 => 0,
+            index => self.read_checkpoint(index).ok()?.confirmed_length,
+        };
+        // Checkpoints are pruned in whole files, and outcomes up to the retained entries.
+        let retained_count = kumo_replica::SnapshotConfig::default().retained_entry_count;
+        Some(stored_start.max(confirmed_length.saturating_sub(retained_count)))
+    }
+
     /// Reads the checkpoint with `index`, without its entries. It may block on the disk.
     pub fn read_checkpoint(&self, index: u64) -> Result<Checkpoint, ViewError> {
         match self.shared().history.read_header(index) {

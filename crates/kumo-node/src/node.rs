@@ -392,7 +392,11 @@ impl Node {
         }
         let is_read = matches!(
             request,
-            Request::GetStatus | Request::ListFleet | Request::ExportRecords { .. }
+            Request::GetStatus
+                | Request::ListFleet
+                | Request::ExportRecords { .. }
+                | Request::QueryHub(_)
+                | Request::ServeQuery(_)
         );
         let (sender, receiver) = oneshot::channel();
         self.shared()

@@ -34,6 +34,21 @@ async fn write_operation(node: &Node, key: &str, json: &str) -> Result<SavedEntr
         .await
 }
 
+async fn check_queries_during_shutdown(directory: &DataDirectory) {
+    let node = start_node(directory).await;
+    let mut queries = Vec::from_iter((0..10_000).map(|_| Box::pin(node.ping_hub(TIMEOUT))));
+    let mut context = Context::from_waker(Waker::noop());
+    queries.retain_mut(|query| query.as_mut().poll(&mut context).is_pending());
+    node.shutdown().await.unwrap();
+    for query in queries {
+        let result = query.await;
+        assert!(
+            matches!(result, Ok(_) | Err(NodeError::Stopped)),
+            "{result:?}"
+        );
+    }
+}
+
 async fn check_writes_during_shutdown(directory: &DataDirectory) {
     let node = start_node(directory).await;
     let rejection = write_operation(&node, "rejected", ISSUE).await.unwrap_err();
@@ -92,6 +107,7 @@ async fn only_an_interrupted_write_is_possibly_saved() {
     let identity = Identity::generate_founder("hub", &Ledger).unwrap();
     directory.initialize(&identity, &settings).unwrap();
 
+    check_queries_during_shutdown(&directory).await;
     check_writes_during_shutdown(&directory).await;
     #[cfg(all(target_os = "linux", target_arch = "x86_64"))]
     check_write_with_failed_sync(&directory).await;

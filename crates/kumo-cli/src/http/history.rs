@@ -41,12 +41,10 @@ fn build_page<T>(items: Vec<T>, start: u64, total_count: u64) -> Page<T> {
 
 /// Converts a failed read of history, and tells the client where this node's history starts.
 pub fn explain_history_error(node: &Node, error: ViewError) -> ApiError {
-    let index = node.get_first_checkpoint_index();
-    match (&error, node.read_checkpoint(index)) {
-        (ViewError::Pruned(_), Ok(checkpoint)) if index > 0 => {
-            let position = checkpoint.confirmed_length;
+    match (&error, node.find_history_start()) {
+        (ViewError::Pruned(_), Some(position @ 1..)) if node.get_first_checkpoint_index() > 0 => {
             ApiError::pruned(format!(
-                "{error}; it has history from position {position} (checkpoint {index}), and a hub has all of it"
+                "{error}; it has history from position {position} on, and a hub has all of it"
             ))
         }
         _ => error.into(),

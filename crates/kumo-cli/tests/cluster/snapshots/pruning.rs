@@ -10,6 +10,17 @@ fn read_history(test: &TestCluster, node: usize, position: u64) -> Result<String
     Ok(page["items"].to_string())
 }
 
+/// Checks that `node` has the position that its `pruned` error names, if any.
+fn check_advised_position(test: &TestCluster, node: usize) {
+    let request =
+        (test.cluster.get_client(node)).get_json::<serde_json::Value>("/v1/history?from=0");
+    let message = test.runtime.block_on(request).unwrap_err().to_string();
+    if let Some((_, advice)) = message.split_once("history from position ") {
+        let position = advice.split(' ').next().unwrap().parse().unwrap();
+        assert!(read_history(test, node, position).is_ok(), "{message}");
+    }
+}
+
 /// One device is cut off until two more snapshots are certified, and replays. The other returns less often,
 /// and fast-forwards. A device that replays builds a snapshot per four rounds.
 ///
@@ -52,6 +63,7 @@ fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
             wait_until("the device has pruned the start of the period", || {
                 read_history(&test, device, start) == Err(GONE)
             });
+            check_advised_position(&test, device);
         }
         periods.push([HUB, LAGGING, FAST_FORWARDING].map(measure_disk));
     }
