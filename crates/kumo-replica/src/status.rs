@@ -313,7 +313,7 @@ impl StatusSources<'_> {
             return explanation;
         }
         let explanation = if self.confirmation.has_quorum(self.env.now()) {
-            "a majority of confirmers is reachable but confirms nothing; check their disks with `kumo status`"
+            "a majority of confirmers is reachable but confirms nothing; one may still download entries on a slow link, or have a slow or full disk, so run `kumo status` on each"
         } else if self.peers.iter().next().is_none()
             || storage.get_roles(&self.env.key()).is_empty()
         {

@@ -303,3 +303,31 @@ fn imports_whose_records_alternate_do_not_discard_each_others_checkpoints() -> T
     );
     Ok(())
 }
+
+#[test]
+fn a_majority_on_slow_links_names_them_as_a_cause_and_confirms_after_the_transfer() -> TestResult {
+    let mut config = ClusterConfig::new(4, 0);
+    config.network.min_delay = Duration::from_millis(290);
+    config.network.max_delay = Duration::from_millis(350);
+    let mut cluster = start_cluster_with(config)?;
+    confirm_write(&mut cluster, 0)?;
+    cluster.set_lane_rate(Some(2 * SLOW_BYTES_PER_SECOND));
+    let leader = find_leader(&cluster);
+    cluster.stop_node((leader + 1) % 4, false);
+    for seed in 0..60 {
+        save_random_value(&mut cluster, leader, seed)?;
+    }
+    let write = save_operations(&mut cluster, leader, &[PUT])?;
+    let mut has_named_cause = false;
+    for _ in 0..90 {
+        (0..4).for_each(|hub| cluster.report_bulk_progress(hub));
+        run_seconds(&mut cluster, 1)?;
+        let status = get_status(&cluster, leader);
+        has_named_cause |=
+            !status.has_quorum && status.confirmation_wait.unwrap().contains("slow link");
+    }
+    assert!(cluster.is_confirmed(write));
+    assert!(has_named_cause);
+    cluster.set_lane_rate(None);
+    finish_scenario(&mut cluster)
+}
