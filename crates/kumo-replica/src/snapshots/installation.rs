@@ -19,9 +19,7 @@ use super::get_count;
 use crate::{
     environment::Environment,
     forks::record_skipped_branches,
-    snapshots::{
-        candidates::Candidates, catalog::Catalog, download::Downloader, outcomes::OutcomeRepair,
-    },
+    snapshots::{candidates::Candidates, catalog::Catalog, download::Downloader},
     storage::ChainStorage,
 };
 
@@ -150,7 +148,7 @@ impl Installation {
     pub fn advance(
         &mut self,
         storage: &mut ChainStorage,
-        outcome_repair: &mut OutcomeRepair,
+        mut delay_installation: impl FnMut(&ChainStorage, &mut Environment, &ChainState) -> bool,
         catalog: &mut Catalog,
         candidates: &mut Candidates,
         downloader: &Downloader,
@@ -161,7 +159,7 @@ impl Installation {
             return;
         }
         self.stage_stored_chunks(storage, catalog, downloader);
-        if let Err(error) = self.fast_forward_chain(storage, outcome_repair, catalog, env) {
+        if let Err(error) = self.fast_forward_chain(storage, catalog, env) {
             storage
                 .download_backoff_mut()
                 .record_write_failure(env.now(), &error);
@@ -183,7 +181,9 @@ impl Installation {
             && (self.failure.as_ref()).is_none_or(|failure| env.is_due(failure.retry_at))
             && !self.is_waiting_for_replay(storage, env)
             && get_count(&snapshot) >= storage.history().get_first_index()
-            && !outcome_repair.is_waiting_for_outcomes(env)
+            && !(self.next_chain.as_ref()).is_some_and(|chain| {
+                self.is_view_usable() && delay_installation(storage, env, chain)
+            })
         {
             self.start_installation(catalog, candidates, env, snapshot);
         }
@@ -193,7 +193,6 @@ impl Installation {
     fn fast_forward_chain(
         &mut self,
         storage: &mut ChainStorage,
-        outcome_repair: &mut OutcomeRepair,
         catalog: &Catalog,
         env: &mut Environment,
     ) -> Result<(), StoreError> {
@@ -220,10 +219,14 @@ impl Installation {
             if record_skipped_branches(storage, &self.view, env, &chain)? {
                 self.branch_sequence = storage.sequence();
             }
-            outcome_repair.request_skipped_outcomes(env, &chain);
             self.next_chain = Some(chain);
         }
         Ok(())
+    }
+
+    fn is_view_usable(&self) -> bool {
+        let status = self.view.get_status();
+        !status.needs_snapshot && status.last_error.is_none()
     }
 
     fn is_view_at(&self, checkpoint_count: u64) -> bool {
@@ -239,8 +242,7 @@ impl Installation {
         };
         let status = self.view.get_status();
         let is_replaying = status.applied_checkpoint_count < storage.checkpoint_count()
-            && !status.needs_snapshot
-            && status.last_error.is_none()
+            && self.is_view_usable()
             && status.unsupported_rules_version.is_none();
         // A view that already has the snapshot needs no second installation.
         let is_waiting = is_replaying || self.is_view_at(chain.checkpoint_count());

@@ -255,7 +255,9 @@ impl SnapshotManager {
         if self.is_round_due {
             self.installation.advance(
                 storage,
-                &mut self.outcome_repair,
+                |storage, env, chain| {
+                    (self.outcome_repair).delay_installation(storage, peers, env, chain)
+                },
                 &mut self.catalog,
                 &mut self.candidates,
                 &self.downloader,

@@ -21,6 +21,7 @@ use kumo_view::{
 
 use crate::{
     environment::Environment,
+    links::has_confirmer_link,
     snapshots::{SnapshotJobOutput, catalog::Catalog},
     storage::ChainStorage,
 };
@@ -39,6 +40,8 @@ const MAX_PENDING_REPLIES: usize = 64;
 const REQUEST_TIMEOUT: Backoff = Backoff::new(Duration::from_secs(2), Duration::from_secs(60));
 /// How long a fast-forward keeps the old view, whose receipts are tentative, while the outcomes are fetched.
 const MAX_INSTALLATION_DELAY: Duration = Duration::from_secs(5);
+/// The same on a device with a route to a confirmer, whose reply may be queued on a slow link.
+const MAX_ROUTED_INSTALLATION_DELAY: Duration = Duration::from_secs(20);
 
 /// How long a confirmer asks in vain before it recomputes the outcomes from its history.
 const REPLAY_DELAY: Duration = Duration::from_secs(60);
@@ -56,6 +59,17 @@ pub(crate) enum OutcomeJobOutput {
     },
 }
 
+/// The own entries that the fast-forward in progress skips.
+struct SkippedOutcomes {
+    /// The checkpoint count of its snapshot.
+    checkpoint_count: u64,
+    ranges: Vec<LogRange>,
+    /// For how much of the wait the node has had a responsive link.
+    linked_duration: Duration,
+    /// The time of the last check, if the node had one then.
+    linked_at: Option<Duration>,
+}
+
 pub(crate) struct OutcomeRepair {
     view: ViewHandle,
     /// The next entry to check, while a scan is in progress.
@@ -65,7 +79,7 @@ pub(crate) struct OutcomeRepair {
     is_scanning: bool,
     missing: Vec<LogRange>,
     request: RequestTracker,
-    install_at: Duration,
+    skipped: Option<SkippedOutcomes>,
     /// When outcomes last arrived, or none were missing.
     progressed_at: Duration,
     pending_reply_count: usize,
@@ -84,7 +98,7 @@ impl OutcomeRepair {
             is_scanning: false,
             missing: Vec::new(),
             request: RequestTracker::default(),
-            install_at: Duration::ZERO,
+            skipped: None,
             progressed_at: Duration::ZERO,
             pending_reply_count: 0,
             chain_tag: None,
@@ -102,32 +116,79 @@ impl OutcomeRepair {
         self.request = RequestTracker::default();
     }
 
-    /// Requests the outcomes of this node's entries that `chain` confirms and the published view does not.
-    pub fn request_skipped_outcomes(&mut self, env: &Environment, chain: &ChainState) {
-        let Some(view) = self.view.read(ViewKind::Latest) else {
-            return;
-        };
+    /// Requests the outcomes of this node's stored entries that `chain` confirms and the view does not.
+    fn request_skipped_outcomes(
+        &mut self,
+        storage: &ChainStorage,
+        env: &Environment,
+        chain: &ChainState,
+    ) {
+        let view = self.view.read(ViewKind::Confirmed);
         let own_logs = chain
             .logs()
             .iter()
             .filter(|(_, state)| state.header.writer == env.key());
-        let ranges = own_logs.map(|(log, state)| LogRange {
-            log: *log,
-            indexes: view.chain().get_log_length(log)..state.length.min(view.get_log_length(log)),
+        let ranges = own_logs.map(|(log, state)| {
+            let applied_length = view.as_ref().map_or(0, |view| view.get_log_length(log));
+            let start = applied_length.max(storage.chain().get_log_length(log));
+            LogRange {
+                log: *log,
+                indexes: start..state.length.min(storage.graph().get_stored_length(log)),
+            }
         });
         let ranges: Vec<_> = ranges.filter(|range| !range.indexes.is_empty()).collect();
         if !ranges.is_empty() {
-            self.add_missing(ranges);
+            // They replace the ranges of an earlier snapshot, and a later scan finds the other ones again.
+            (self.missing, self.scanned_state) = (Vec::new(), None);
+            self.add_missing(ranges.clone());
             self.chain_tag = Some(encode_chain_tag(
                 chain.checkpoint_count(),
                 chain.last_hash(),
             ));
-            self.install_at = env.now() + MAX_INSTALLATION_DELAY;
         }
+        self.skipped = Some(SkippedOutcomes {
+            checkpoint_count: chain.checkpoint_count(),
+            ranges,
+            linked_duration: Duration::ZERO,
+            linked_at: None,
+        });
     }
 
-    pub fn is_waiting_for_outcomes(&self, env: &mut Environment) -> bool {
-        !self.missing.is_empty() && !env.is_due(self.install_at)
+    /// Whether the fast-forward to `chain` waits for the outcomes of the own entries that it skips. A node without
+    /// links keeps its old view until it has one, as it would if the download had ended a moment earlier.
+    pub fn delay_installation(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &mut Environment,
+        chain: &ChainState,
+    ) -> bool {
+        if self
+            .skipped
+            .as_ref()
+            .map(|skipped| skipped.checkpoint_count)
+            != Some(chain.checkpoint_count())
+        {
+            self.request_skipped_outcomes(storage, env, chain);
+        }
+        let is_missing = |range: &LogRange| {
+            (self.missing.iter())
+                .any(|other| other.log == range.log && other.indexes.end > range.indexes.start)
+        };
+        let Some(skipped) =
+            (self.skipped.as_mut()).filter(|skipped| skipped.ranges.iter().any(is_missing))
+        else {
+            return false;
+        };
+        let has_link = peers.iter().any(|(_, peer)| !peer.is_silent);
+        let now = env.now();
+        skipped.linked_duration += now - skipped.linked_at.unwrap_or(now);
+        skipped.linked_at = has_link.then_some(now);
+        let delay = match has_hub_route(storage, peers) && !storage.is_confirmer(&env.key()) {
+            true => MAX_ROUTED_INSTALLATION_DELAY,
+            false => MAX_INSTALLATION_DELAY,
+        };
+        !has_link || !env.is_due(now + delay.saturating_sub(skipped.linked_duration))
     }
 
     pub fn advance(
@@ -141,6 +202,12 @@ impl OutcomeRepair {
         // Only a node with a snapshot has skipped or pruned anything.
         if catalog.committed().is_none() {
             return;
+        }
+        let passed = (self.skipped)
+            .take_if(|skipped| skipped.checkpoint_count <= storage.checkpoint_count());
+        if passed.is_some_and(|skipped| !skipped.ranges.is_empty()) {
+            // A replay may have computed them.
+            (self.missing, self.scanned_state) = (Vec::new(), None);
         }
         let is_confirmer = storage.is_confirmer(&env.key());
         let state = self
@@ -399,6 +466,10 @@ impl OutcomeRepair {
         }
         self.missing.retain(|range| !range.indexes.is_empty());
     }
+}
+
+pub(super) fn has_hub_route(storage: &ChainStorage, peers: &Peers) -> bool {
+    peers.local_status().quorum_distance.is_some() || has_confirmer_link(storage, peers)
 }
 
 fn rank_sources(storage: &ChainStorage, peers: &Peers) -> SourceSelector {

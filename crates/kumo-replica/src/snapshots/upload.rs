@@ -26,6 +26,7 @@ use super::{
 use crate::{
     environment::Environment,
     member_updates::MemberUpdates,
+    snapshots::outcomes::has_hub_route,
     snapshots::{SnapshotJobOutput, candidates::Candidates, catalog::Catalog},
     storage::ChainStorage,
 };
@@ -123,8 +124,17 @@ impl Uploader {
             (indexes.start >= history.get_first_index())
                 .then(|| history.estimate_byte_count(indexes))
         };
+        // Only a confirmer can supply the outcomes that a snapshot skips, and with them the peer's receipts.
+        let has_outcome_source = storage.is_confirmer(&env.key()) || has_hub_route(storage, peers);
+        let limits = match has_outcome_source {
+            true => self.limits,
+            false => ReplayLimits {
+                margin_bytes: u64::MAX,
+                streaming_margin_bytes: u64::MAX,
+            },
+        };
         self.uploads
-            .advance(peers, subscriptions, inventory, self.limits, estimate_bytes);
+            .advance(peers, subscriptions, inventory, limits, estimate_bytes);
         self.send_chunks(peers, catalog);
         let expected = [
             offers.available,

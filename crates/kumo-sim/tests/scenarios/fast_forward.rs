@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kumo_chain::Role;
 use kumo_replica::{ConfirmerState, RequestError};
-use kumo_sim::{Cluster, ClusterConfig, NodeId, WriteState};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId, WriteState};
 
 use crate::snapshots::{INTERVAL, count_fast_forwards, create_config, write_history};
 use crate::support::*;
@@ -308,6 +308,91 @@ fn a_crash_during_a_fast_forward_keeps_the_confirmed_receipts() -> TestResult {
             expected,
             "{delay_ms} ms"
         );
+    }
+    Ok(())
+}
+
+/// Stops [`DEVICE`] before it learns that its write is confirmed, and confirms a snapshot past that write.
+fn leave_write_behind(config: ClusterConfig) -> Result<(Cluster, WriteId), Violation> {
+    let mut cluster = start_cluster_with(config)?;
+    for node in [0, 1, 2, 4] {
+        cluster.stall_bulk_lane(node);
+    }
+    let write = save_operations(&mut cluster, DEVICE, &[PUT])?;
+    run_seconds(&mut cluster, 1)?;
+    cluster.stop_node(DEVICE, false);
+    cluster.heal_network();
+    wait_until_confirmed(&mut cluster, write)?;
+    write_history(&mut cluster, 40)?;
+    Ok((cluster, write))
+}
+
+fn has_receipt(cluster: &Cluster, write: WriteId) -> bool {
+    matches!(*cluster.get_write_state(write), WriteState::Saved(id) if read_view(cluster, DEVICE).get_receipt(id).is_ok())
+}
+
+/// Has [`DEVICE`] catch up from another device, with no hub running.
+fn check_receipt_from_device(mut cluster: Cluster, write: WriteId) -> TestResult {
+    let expected = find_receipt(&cluster, 0, write);
+    (0..3).for_each(|hub| cluster.stop_node(hub, false));
+    cluster.start_node(DEVICE)?;
+    run_seconds(&mut cluster, 60)?;
+    assert_eq!(
+        read_view(&cluster, DEVICE).digest(),
+        read_view(&cluster, 4).digest()
+    );
+    assert!(has_receipt(&cluster, write), "the own write has no receipt");
+    assert_eq!(find_receipt(&cluster, DEVICE, write), expected);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
+fn a_device_without_a_hub_supplies_the_checkpoints_that_confirm_a_write() -> TestResult {
+    let mut config = create_config(2);
+    config.snapshots.retained_entry_count = 1000;
+    let (cluster, write) = leave_write_behind(config)?;
+    check_receipt_from_device(cluster, write)
+}
+
+#[test]
+#[should_panic(expected = "the own write has no receipt")]
+fn known_issue_an_own_write_that_every_reachable_node_has_pruned_has_no_receipt() {
+    let (mut cluster, write) = leave_write_behind(create_config(2)).unwrap();
+    run_seconds(&mut cluster, 1000).unwrap();
+    let history = cluster.get_storage(4).unwrap().history();
+    assert!(history.get_first_index() > 1);
+    check_receipt_from_device(cluster, write).unwrap();
+}
+
+#[test]
+fn a_device_that_is_cut_off_at_any_step_of_a_fast_forward_keeps_its_receipt() -> TestResult {
+    for is_killed in [false, true] {
+        for step_count in 1.. {
+            let (mut config, delay) = (create_config(1), Duration::from_millis(50));
+            (config.network.min_delay, config.network.max_delay) = (delay, delay + delay / 100);
+            let (mut cluster, write) = leave_write_behind(config)?;
+            cluster.start_node(DEVICE)?;
+            cluster.run_until(TIMEOUT, |cluster| {
+                get_status(cluster, DEVICE).snapshot_download.is_some()
+            })?;
+            cluster.run_for(delay * step_count)?;
+            let is_complete = count_fast_forwards(&cluster, DEVICE) == 1;
+            cluster.isolate_nodes(&[DEVICE]);
+            cluster.reset_links(DEVICE);
+            if is_killed {
+                restart_node(&mut cluster, DEVICE, false)?;
+            }
+            run_seconds(&mut cluster, 60)?;
+            assert!(
+                has_receipt(&cluster, write),
+                "step_count {step_count}, is_killed {is_killed}"
+            );
+            save_operations(&mut cluster, DEVICE, &[PUT])?;
+            finish_scenario(&mut cluster)?;
+            if is_complete {
+                break;
+            }
+        }
     }
     Ok(())
 }

@@ -239,7 +239,15 @@ fn relay_winning_branch(config: ClusterConfig, checkpoint_count: u64) -> TestRes
     save_operations(&mut cluster, 1, &[PUT])?;
     let winning = save_operations(&mut cluster, clone, &[PUT; 3])?;
     wait_until_confirmed(&mut cluster, winning)?;
+    if checkpoint_count > 0 {
+        // The carrier skips them too, since it would otherwise supply them.
+        cluster.stop_node(carrier, false);
+    }
     write_history(&mut cluster, checkpoint_count)?;
+    cluster.start_node(carrier)?;
+    cluster.run_until(TIMEOUT, |cluster| {
+        get_status(cluster, carrier).checkpoint_count == cluster.chain().checkpoint_count()
+    })?;
     // Node 1 drops its branch, and then gets a later entry of the other one.
     cluster.isolate_nodes(&[0]);
     let relayed = save_operations(&mut cluster, clone, &[PUT])?;

@@ -5,7 +5,7 @@ use kumo_log::Hash;
 use kumo_replica::{Idempotency, Reply, Request, RequestError};
 use kumo_sim::{Cluster, Violation, WriteState};
 
-use crate::snapshots::{count_fast_forwards, create_config, write_history};
+use crate::snapshots::{create_config, write_history};
 use crate::support::*;
 
 fn run_scenario(
@@ -74,34 +74,6 @@ fn known_issue_an_offline_device_sends_entries_to_a_removed_one() {
             find_receipt(cluster, 2, write),
             None,
             "the removed device received a new entry"
-        );
-        Ok(())
-    });
-}
-
-#[test]
-#[should_panic(expected = "the own write has no receipt")]
-fn known_issue_an_own_write_that_a_snapshot_skipped_has_no_receipt_without_a_hub() {
-    run_scenario(start_cluster_with(create_config(2)), |cluster| {
-        (0..3)
-            .chain([4])
-            .for_each(|node| cluster.stall_bulk_lane(node));
-        let write = save_operations(cluster, 3, &[PUT])?;
-        run_seconds(cluster, 1)?;
-        cluster.stop_node(3, false);
-        cluster.heal_network();
-        wait_until_confirmed(cluster, write)?;
-        write_history(cluster, 40)?;
-        (0..3).for_each(|hub| cluster.stop_node(hub, false));
-        cluster.start_node(3)?;
-        run_seconds(cluster, 60)?;
-        assert_eq!(count_fast_forwards(cluster, 3), 1);
-        let WriteState::Saved(id) = *cluster.get_write_state(write) else {
-            panic!("{write:?} is not saved");
-        };
-        assert!(
-            read_view(cluster, 3).get_receipt(id).is_ok(),
-            "the own write has no receipt"
         );
         Ok(())
     });
