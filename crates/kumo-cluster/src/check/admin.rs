@@ -32,6 +32,8 @@ pub struct Admins {
     members: Arc<Vec<Value>>,
     /// The admins that were last seen running release 0.1.0.
     old_admins: Arc<Mutex<BTreeSet<usize>>>,
+    /// The members whose removal was requested. Only a request that names one has `readmit=true`.
+    removed_names: Arc<Mutex<BTreeSet<String>>>,
 }
 
 impl Admins {
@@ -62,6 +64,7 @@ impl Admins {
         }
         let admins = Admins {
             old_admins: Arc::new(Mutex::new(old_admins)),
+            removed_names: Arc::default(),
             recorder: recorder.clone(),
             members: Arc::new(members),
         };
@@ -182,9 +185,11 @@ impl Admins {
     async fn put_members(&self, admin: usize, mut members: Vec<Value>) -> Option<String> {
         let (name, probe) = self.create_probe("reader");
         members.push(probe);
-        let path = match self.is_old_admin(admin).await {
-            true => "/v1/members",
-            false => "/v1/members?readmit=true",
+        let is_readmission = (members.iter().filter_map(|member| member["name"].as_str()))
+            .any(|name| self.removed_names.lock().contains(name));
+        let path = match is_readmission && !self.is_old_admin(admin).await {
+            true => "/v1/members?readmit=true",
+            false => "/v1/members",
         };
         let http_request = self.recorder.clients[admin]
             .build_request(Method::POST, path)
@@ -197,6 +202,7 @@ impl Admins {
     }
 
     async fn remove_member(&self, admin: usize, name: &str) {
+        self.removed_names.lock().insert(name.to_owned());
         let http_request = self.recorder.clients[admin]
             .build_request(Method::DELETE, format_args!("/v1/members/{name}"));
         let changes = vec![json!({"type": "member.remove", "name": name})];

@@ -9,7 +9,6 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use reqwest::Method;
-use reqwest::header::CONTENT_TYPE;
 use serde_json::Value;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -221,15 +220,7 @@ impl Client {
             Request::MismatchedRetry { key } => (key, vec![super::MISMATCHED_OPERATION.into()]),
             _ => return Err(true),
         };
-        let media_type = match lines.len() {
-            1 => "application/json",
-            _ => "application/x-ndjson",
-        };
-        let http_request = self.recorder.clients[self.node]
-            .build_request(Method::POST, format_args!("/v1/operations?{query}"))
-            .header(CONTENT_TYPE, media_type)
-            .header("idempotency-key", key)
-            .body(lines.join("\n"));
+        let http_request = self.recorder.build_write(self.node, key, &lines, query);
         let response = (self.recorder).send_request(self.node, request, false, http_request);
         match response.await {
             Ok((lengths, Body::Entries(mut receipts))) => {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::admin::Admins;
 use super::record::{Body, Entry, Event, Failure, Request};
-use super::recorder::Recorder;
+use super::recorder::{MISSING_OUTCOME_TEXT, Recorder};
 use crate::client::{MAX_PAGE_SIZE, NodeClient, Page};
 use crate::tasks::map_concurrently;
 
@@ -82,43 +82,76 @@ async fn read_final_length(recorder: &Recorder, node: usize) -> Option<u64> {
     (digests[0].length == digests[1].length).then_some(digests[0].length)
 }
 
-/// Repeats each read of a receipt that got `catching_up`. Records a failure if one still does after
-/// `timeout`.
-pub async fn read_postponed_receipts(
+/// A request that got no receipt, and is repeated once the nodes agree.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum PostponedRequest {
+    Receipt(EntryId),
+    Write(u64),
+}
+
+fn find_postponed_request(event: &Event) -> Option<PostponedRequest> {
+    let failure = event.response.as_ref().err()?;
+    match event.request {
+        Request::Receipt { id } if is_postponed(failure) || failure.status == Some(404) => {
+            Some(PostponedRequest::Receipt(id))
+        }
+        Request::Write { key } if failure.message.contains(MISSING_OUTCOME_TEXT) => {
+            Some(PostponedRequest::Write(key))
+        }
+        _ => None,
+    }
+}
+
+/// Repeats each [`PostponedRequest`], and records a failure if one still gets `catching_up` after
+/// `timeout`. Returns whether one was a write, which a node that has lost its key saves again.
+pub async fn repeat_postponed_requests(
     recorder: &Arc<Recorder>,
     timeout: Duration,
-) -> anyhow::Result<()> {
-    let find_receipt = |event: &Event| match (&event.request, &event.response) {
-        (Request::Receipt { id }, Err(failure)) if is_postponed(failure) => Some((event.node, *id)),
-        _ => None,
-    };
-    let receipts: BTreeSet<_> = (recorder.record.lock().events.iter())
-        .filter_map(find_receipt)
+) -> anyhow::Result<bool> {
+    let requests: BTreeSet<_> = (recorder.record.lock().events.iter())
+        .filter_map(|event| Some((event.node, find_postponed_request(event)?)))
         .collect();
+    let has_write =
+        (requests.iter()).any(|(_, request)| matches!(request, PostponedRequest::Write(_)));
     let deadline = Instant::now() + timeout;
-    let reads = map_concurrently(receipts, MAX_RECEIPTS_IN_FLIGHT, |(node, id)| {
+    let tasks = map_concurrently(requests, MAX_RECEIPTS_IN_FLIGHT, |(node, request)| {
         let recorder = recorder.clone();
         async move {
-            wait_for_receipt(&recorder, node, id, deadline).await;
+            wait_for_receipt(&recorder, node, request, deadline).await;
             Ok(())
         }
     });
-    reads.await.map(drop)
+    tasks.await.map(|_| has_write)
 }
 
 fn is_postponed(failure: &Failure) -> bool {
     failure.code == "catching_up"
 }
 
-async fn wait_for_receipt(recorder: &Recorder, node: usize, id: EntryId, deadline: Instant) {
+async fn wait_for_receipt(
+    recorder: &Recorder,
+    node: usize,
+    postponed: PostponedRequest,
+    deadline: Instant,
+) {
     let client = &recorder.clients[node];
-    let read_receipt = || {
-        let request = client.build_request(Method::GET, format_args!("/v1/operations/{id}"));
-        recorder.send_request(node, Request::Receipt { id }, false, request)
+    let send_request = || {
+        let (request, http_request) = match postponed {
+            PostponedRequest::Receipt(id) => (
+                Request::Receipt { id },
+                client.build_request(Method::GET, format_args!("/v1/operations/{id}")),
+            ),
+            PostponedRequest::Write(key) => {
+                let lines = recorder.record.lock().writes[&key].clone();
+                let http_request = recorder.build_write(node, key, &lines, "precheck=false");
+                (Request::Write { key }, http_request)
+            }
+        };
+        recorder.send_request(node, request, false, http_request)
     };
-    while read_receipt().await.as_ref().is_err_and(is_postponed) {
+    while send_request().await.as_ref().is_err_and(is_postponed) {
         if Instant::now() > deadline {
-            let message = format!("{} has no receipt for {id}", client.get_name());
+            let message = format!("{} still postpones {postponed:?}", client.get_name());
             return recorder.record.lock().run_failures.push(message);
         }
         sleep(POLL_INTERVAL).await;

@@ -37,6 +37,8 @@ impl Interval {
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
     Kill,
+    /// A stop by SIGTERM or SIGINT, during which the node answers `stopping`.
+    Shutdown,
     /// A kill that also clears the boot marker, and may drop unsynced writes.
     PowerLoss,
     Pause,
@@ -71,7 +73,8 @@ impl FaultKind {
     }
 
     pub fn ends_process(self) -> bool {
-        self.loses_disk() || matches!(self, FaultKind::Kill | FaultKind::PowerLoss)
+        use FaultKind::{Kill, PowerLoss, Shutdown};
+        self.loses_disk() || matches!(self, Kill | Shutdown | PowerLoss)
     }
 
     pub fn splits_network(self) -> bool {

@@ -194,7 +194,9 @@ impl CheckArguments {
             recorder.stop_clients();
             tasks.join_all().await;
             convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
-            convergence::read_postponed_receipts(&recorder, timeout).await?;
+            if convergence::repeat_postponed_requests(&recorder, timeout).await? {
+                convergence::wait_for_convergence(&recorder, &admins, timeout).await?;
+            }
             print_step("reading the final order");
             convergence::fetch_final_order(&recorder).await
         };

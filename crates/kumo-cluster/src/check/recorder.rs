@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use reqwest::RequestBuilder;
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Method, RequestBuilder};
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -19,6 +20,8 @@ const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The code of a success whose body or lengths are not as documented.
 pub const MALFORMED_RESPONSE: &str = "malformed_response";
+/// In the message of a `catching_up` that is about an outcome which a snapshot skipped, and not about the view.
+pub const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";
 
 /// How to reach a node. It is an item of `cluster.json`.
 #[derive(Deserialize)]
@@ -87,6 +90,25 @@ impl Recorder {
         let lines = operations.into_iter().enumerate().map(add_note).collect();
         self.record.lock().writes.insert(key, lines);
         key
+    }
+
+    /// Builds a write of `lines` for `node`, with `key` as its idempotency key.
+    pub fn build_write(
+        &self,
+        node: usize,
+        key: u64,
+        lines: &[String],
+        query: &str,
+    ) -> RequestBuilder {
+        let media_type = match lines.len() {
+            1 => "application/json",
+            _ => "application/x-ndjson",
+        };
+        self.clients[node]
+            .build_request(Method::POST, format_args!("/v1/operations?{query}"))
+            .header(CONTENT_TYPE, media_type)
+            .header("idempotency-key", key)
+            .body(lines.join("\n"))
     }
 
     /// Sends `http_request`, which is `request` for `node`, and records it.

@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{Exemption, Index, Promise, Report};
 use crate::check::fault::{FaultKind, Interval};
 use crate::check::record::{Event, Failure, Request};
-use crate::check::recorder::MALFORMED_RESPONSE;
+use crate::check::recorder::{MALFORMED_RESPONSE, MISSING_OUTCOME_TEXT};
 
 /// A node must accept writes this long after the end of a fault that stopped it.
 const RESTART_SECONDS: f64 = 15.0;
@@ -15,8 +15,6 @@ const RESTART_SECONDS: f64 = 15.0;
 const NO_QUORUM_SECONDS: f64 = 10.0;
 /// A node that fast-forwarded to a snapshot must have its own outcomes this long after the end of a fault.
 const OUTCOME_SECONDS: f64 = 60.0;
-/// In the message of a `catching_up` that is about one such outcome, and not about the view.
-pub(super) const MISSING_OUTCOME_TEXT: &str = "outcome is still being fetched";
 
 /// When a member lost and gained the writer role.
 #[derive(Default)]
@@ -103,14 +101,15 @@ impl FailedRequest<'_> {
         match (&self.event.request, failure.status, failure.code.as_str()) {
             (_, None, _) => is_unresponsive,
             (_, Some(503), "stopping") => {
-                self.has_fault_since(start, |kind| kind == FaultKind::Kill)
+                self.has_fault_since(start, |kind| kind == FaultKind::Shutdown)
             }
             (_, _, "storage_failed") => has_recent_fault(|kind| kind == FaultKind::FullDisk),
-            // `convergence` requires that the node answers postponed receipts in the end.
+            // `convergence` requires that the node answers postponed receipts and retries in the end.
             (Write { .. } | Receipt { .. }, _, "catching_up")
                 if failure.message.contains(MISSING_OUTCOME_TEXT) =>
             {
                 self.has_fault_since(start - OUTCOME_SECONDS, FaultKind::may_delay)
+                    && !self.has_shown_outcome()
             }
             // A node that lost its disk may have no view until it reaches a peer.
             (Write { .. } | MismatchedRetry { .. }, _, "catching_up") => {
@@ -133,7 +132,10 @@ impl FailedRequest<'_> {
             | (History, _, "pruned")
             | (BoundedDigest { .. }, _, "timeout") => true,
             // `durability` checks whether the node may have forgotten the entry.
-            (Receipt { .. }, Some(404 | 410), _) => true,
+            (Receipt { id }, Some(404), _) => self
+                .index
+                .find_entry(*id)
+                .is_none_or(|entry| Some(entry.position) >= self.find_confirmed_length()),
             _ => false,
         }
     }
@@ -151,6 +153,21 @@ impl FailedRequest<'_> {
     fn find_last_success(&self, is_relevant: impl Fn(&Event) -> bool) -> Option<&Event> {
         let mut events = self.earlier_events.iter().rev().copied();
         events.find(|event| event.response.is_ok() && is_relevant(event))
+    }
+
+    /// Whether the node has answered the same request with confirmed outcomes, and has kept its disk since.
+    fn has_shown_outcome(&self) -> bool {
+        let is_same_request = |event: &Event| match (&event.request, &self.event.request) {
+            (Request::Write { key }, Request::Write { key: other }) => key == other,
+            (Request::Receipt { id }, Request::Receipt { id: other }) => id == other,
+            _ => false,
+        };
+        let is_confirmed = |event: &Event| {
+            let last = event.get_entries().last().zip(event.get_lengths());
+            last.is_some_and(|(receipt, lengths)| receipt.position < lengths.confirmed_length)
+        };
+        self.find_last_success(|event| is_same_request(event) && is_confirmed(event))
+            .is_some_and(|event| !self.has_fault_since(event.interval.start, FaultKind::loses_disk))
     }
 
     /// Returns the confirmed length of the last read, unless the node has lost its disk since.

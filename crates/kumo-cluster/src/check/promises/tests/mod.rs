@@ -210,16 +210,40 @@ fn lost_changed_invented_or_repeated_entry_violates_p1() {
 }
 
 #[test]
-fn own_receipt_may_be_pruned_only_after_a_disk_loss() {
-    let fail_receipt = |kind| {
+fn own_receipt_is_never_pruned_and_is_unknown_only_until_a_lost_disk_has_caught_up() {
+    let fail_receipt = |kind, shown_length, status, code: &'static str| {
         move |record: &mut Record| {
-            let id = create_id(HUB, 1);
-            record.add_failure(Request::Receipt { id }, Some(410), "pruned");
             record.add_fault(kind, 150.0, 151.0);
+            record.add_digest(HUB, [shown_length; 2]);
+            let id = create_id(HUB, 1);
+            record.add_failure(Request::Receipt { id }, Some(status), code);
         }
     };
-    assert_passes(fail_receipt(FaultKind::Wipe));
-    assert_violates(Promise::P1, fail_receipt(FaultKind::PowerLoss));
+    let loss = FaultKind::Replacement;
+    assert_passes(fail_receipt(loss, 0, 404, "not_found"));
+    assert_violates(Promise::P5, fail_receipt(loss, 3, 404, "not_found"));
+    assert_violates(Promise::P5, fail_receipt(loss, 0, 410, "pruned"));
+}
+
+#[test]
+fn confirmed_receipt_is_postponed_again_only_after_a_disk_loss() {
+    let postpone_receipt = |kind| {
+        move |record: &mut Record| {
+            let id = create_id(HUB, 1);
+            record.add_success(
+                HUB,
+                Request::Receipt { id },
+                [3, 3],
+                create_entries(&[(id, 2)]),
+            );
+            record.add_fault(kind, 280.0, 281.0);
+            record.add_failure(Request::Receipt { id }, Some(503), "catching_up");
+            let failure = record.events[3].response.as_mut().unwrap_err();
+            failure.message = crate::check::recorder::MISSING_OUTCOME_TEXT.into();
+        }
+    };
+    assert_passes(postpone_receipt(FaultKind::Wipe));
+    assert_violates(Promise::P5, postpone_receipt(FaultKind::Partition));
 }
 
 #[test]
@@ -366,11 +390,15 @@ fn unexplained_failure_of_a_write_violates_p5() {
         (None, "no_response", FaultKind::Pause),
         (Some(503), "catching_up", FaultKind::Wipe),
         (Some(507), "storage_failed", FaultKind::FullDisk),
-        (Some(503), "stopping", FaultKind::Kill),
+        (Some(503), "stopping", FaultKind::Shutdown),
     ] {
         assert_passes(fail_write(status, code, cause));
         assert_violates(Promise::P5, fail_write(status, code, FaultKind::NoMajority));
     }
+    assert_violates(
+        Promise::P5,
+        fail_write(Some(503), "stopping", FaultKind::Kill),
+    );
     assert_violates(
         Promise::P5,
         fail_write(Some(503), "no_quorum", FaultKind::NoMajority),
@@ -431,7 +459,7 @@ fn retry_whose_outcome_a_fast_forward_skipped_may_be_postponed_briefly_but_not_r
             record.add_fault(FaultKind::Partition, 110.0, fault_end);
             record.add_failure(Request::Write { key: 1 }, Some(status), code);
             let failure = record.events[2].response.as_mut().unwrap_err();
-            failure.message = failures::MISSING_OUTCOME_TEXT.into();
+            failure.message = crate::check::recorder::MISSING_OUTCOME_TEXT.into();
         }
     };
     assert_passes(fail_retry(503, "catching_up", 141.0));
