@@ -102,19 +102,25 @@ fn create_disk(files: &Files) -> MemoryFileSystem {
     disk
 }
 
-/// The first byte selects a node. Its files are damaged, and it must start and converge.
+/// The first byte selects a node. Its files are damaged, and it must start and converge, both with two
+/// confirmers and with three.
 pub fn check_storage(mut input: &[u8]) {
     let node = usize::from(take_byte(&mut input)) % NODE_COUNT;
-    // A confirmer recovers without an operator only if the others are a majority.
-    let (confirmer_count, files) = match node {
-        DEVICE => (DEFAULT_CONFIRMER_COUNT, &*SAMPLE_DISKS),
-        _ => (NODE_COUNT, &*CONFIRMER_DISKS),
-    };
-    let mut disks = files.each_ref().map(create_disk);
-    disks[node] = create_disk(&edit_files(&files[node], input));
-    let mut network = Network::new(confirmer_count, disks, 100);
-    (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
-    network.assert_converges();
+    for (confirmer_count, files) in [
+        (DEFAULT_CONFIRMER_COUNT, &*SAMPLE_DISKS),
+        (NODE_COUNT, &*CONFIRMER_DISKS),
+    ] {
+        let mut disks = files.each_ref().map(create_disk);
+        let damaged_files = edit_files(&files[node], input);
+        disks[node] = create_disk(&damaged_files);
+        let mut network = Network::new(confirmer_count, disks, 100);
+        (0..NODE_COUNT).for_each(|node| network.start_node(node).unwrap());
+        // A confirmer recovers without an operator only if the others are a majority.
+        if confirmer_count == 2 && node != DEVICE && damaged_files != files[node] {
+            network.trust_disks_on_request();
+        }
+        network.assert_converges();
+    }
 }
 
 /// The first byte selects a node. Each step's opcode selects a file, and its payload is a frame index

@@ -38,6 +38,7 @@ pub const STORAGE_CONFIG: StorageConfig = StorageConfig {
 };
 const MAX_ROUNDS_PER_INSTANT: usize = 5000;
 const CONVERGENCE_TIMEOUT_SECONDS: u32 = 300;
+const OPERATOR_DELAY: Duration = Duration::from_secs(10);
 
 pub fn get_keypair(member: usize) -> &'static Keypair {
     static KEYPAIRS: LazyLock<[Keypair; 5]> =
@@ -318,6 +319,17 @@ impl Network {
             }
             Output::Reply { reply, .. } => self.reply = Some(reply),
             _ => {}
+        }
+    }
+
+    /// Waits for `OPERATOR_DELAY`, and runs `trust-disk` on each confirmer whose status then asks for it.
+    pub fn trust_disks_on_request(&mut self) {
+        self.run_for(OPERATOR_DELAY);
+        for node in 0..self.confirmer_count {
+            let wait = self.nodes[&node].replica.get_status().confirmation_wait;
+            if wait.is_some_and(|text| text.contains("trust-disk")) {
+                self.send_request(node, Request::TrustDisk);
+            }
         }
     }
 
