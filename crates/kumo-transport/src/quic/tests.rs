@@ -331,6 +331,18 @@ async fn dead_hub_is_overdue_and_silent_within_seconds_and_its_link_ends() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn link_to_a_dead_hub_ends_within_20_seconds_unless_a_transfer_is_in_progress() {
+    let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
+    hub.send_bulk(2_000_000);
+    device.receive_bulk(2_000_000).await;
+    sleep(10 * SECOND).await;
+    network.0.lock().shape.loss = 1.0;
+    let failed_at = Instant::now();
+    while device.wait_for_responsiveness().await.is_some() {}
+    assert!(failed_at.elapsed() < 20 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
 async fn link_that_is_cut_only_towards_the_hub_ends_within_seconds() {
     let (network, [mut device, hub]) = connect_link(Shape::FIELD).await;
     hub.send_bulk(5_000_000);
