@@ -175,7 +175,25 @@ fn simulate(
     cluster.check_histories()?;
     cluster.check_stalls_are_explained()?;
     cluster.confirm_blocked_writes()?;
+    check_repaired_nodes(&mut cluster, random)?;
     Ok(summarize_run(cluster))
+}
+
+/// Requires that members which were damaged vote, write and read as intact ones do.
+fn check_repaired_nodes(cluster: &mut Cluster, random: &mut ChaCha8Rng) -> Result<(), Violation> {
+    let is_repaired =
+        |node: &NodeId| cluster.nodes[*node].is_damaged && !cluster.nodes[*node].needs_repair;
+    let nodes: Vec<_> = (0..cluster.nodes.len()).filter(is_repaired).collect();
+    if nodes.is_empty() {
+        return Ok(());
+    }
+    cluster.statistics.count_event("check of repaired nodes");
+    check_progress_without_minority(cluster, random)?;
+    for node in nodes {
+        write_randomly(cluster, node, random)?;
+    }
+    cluster.converge()?;
+    cluster.check_histories()
 }
 
 /// Disables a minority of the confirmers for good, and requires the others to confirm a write.
@@ -187,7 +205,7 @@ fn check_progress_without_minority(
     confirmers.shuffle(random);
     let (minority, majority) = confirmers.split_at((confirmers.len() - 1) / 2);
     // A hub with undiscovered damage may yet stop, and would then be one failure too many.
-    if majority.iter().any(|hub| cluster.nodes[*hub].is_damaged) {
+    if majority.iter().any(|hub| cluster.nodes[*hub].needs_repair) {
         return Ok(());
     }
     for &hub in minority {

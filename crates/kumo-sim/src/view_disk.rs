@@ -1,6 +1,6 @@
 //! A view store that outlives its process, loses unsynced ingestions and can be corrupted.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kumo_store::view_store::{
     Ingestion, IngestionMode, MemoryViewStore, Row, RowCursor, StoreSnapshot, ViewStore,
@@ -17,6 +17,7 @@ struct Contents {
     current: MemoryViewStore,
     durable: MemoryViewStore,
     is_corrupt: bool,
+    corrupt_snapshot: Weak<CorruptRows>,
     is_full: bool,
 }
 
@@ -35,6 +36,12 @@ impl ViewDisk {
         self.0.lock().is_full = is_full;
     }
 
+    /// Whether the rows are corrupt, or a view still reads such rows while its replacement is built.
+    pub fn is_corrupt(&self) -> bool {
+        let contents = self.0.lock();
+        contents.is_corrupt || contents.corrupt_snapshot.strong_count() > 0
+    }
+
     /// Makes every read fail until the rows are replaced.
     pub fn corrupt_rows(&self) {
         self.0.lock().is_corrupt = true;
@@ -43,9 +50,11 @@ impl ViewDisk {
 
 impl ViewStore for ViewDisk {
     fn snapshot(&self) -> Arc<dyn StoreSnapshot> {
-        let contents = self.0.lock();
+        let mut contents = self.0.lock();
         if contents.is_corrupt {
-            return Arc::new(CorruptRows);
+            let snapshot = contents.corrupt_snapshot.upgrade().unwrap_or_default();
+            contents.corrupt_snapshot = Arc::downgrade(&snapshot);
+            return snapshot;
         }
         contents.current.snapshot()
     }
@@ -102,6 +111,7 @@ impl Ingestion for BufferedIngestion {
     }
 }
 
+#[derive(Default)]
 struct CorruptRows;
 
 fn report_corruption<T>() -> Result<T, ViewStoreError> {

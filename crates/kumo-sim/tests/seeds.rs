@@ -8,8 +8,8 @@ use kumo_sim::{
     run_seed_with_enforced_plan, run_seed_without_plan,
 };
 
-/// Seeds that found a bug in `journal/`. A change of the protocol's timing changes what
-/// a seed does, so the bugs also have scripted tests in `scenarios`.
+/// Seeds that failed on some earlier commit. Any change of the protocol's timing changes what a seed does,
+/// so these are only further fixed runs: most pass without their fix. A fix needs a scripted test.
 const REGRESSION_SEEDS: &[u64] = &[
     26,
     53,

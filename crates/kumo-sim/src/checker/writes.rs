@@ -38,6 +38,8 @@ pub(crate) struct Write {
     pub state: WriteState,
     /// The lengths that the node had shown when the first attempt began.
     pub seen_lengths: Lengths,
+    /// Whether its node may have lost some of `seen_lengths` while its result was unknown.
+    pub has_lost_reads: bool,
     /// Whether a fault may have destroyed its only copy.
     pub may_be_lost: bool,
     /// Whether its log may have forked.
@@ -143,7 +145,7 @@ impl WriteLedger {
         for write in (0..self.writes.len()).map(WriteId) {
             // Its retry may make the entry from a view that has lost what the first attempt saw.
             if self.get(write).node == node && self.get(write).state == WriteState::Unknown {
-                self.writes[write.0].seen_lengths.clear();
+                self.writes[write.0].has_lost_reads = true;
             }
             if self.get(write).node == node && !is_retained(write) {
                 self.writes[write.0].may_be_lost |= !self.is_confirmed(write);

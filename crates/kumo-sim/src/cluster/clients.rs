@@ -214,20 +214,24 @@ impl Cluster {
             }
             (Err(RequestError::PromotionPending { .. }), _) => WriteState::Unknown,
             (Err(error), previous) => {
-                let is_excused = match error {
-                    RequestError::Storage(_) => {
-                        self.nodes[node].is_disk_failing || self.nodes[node].is_damaged
-                    }
-                    RequestError::Rejected { .. } => true,
-                    _ => is_change || !request.must_accept,
-                };
-                ensure!(is_excused, Availability, "{write:?} is refused: {error}");
+                // `finish_step` checks the cause of a stop.
                 let is_stopped = self
                     .get_process(node)
                     .replica
                     .storage()
                     .stop_cause()
                     .is_some();
+                let state = &self.nodes[node];
+                let is_excused = match error {
+                    RequestError::Storage(_) => {
+                        is_stopped
+                            || state.is_disk_failing
+                            || (state.needs_repair && state.view_disk.is_corrupt())
+                    }
+                    RequestError::Rejected { .. } => true,
+                    _ => is_change || !request.must_accept,
+                };
+                ensure!(is_excused, Availability, "{write:?} is refused: {error}");
                 match previous {
                     WriteState::Pending if is_stopped => WriteState::Unknown,
                     WriteState::Pending => WriteState::Refused(error),
@@ -285,6 +289,7 @@ impl Cluster {
             entry_count,
             state: WriteState::Pending,
             seen_lengths: Default::default(),
+            has_lost_reads: false,
             may_be_lost: follows_lost_entries,
             is_forked: self.nodes[node].is_forked,
             is_first_attempt: true,
@@ -317,6 +322,13 @@ impl Cluster {
             record.is_forked |= self.nodes[node].is_forked;
             record.can_retry &= !self.nodes[node].is_forked;
             record.is_expected_on_disk &= !self.nodes[node].is_forked;
+            // Either attempt may make the entry, so it follows what the node had shown before both.
+            if record.has_lost_reads {
+                let shown = &self.nodes[node].shown.lengths;
+                for (log, length) in &mut record.seen_lengths {
+                    *length = shown.get(log).copied().unwrap_or(0).min(*length);
+                }
+            }
         }
         tracing::info!(now = ?self.now, "{write:?} of {} entries goes to node {node}", record.entry_count);
         self.event_number += 1;

@@ -106,7 +106,7 @@ impl Cluster {
                     .is_some_and(|chain| chain.confirmers() == confirmers)
                 && node.is_responsive()
                 && self.get_view(*hub).is_some()
-                && !(node.is_damaged || node.is_disk_failing)
+                && !(node.needs_repair || node.is_disk_failing)
         };
         let hubs: Vec<_> = (0..self.config.hub_count).filter(is_working).collect();
         let select_subset = |mask: usize| -> Vec<_> {
@@ -211,7 +211,8 @@ impl Cluster {
 
     /// Reads the whole history and the own receipts of every member. Call it after convergence.
     ///
-    /// A read may meet damage for the first time, so it has until a timeout to succeed.
+    /// A read may meet damage for the first time, so it has until a timeout to succeed. After that, the
+    /// earlier faults of a member's disk excuse no failure.
     pub fn check_histories(&mut self) -> Result<(), Violation> {
         let deadline = self.now + CONVERGENCE_TIMEOUT;
         for node in 0..self.nodes.len() {
@@ -230,6 +231,10 @@ impl Cluster {
                     ));
                 }
                 self.converge()?;
+            }
+            if self.is_member(node) && !self.nodes[node].is_dormant {
+                let state = &mut self.nodes[node];
+                (state.needs_repair, state.is_disk_failing) = (false, state.is_disk_full);
             }
         }
         Ok(())

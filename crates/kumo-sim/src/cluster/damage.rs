@@ -130,7 +130,7 @@ impl Cluster {
             false => LatentDamage::OutsideWal,
         };
         let state = &mut self.nodes[node];
-        state.is_damaged = true;
+        (state.is_damaged, state.needs_repair) = (true, true);
         state.latent_damage = state.latent_damage.max(Some(damage));
         self.record_latent_damage(node);
     }

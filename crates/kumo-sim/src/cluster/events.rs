@@ -197,7 +197,7 @@ impl Cluster {
         self.schedule_wake_ups(node, view_step);
         if let Some(cause) = self.get_process(node).replica.storage().stop_cause() {
             let cause = cause.to_owned();
-            let is_expected = self.nodes[node].is_disk_failing || self.nodes[node].is_damaged;
+            let is_expected = self.nodes[node].is_disk_failing || self.nodes[node].needs_repair;
             ensure!(
                 is_expected,
                 Robustness,
@@ -248,7 +248,7 @@ impl Cluster {
         Ok(lengths)
     }
 
-    /// Accepts a failed read if the node's disk was damaged. A wrong answer is never accepted.
+    /// Accepts a failed read while the node's disk needs repair. A wrong answer is never accepted.
     pub(super) fn excuse_read_failure<T: Default>(
         &self,
         node: NodeId,
@@ -256,7 +256,7 @@ impl Cluster {
     ) -> Result<T, Violation> {
         result.or_else(|error| match error {
             CheckError::Violation(violation) => Err(violation),
-            CheckError::Read(_) if self.nodes[node].is_damaged => Ok(T::default()),
+            CheckError::Read(_) if self.nodes[node].needs_repair => Ok(T::default()),
             CheckError::Read(error) => Err(violation!(Robustness, "a read failed: {error}")),
         })
     }

@@ -125,6 +125,7 @@ impl Cluster {
         let state = &mut self.nodes[node];
         (state.disk, state.view_disk) = (backup.disk.copy_disk(), backup.view_disk.copy_disk());
         (state.is_damaged, state.is_copy) = (backup.is_damaged, true);
+        state.needs_repair = backup.is_damaged;
         state.latent_damage = backup.is_damaged.then_some(LatentDamage::Anywhere);
         (state.is_disk_failing, state.is_disk_full) = (false, false);
         for write in self
@@ -151,6 +152,7 @@ impl Cluster {
         tracing::info!(now = ?self.now, "corrupt the view store of node {node}");
         self.nodes[node].view_disk.corrupt_rows();
         self.nodes[node].is_damaged = true;
+        self.nodes[node].needs_repair = true;
     }
 
     /// Limits the free space of the disk of `node`, or removes the limit.
@@ -184,6 +186,7 @@ impl Cluster {
             marker: MemoryBootMarker::new(),
             is_copy: true,
             is_damaged: original.is_damaged,
+            needs_repair: original.needs_repair,
             latent_damage: original.latent_damage,
             ..Node::new(original.name.clone(), original.keypair.clone())
         };

@@ -40,8 +40,10 @@ pub(crate) struct Node {
     pub is_crash_power_loss: bool,
     /// The checkpoint count when the node lost durable state, until it has recovered.
     pub lost_state_at: Option<u64>,
-    /// Whether a bit was ever flipped on this disk, so that reads may fail.
+    /// Whether this disk was ever damaged, so that the node may have lost data.
     pub is_damaged: bool,
+    /// Whether it was damaged since [`super::Cluster::check_histories`] last passed, so that reads may fail.
+    pub needs_repair: bool,
     /// The damage since the storage was last opened.
     pub latent_damage: Option<LatentDamage>,
     /// The writes whose loss the node has reported. It must keep doing so, unless it is damaged again.
@@ -106,6 +108,7 @@ impl Node {
             is_crash_power_loss: false,
             lost_state_at: None,
             is_damaged: false,
+            needs_repair: false,
             latent_damage: None,
             reported_losses: BTreeSet::new(),
             is_copy: false,

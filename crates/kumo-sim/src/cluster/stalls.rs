@@ -150,9 +150,12 @@ impl Cluster {
 
     fn list_causes(&self, node: NodeId) -> Vec<Cause> {
         let linked = self.collect_linked_nodes(node);
+        // If no linked node has the checkpoint that promoted a hub, none can tell it from a device.
         let knows_role = |hub: NodeId| {
-            let chain = self.nodes[hub].get_chain();
-            chain.is_some_and(|chain| chain.confirmers().keys.contains(&self.nodes[hub].key))
+            let mut chains = linked
+                .iter()
+                .filter_map(|other| self.nodes[*other].get_chain());
+            chains.any(|chain| chain.confirmers().keys.contains(&self.nodes[hub].key))
         };
         let has_confirmer = self
             .list_confirmers()

@@ -71,14 +71,13 @@ impl Cluster {
             let members = self.get_members(node);
             members.is_none_or(|set| set.members.contains(&self.nodes[other].key))
         };
-        let candidates = (0..self.nodes.len()).filter(|&other| {
-            ranks[node].0 > 0
-                && ranks[other].0 < 2
-                && ranks[other] < ranks[node]
-                && self.can_connect(node, other)
-        });
-        // A wiped founder knows no other member, and dials its configured addresses.
-        candidates.min_by_key(|other| (!is_known(*other), self.hash_pair(node, *other)))
+        let candidates = (0..self.nodes.len())
+            .filter(|&other| ranks[node].0 > 0 && ranks[other].0 < 2 && ranks[other] < ranks[node]);
+        // A node that knows no candidate, such as a wiped founder, dials its configured addresses.
+        let knows_candidate = candidates.clone().any(is_known);
+        candidates
+            .filter(|&other| self.can_connect(node, other) && (is_known(other) || !knows_candidate))
+            .min_by_key(|other| self.hash_pair(node, *other))
     }
 
     fn hash_pair(&self, first: usize, second: usize) -> u64 {

@@ -138,6 +138,52 @@ fn after_every_hub_reboots_confirmation_waits_for_all_or_for_trusted_disks() -> 
     finish_scenario(&mut cluster)
 }
 
+/// Reboots hub 0, and requires that it confirms a write with no operator's command.
+fn check_confirmation_after_reboot(cluster: &mut kumo_sim::Cluster) -> TestResult {
+    restart_node(cluster, 0, true)?;
+    let write = save_operations(cluster, 0, &[PUT])?;
+    run_seconds(cluster, 120)?;
+    let is_confirmed = cluster.is_confirmed(write);
+    cluster.trust_disk(0)?;
+    wait_until_confirmed(cluster, write)?;
+    assert!(is_confirmed, "an intact majority waits for trust-disk");
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "an intact majority waits for trust-disk")]
+fn known_issue_a_stopped_and_a_rebooted_hub_of_three_need_an_operator() {
+    let mut cluster = start_cluster(3, 0).unwrap();
+    cluster.stop_node(2, false);
+    check_confirmation_after_reboot(&mut cluster).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "an intact majority waits for trust-disk")]
+fn known_issue_a_rebooted_single_hub_without_a_plan_needs_an_operator() {
+    let mut config = kumo_sim::ClusterConfig::new(1, 0);
+    config.planned_confirmer_count = Some(kumo_chain::UNPLANNED_CONFIRMER_COUNT);
+    check_confirmation_after_reboot(&mut start_cluster_with(config).unwrap()).unwrap();
+}
+
+#[test]
+fn a_restored_image_and_a_lagging_hub_wait_for_the_hub_that_has_their_checkpoint() -> TestResult {
+    let (restored, lagging, holder) = (0, 1, 2);
+    let mut cluster = start_cluster(3, 0)?;
+    let image = cluster.back_up_disk(restored);
+    cluster.stop_node(lagging, false);
+    confirm_write(&mut cluster, holder)?;
+    cluster.stop_node(holder, false);
+    cluster.restore_disk(restored, &image);
+    cluster.start_node(lagging)?;
+    restart_node(&mut cluster, restored, true)?;
+    wait_until_readable(&mut cluster, lagging)?;
+    let write = save_operations(&mut cluster, lagging, &[PUT])?;
+    run_seconds(&mut cluster, 120)?;
+    assert!(!cluster.is_confirmed(write));
+    finish_scenario(&mut cluster)
+}
+
 #[test]
 fn a_leader_with_a_full_disk_does_not_stop_confirmation() -> TestResult {
     let mut cluster = start_cluster(3, 1)?;

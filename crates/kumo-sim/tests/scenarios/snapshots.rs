@@ -193,6 +193,38 @@ fn a_full_disk_delays_a_fast_forward_and_the_old_view_stays_readable() -> TestRe
 }
 
 #[test]
+fn a_device_that_replays_large_backlogs_prunes_each_of_them() -> TestResult {
+    const DEVICE: NodeId = 3;
+    let mut config = create_config(1);
+    config.snapshots.replay_limits = ReplayLimits {
+        margin_bytes: u64::MAX,
+        streaming_margin_bytes: u64::MAX,
+    };
+    let mut cluster = start_cluster_with(config)?;
+    for round in 0..3 {
+        let hub_bytes = count_disk_bytes(&cluster, 0);
+        cluster.isolate_nodes(&[DEVICE]);
+        cluster.reset_links(DEVICE);
+        // Few requests keep the view small, so the backlog's length starts the pruning, and not the idle timer.
+        for _ in 0..60 {
+            let write = save_operations(&mut cluster, 0, &[PUT; INTERVAL as usize])?;
+            wait_until_confirmed(&mut cluster, write)?;
+        }
+        run_seconds(&mut cluster, 2)?;
+        let backlog_bytes = count_disk_bytes(&cluster, 0) - hub_bytes;
+        cluster.converge()?;
+        run_seconds(&mut cluster, 10)?;
+        let device_bytes = count_disk_bytes(&cluster, DEVICE);
+        assert!(
+            device_bytes < backlog_bytes / 3,
+            "round {round}: {device_bytes} of {backlog_bytes} bytes"
+        );
+    }
+    assert_eq!(count_fast_forwards(&cluster, DEVICE), 0);
+    finish_scenario(&mut cluster)
+}
+
+#[test]
 fn the_disk_of_a_device_does_not_grow_with_history_and_a_confirmer_keeps_everything() -> TestResult
 {
     let mut cluster = start_with_history(1)?;
