@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kumo_log::EntryId;
 use kumo_replica::{ConfirmerState, Request};
+use kumo_store::StoreError;
 use kumo_view::{ViewError, ViewKind, ViewReader};
 
 use super::{Cluster, NodeId};
@@ -250,7 +251,10 @@ impl Cluster {
             .is_some();
         let mut indexes = 0..chain.checkpoint_count();
         let history = self.get_process(node).replica.storage().history();
-        if is_confirmer && indexes.any(|index| history.read_record(index).is_err()) {
+        // The view's cache of checkpoints can hide damage from the reads below.
+        let is_unexpected =
+            |error| is_confirmer || !matches!(error, StoreError::MissingCheckpoint { .. });
+        if indexes.any(|index| history.read_record(index).is_err_and(is_unexpected)) {
             return Ok(false);
         }
         let Some(view) = self.get_process(node).view.read(ViewKind::Confirmed) else {
