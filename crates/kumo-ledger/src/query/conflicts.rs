@@ -9,6 +9,7 @@ use kumo_view::{Conflict, Rows, ViewError};
 use super::items::{ConflictItem, ConflictTaskItem, GoodsItem};
 use super::matches_filter;
 use super::page::{Page, PageBuilder, PageRequest, QueryError};
+use super::waybills::find_legacy_source;
 use crate::goods::GoodsMovement;
 use crate::json::normalize_name;
 use crate::observed::Observed;
@@ -195,6 +196,18 @@ fn describe_operation(
                     quantity: reservation.quantity,
                 };
                 item.goods.push(goods.build_item(operation));
+            }
+        }
+        Operation::AcceptHandoff(name, _) => {
+            if let Some(mut goods) =
+                Goods::new(operation, observed).map(|goods| goods.build_item(operation))
+            {
+                if goods.from.is_none() {
+                    goods.from = find_legacy_source(rows, name, observed)?
+                        .as_deref()
+                        .map(convert_text);
+                }
+                item.goods.push(goods);
             }
         }
         _ => (item.goods)

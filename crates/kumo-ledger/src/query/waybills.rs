@@ -6,8 +6,10 @@ use kumo_log::codec;
 use kumo_view::{Rows, ViewError};
 
 use crate::identity::Identity;
+use crate::observed::{Fact, Observed};
 use crate::rows::{
-    Deliveries, Handoff, Route, Shipment, ShipmentState, StockKey, Table, WaybillRow, get_base_name,
+    Deliveries, Handoff, LegacyOffer, Route, Shipment, ShipmentState, StockKey, Table, WaybillRow,
+    get_base_name,
 };
 
 fn read_waybill(
@@ -44,6 +46,37 @@ pub(crate) fn has_waybill(
         return Ok(true);
     }
     Ok(read_waybill(rows, name, route)?.is_some())
+}
+
+/// Returns the source of the cancelled or rejected offer that an acceptance of rules version 2 has `observed`.
+pub(crate) fn find_legacy_source(
+    rows: &dyn Rows,
+    name: &[u8],
+    observed: &Observed<'_>,
+) -> Result<Option<Vec<u8>>, ViewError> {
+    let index = rows.get(&Table::LegacyOffers.encode_key(&[get_base_name(name)]))?;
+    let offers: Option<Vec<LegacyOffer>> = index
+        .map(|row| codec::decode("legacy offers", &row))
+        .transpose()?;
+    let shipments = read_shipments(rows, name)?
+        .into_iter()
+        .map(|shipment| shipment.handoff);
+    for row in shipments.chain(offers.into_iter().flatten().map(|offer| offer.handoff)) {
+        let Handoff {
+            route,
+            quantity,
+            stamp,
+            ..
+        } = Handoff::decode(&row)?;
+        if observed.get(Fact::Instance) == Some(stamp)
+            && observed.handoff.is_some_and(|handoff| {
+                (handoff.destination, handoff.quantity) == (route.destination(), quantity)
+            })
+        {
+            return Ok(Some(route.source.site.to_vec()));
+        }
+    }
+    Ok(None)
 }
 
 /// Returns the keys of the stock rows from which an acceptance of `name` may have taken back cancelled goods.

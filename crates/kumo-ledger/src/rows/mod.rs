@@ -48,8 +48,8 @@ pub(crate) enum Table {
     Handoff = b'h',
     /// By site: its [`Inflows`].
     Inflows = b'i',
-    /// By name: the [`Handoff`] that was last cancelled, or rejected as a conflict.
-    UndeliveredOffer = b'j',
+    /// By name: the [`Handoff`] that was last cancelled, rejected as a conflict, or accepted after a count.
+    NamedOffer = b'j',
     /// By key: JSON text.
     Value = b'k',
     /// By the stock key of the destination: the total lost in transit, as a [`Balance`].

@@ -88,8 +88,9 @@ pub(crate) struct WaybillRow {
     /// The early receipts are numbered, and offers match them in that order.
     pub early_receipt_count: u64,
     pub matched_receipt_count: u64,
-    /// Whether, since `last_delivery`, a writer saved an acceptance that it saw rejected. It never affects a quantity.
-    pub has_refused_acceptance: bool,
+    /// Whether an open or later offer may be delivered already, after a refused acceptance or a guess between
+    /// offers. The next end requests a recount. It never affects a quantity.
+    pub may_hide_delivery: bool,
     /// For the source and the destination: its counts when an early receipt set its `needs_recount`.
     pub flagged_counts: [Option<Identity>; 2],
     /// The name in the offer that was last opened with this name as its alias.

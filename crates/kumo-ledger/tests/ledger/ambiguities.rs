@@ -474,3 +474,48 @@ fn resolved_acceptance_of_a_cancelled_offer_flags_its_source() {
     hub.write(build_resolution(id));
     assert_eq!(hub.format_stock(), ["north rice 100?"]);
 }
+
+#[test]
+fn conflict_of_a_version_2_acceptance_names_the_cancelled_source() {
+    let (mut hub, mut tablet) = create_devices(2, &[build_offer(40)]);
+    tablet.write(build_acceptance("h", 40));
+    hub.write(build_cancellation());
+    hub.pull_entries(&tablet);
+    assert_eq!(
+        hub.list_conflicts()[0].goods[0].from.as_deref(),
+        Some("north")
+    );
+}
+
+#[test]
+fn acceptance_of_a_handoff_that_a_guess_left_open_requests_another_recount() {
+    let (mut hub, mut tablet) = create_devices(3, &[]);
+    hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
+    let mut depot = hub.create_peer("depot", 2);
+    depot.write(build_offer(10));
+    let id = tablet.write(build_content_acceptance(10));
+    hub.pull_entries(&tablet);
+    hub.pull_entries(&depot);
+    hub.correct_conflict(id);
+    hub.write(build_stock(
+        "count",
+        json!({"site": "south", "counted": 20}),
+    ));
+    hub.write(build_acceptance("h", 10));
+    assert_eq!(hub.format_stock(), ["north rice 80?", "south rice 30?"]);
+}
+
+#[test]
+fn saved_acceptance_by_name_flags_a_delivery_that_followed_a_count() {
+    let (mut hub, mut tablet) = create_devices(3, &[]);
+    tablet
+        .write_with_options(build_acceptance("h", 10), UNCHECKED)
+        .unwrap();
+    hub.write(build_stock(
+        "count",
+        json!({"site": "south", "counted": 10}),
+    ));
+    hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
+    hub.pull_entries(&tablet);
+    assert_eq!(hub.format_stock(), ["north rice 90", "south rice 20?"]);
+}

@@ -181,12 +181,18 @@ impl ExactExecutor<'_, '_> {
         )?;
         self.check_other_open_offers(offer, report)?;
         self.update_offer(offer, |row| row.delivery = Some(delivery))?;
-        let was_refused = self.update_waybill(waybill, |row| {
+        // A refused acceptance may show that the goods arrived before a count.
+        if delivery.counts != Identity::ZERO {
+            self.index_offer_name(offer);
+        }
+        let was_in_doubt = self.update_waybill(waybill, |row| {
             row.last_delivery = Some(delivery);
-            std::mem::take(&mut row.has_refused_acceptance)
+            let was_in_doubt = row.may_hide_delivery;
+            row.may_hide_delivery &= report.mode != Mode::Normal || !row.open_offers.is_empty();
+            was_in_doubt
         })?;
-        // A count since the refused acceptance may include these goods.
-        if was_refused {
+        // A count since the earlier flag may include these goods.
+        if was_in_doubt {
             self.request_recount(&destination)?;
         }
         self.credit_stock(&destination, delivery.quantity, report)
@@ -213,12 +219,9 @@ impl ExactExecutor<'_, '_> {
         }
         self.check_other_open_offers(offer, report)?;
         self.record_route_step(offer.get_waybill(), false, report)?;
-        self.index_undelivered_offer(offer);
+        self.index_offer_name(offer);
         self.check_refused_name(offer.get_waybill(), report)?;
-        if self
-            .read_waybill(offer.get_waybill())?
-            .has_refused_acceptance
-        {
+        if self.read_waybill(offer.get_waybill())?.may_hide_delivery {
             self.request_recount(&route.source)?;
         }
         self.update_offer(offer, |row| {

@@ -139,7 +139,7 @@ impl ExactExecutor<'_, '_> {
         };
         self.insert_offer(offer, row, self.base.writer)?;
         if state == OfferState::Conflict {
-            self.index_undelivered_offer(offer);
+            self.index_offer_name(offer);
             self.match_early_receipt(offer)?;
         }
         self.record_waybill_step(offer.get_waybill(), report)
@@ -360,7 +360,10 @@ impl ExactExecutor<'_, '_> {
     pub(super) fn request_recounts_if_reused(&mut self, waybill: Waybill<'_>) -> Verdict {
         match self.read_waybill(waybill)?.offer_count {
             ..2 => Ok(()),
-            _ => self.request_route_recounts(waybill.route),
+            _ => {
+                self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+                self.request_route_recounts(waybill.route)
+            }
         }
     }
 

@@ -42,7 +42,7 @@ impl ExactExecutor<'_, '_> {
     fn record_refused_acceptance(&mut self, waybill: Waybill<'_>, report: Report<'_>) -> Verdict {
         self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)?;
         let has_cancellation = self.update_waybill(waybill, |row| {
-            row.has_refused_acceptance = true;
+            row.may_hide_delivery = true;
             row.cancelled_offer.is_some() || row.last_cancelled_quantity.is_some()
         })?;
         // It may also contradict a cancellation, or the offered quantity.
@@ -60,7 +60,7 @@ impl ExactExecutor<'_, '_> {
             .list_legacy_candidates(name, report.observed)?
             .pop()
             .map(|(buffer, _)| buffer.handoff);
-        let slot = self.base.resolve_row(Table::UndeliveredOffer, &[name]);
+        let slot = self.base.resolve_row(Table::NamedOffer, &[name]);
         let ended_row = self
             .base
             .transaction
@@ -75,11 +75,9 @@ impl ExactExecutor<'_, '_> {
         Ok(())
     }
 
-    /// Lets a refused acceptance find the cancelled or rejected `offer` by its name.
-    pub(super) fn index_undelivered_offer(&mut self, offer: Offer<'_>) {
-        let slot = self
-            .base
-            .resolve_row(Table::UndeliveredOffer, &[offer.name]);
+    /// Lets a refused acceptance find `offer` by its name while it is not open.
+    pub(super) fn index_offer_name(&mut self, offer: Offer<'_>) {
+        let slot = self.base.resolve_row(Table::NamedOffer, &[offer.name]);
         self.base.transaction.put(slot, &offer.handoff.encode());
     }
 
@@ -123,7 +121,7 @@ impl ExactExecutor<'_, '_> {
         if report.mode == Mode::Normal {
             self.base.transaction.delete(slot);
         }
-        self.update_waybill(waybill, |row| row.has_refused_acceptance = true)?;
+        self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
         self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)
     }
 }
