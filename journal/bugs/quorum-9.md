@@ -5,5 +5,6 @@
 - **Fix.** A candidate does not answer such a probe if one more hub exceeds its plan.
 - **Tests.** `membership::a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan` in kumo-replica.
 - **Cost.** Such an admin gets a timeout, and must remove a hub of a full plan before it adds another.
-- **Limit.** Nothing refuses it if the candidate also runs an earlier release or lacks the setting, or if one request adds
+- **Limit.** Rules version 3 rejects every such promotion ([raise-1](raise-1.md)). Under the frozen earlier versions,
+  nothing refuses it if the candidate also runs an earlier release or lacks the setting, or if one request adds
   several hubs.

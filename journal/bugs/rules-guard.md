@@ -8,4 +8,4 @@
 - **Tests.** `no_order_of_a_raise_and_a_promotion_leaves_a_hub_with_older_rules`, and those of `http/rules.rs`. On real processes, hubs of
   0dcaae3 and 9120132 were refused as old, as downgraded and as new hubs.
 - **Cost.** A raise needs every hub connected, not only a quorum. No earlier build can be promoted.
-- **Limits.** A hub that is downgraded after its answer stops applying entries. An admin on an earlier build can promote an old node concurrently with the raise.
+- **Limits.** A hub that is downgraded after its answer stops applying entries. An admin on an earlier build can promote an old node until the raise is confirmed ([raise-1](raise-1.md)).

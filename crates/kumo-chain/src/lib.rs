@@ -16,7 +16,7 @@ pub use certificate::{Ballot, Certificate, CertificateError, ConfirmerSet, Vote}
 pub use checkpoint::{Checkpoint, Cut, Effect, LogUpdate, MAX_CUTS};
 pub use membership::{
     Change, ChangeError, MAX_CHANGES, MAX_CONFIRMERS, MAX_NAME_BYTES, Member, Membership,
-    decode_changes, iter_effective_changes,
+    decode_changes, iter_effective_changes, mark_checked_promotion,
 };
 pub use role::{Role, Roles};
 pub use snapshot::{

@@ -46,13 +46,29 @@ impl Change {
 }
 
 /// Omits each `Put` that the next change removes. It only states the key that the removal is for: the
-/// entry is rejected if another key has the name.
+/// entry is rejected if another key has the name. Also omits the mark of [`mark_checked_promotion`].
 pub fn iter_effective_changes(changes: &[Change]) -> impl Iterator<Item = &Change> {
     changes.iter().enumerate().filter_map(|(index, change)| {
         let is_precondition = matches!(&changes[index..],
             [Change::Put(member), Change::Remove(name), ..] if member.name == *name);
-        (!is_precondition).then_some(change)
+        (!is_precondition && !starts_with_promotion_mark(&changes[index..])).then_some(change)
     })
+}
+
+/// Repeats the first of `changes` that adds a confirmer to `membership`. From rules version 3 on, that states that
+/// the admin's node has checked the plan and the new confirmers' rules, which earlier releases do not.
+pub fn mark_checked_promotion(membership: &Membership, changes: &mut Vec<Change>) {
+    if let Some(index) = changes
+        .iter()
+        .position(|change| membership.is_promotion(change))
+    {
+        changes.insert(index, changes[index].clone());
+    }
+}
+
+pub(crate) fn starts_with_promotion_mark(changes: &[Change]) -> bool {
+    matches!(changes, [Change::Put(mark), Change::Put(member), ..]
+        if mark == member && member.roles.contains(Role::Confirmer))
 }
 
 /// Decodes the body of a membership entry.
@@ -135,6 +151,12 @@ impl Membership {
     /// The current member named `name`.
     pub fn find_member(&self, name: &str) -> Option<&Member> {
         self.get_member(self.current_names.get(name)?)
+    }
+
+    /// Whether `change` gives the confirmer role to a key that lacks it.
+    pub(crate) fn is_promotion(&self, change: &Change) -> bool {
+        matches!(change, Change::Put(member) if member.roles.contains(Role::Confirmer)
+            && !self.get_roles(&member.key).contains(Role::Confirmer))
     }
 
     /// The number of current members.

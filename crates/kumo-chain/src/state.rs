@@ -9,7 +9,8 @@ use kumo_log::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Change, ChangeError, Checkpoint, ConfirmerSet, Effect, Member, Membership, Role, decode_changes,
+    Change, ChangeError, Checkpoint, ConfirmerSet, Effect, Member, Membership, Role,
+    decode_changes, membership::starts_with_promotion_mark,
 };
 
 /// The planned confirmer count of a database from release 0.1.0 with one first confirmer. Three
@@ -347,9 +348,23 @@ impl ChainState {
         {
             let (mut changes, closed_log) = match payload {
                 Payload::Membership(body) if membership.get_roles(&writer).permits(&payload) => {
-                    let Ok(changes) = decode_changes(body) else {
+                    let Ok(mut changes) = decode_changes(body) else {
                         continue;
                     };
+                    if rules_version >= 3 {
+                        let mark_index = (0..changes.len())
+                            .find(|index| starts_with_promotion_mark(&changes[*index..]));
+                        let mark = mark_index.map(|index| changes.remove(index));
+                        // The new confirmers have shown only the version that the admin's node had.
+                        let is_checked = mark.is_some()
+                            && membership.get_rules_version_at(checkpoint_count)
+                                == membership.get_rules_version_at(u64::MAX);
+                        if !is_checked
+                            && changes.iter().any(|change| membership.is_promotion(change))
+                        {
+                            continue;
+                        }
+                    }
                     if self.has_unseen_change(
                         rules_version,
                         &membership,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kumo_chain::{ChainState, Change, Membership, Role};
+use kumo_chain::{ChainState, Change, Membership, Role, mark_checked_promotion};
 use kumo_log::PublicKey;
 
 use crate::RequestError;
@@ -71,6 +71,9 @@ pub(crate) fn build_entry_changes(chain: &ChainState, changes: &[Change]) -> Vec
             );
         }
         body.push(change.clone());
+    }
+    if chain.rules_version() >= 3 {
+        mark_checked_promotion(chain.membership(), &mut body);
     }
     body
 }

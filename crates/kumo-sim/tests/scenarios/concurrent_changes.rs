@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use kumo_chain::{ChainState, Change, Checkpoint, Genesis, Member, Role};
+use kumo_chain::{
+    ChainState, Change, Checkpoint, Genesis, Member, Membership, Role, mark_checked_promotion,
+};
 use kumo_log::{EntriesBuilder, EntryFields, EntryId, Hash, Keypair, LogId, Payload, codec};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -61,11 +63,13 @@ fn a_change_applies_exactly_if_its_admin_saw_the_state_that_it_changes() {
             for entry_index in 0..random.random_range(1..4_u64) {
                 let seen_count = index.saturating_sub(random.random_range(0..4));
                 let change = generate_change(&mut random, &models[seen_count]);
+                let mut body = vec![change.clone()];
+                mark_checked_promotion(&Membership::default(), &mut body);
                 builder.push(&EntryFields {
                     timestamp_ms: 0,
                     checkpoint_count: seen_count as u64,
                     heads: &[],
-                    payload: Payload::Membership(&codec::encode(std::slice::from_ref(&change))),
+                    payload: Payload::Membership(&codec::encode(&body)),
                 });
                 let name = change.member_name().unwrap().to_owned();
                 let member = match change {
@@ -195,6 +199,51 @@ fn a_removal_prevails_over_an_unseen_role_change_but_not_over_a_readmission() {
         assert_eq!(
             Vec::from_iter(effects.iter().map(|effect| effect.entry.index)),
             [0, 1]
+        );
+    }
+}
+
+#[test]
+fn a_promotion_applies_only_if_its_admin_checked_it_under_the_present_rules() {
+    let admin = create_member(99, "admin".into(), &Role::ALL);
+    let promotion = Change::Put(create_member(0, "hub".into(), &[Role::Confirmer]));
+    for (rules_version, is_marked, follows_raise, is_applied) in [
+        (2, false, false, true),
+        (3, false, false, false),
+        (3, true, false, true),
+        (3, true, true, false),
+    ] {
+        let chain = ChainState::new(Genesis {
+            nonce: [0; 16],
+            application: "test".into(),
+            rules_version,
+            members: vec![admin.clone()],
+        })
+        .unwrap();
+        let mut body = vec![promotion.clone()];
+        if is_marked {
+            mark_checked_promotion(chain.membership(), &mut body);
+        }
+        let raise = follows_raise.then(|| vec![Change::SetRulesVersion(rules_version + 1)]);
+        let mut builder = EntriesBuilder::default();
+        for changes in raise.iter().chain([&body]) {
+            builder.push(&EntryFields {
+                timestamp_ms: 0,
+                checkpoint_count: 0,
+                heads: &[],
+                payload: Payload::Membership(&codec::encode(changes)),
+            });
+        }
+        let (entries, log) = (builder.finish(), LogId::default());
+        let effects = chain.derive_effects(
+            (0..)
+                .zip(entries.iter())
+                .map(|(index, entry)| (EntryId { log, index }, admin.key, entry)),
+        );
+        assert_eq!(
+            (effects.iter()).any(|effect| effect.changes == [promotion.clone()]),
+            is_applied,
+            "rules_version {rules_version}, is_marked {is_marked}, follows_raise {follows_raise}"
         );
     }
 }
