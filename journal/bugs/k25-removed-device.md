@@ -1,9 +1,17 @@
-# K25: a removed device shows rejected writes as tentative (open)
+# K25: a removed device shows rejected writes as applied
 
 - **Found in** the project's records.
-- **Symptom:** the hubs reject its last writes as `writer_revoked`. Its own receipts stay `tentative` and `applied`,
-  although its status reports the removal.
-- **Cause:** a removed key gets no checkpoint, and the report of its removal has no certificate.
-- **No fix was tried.** Trusting the report would let any stolen key change a device's outcomes. A fix needs a hub's
-  signed outcomes for a non-member, and receipts that come from outside the view.
-- **Test:** `known_issue_a_removed_device_shows_its_rejected_write_as_applied`, expected to fail.
+- **Symptom:** the hubs reject its last writes as `writer_revoked`. Its own receipts and stock kept them as `applied`,
+  although its status reported the removal.
+- **Cause:** a removed key gets no checkpoint, and the report of its removal has no signature.
+- **Fix:** the device asks a hub of its own chain, directly or through a relay, to sign the length of each of its logs
+  at the loss of its role. It stores that, and its view rejects its later unconfirmed entries and its new writes. It learns
+  one checkpoint count, and nothing about other members. A readmission ends this, and no checkpoint reuses those results.
+- **Rejected:** trusting the report lets any stolen key change a device's outcomes. Rejecting all its unconfirmed entries is
+  wrong for those that the hubs confirmed just before it lost its link.
+- **Test:** `a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmitted` (simulator).
+- **Cost:** two messages and a record. A hub reads its history once for each removed key.
+- **Open:** the receipts stay `tentative`. A write that the hubs rejected for another reason before the removal still shows
+  as applied: its outcome depends on other members' entries, which the device may not receive, and the view cannot take an
+  outcome without executing it. `known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal` shows that. A device
+  that knows none of the present hubs gets no answer, since the proofs of their role name other members.

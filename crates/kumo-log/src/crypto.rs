@@ -29,6 +29,8 @@ pub enum Domain {
     Address = 16,
     /// A message between a confirmer and a member that other nodes forward.
     RoutedMessage = 20,
+    /// A confirmer's statement of which entries of a removed member are rejected.
+    Revocation = 21,
 }
 
 impl Domain {

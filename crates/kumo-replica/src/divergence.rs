@@ -68,6 +68,10 @@ pub(crate) enum Comparison {
     Routed(crate::routed_messages::RoutedMessage),
     /// The last checkpoint that the sender holds without a certificate. It precedes a `Subscribe`. Earlier releases ignore it.
     UncertifiedEnd { index: u64, hash: Hash },
+    /// Asks for the removed sender's revocation, signed by `confirmer`. Earlier releases ignore it.
+    RevocationQuery { confirmer: PublicKey },
+    /// The answer to a `RevocationQuery`.
+    Revocation(crate::revocations::SignedRevocation),
 }
 
 #[derive(Default)]

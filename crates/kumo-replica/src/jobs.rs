@@ -37,6 +37,8 @@ pub(crate) enum JobOutput {
     BranchComparison(Option<(kumo_log::ForkProof, bool)>),
     Pack(PackSlot, Pack),
     Replication(ReplicationJobOutput),
+    /// The answer for this requester, if the history has it.
+    Revocation(kumo_log::PublicKey, Option<kumo_view::Revocation>),
     Snapshot(SnapshotJobOutput),
 }
 

@@ -43,6 +43,7 @@ mod recovery;
 mod removed_upload;
 mod replica;
 mod replication;
+mod revocations;
 mod routed_messages;
 mod rules_support;
 mod snapshots;

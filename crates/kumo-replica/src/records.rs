@@ -59,6 +59,8 @@ pub(crate) enum RecordKind {
     Candidacy = b'N',
     /// The membership requests that have added readers, and have yet to promote them.
     PendingPromotions = b'P',
+    /// A confirmer's signed statement of which entries of this removed node are rejected.
+    Revocation = b'R',
     /// The confirmer's promise and accepted chain.
     Vote = b'v',
     /// Present from a start with an empty, damaged or old disk until the node is `current` again.

@@ -49,6 +49,7 @@ use crate::{
         },
         bundle::{BundleRecord, check_export, export_records, to_invalid_record},
     },
+    revocations::{Revocations, deliver_revocation},
     routed_messages::{MessageBody, receive_message},
     rules_support::read_probed_version,
     snapshots::SnapshotManager,
@@ -86,6 +87,7 @@ pub struct Replica {
     recovery: RecoveryRelay,
     removed_upload: RemovedUpload,
     replicator: Replicator,
+    revocations: Revocations,
     snapshots: SnapshotManager,
     stalls: StallMonitor,
     writer: LocalWriter,
@@ -129,6 +131,7 @@ impl Replica {
             recovery: RecoveryRelay::default(),
             removed_upload: RemovedUpload::default(),
             replicator: Replicator::default(),
+            revocations: Revocations::open(&storage, &view, &env),
             stalls: StallMonitor::default(),
             snapshots: SnapshotManager::open(&storage, &view),
             writer: LocalWriter::new(view.clone(), &mut env),
@@ -487,6 +490,7 @@ impl Replica {
                     .exchange_entries(storage, peers, &self.writer, env)
             }
             (Step::UploadAsRemovedMember, Running(storage)) => {
+                self.revocations.advance(storage, peers, &self.view, env);
                 self.removed_upload
                     .advance(storage, peers, &self.writer, env)
             }
@@ -728,6 +732,14 @@ impl Replica {
             (Message::ChainComparison(bytes), Running(storage)) => {
                 self.divergence
                     .handle_comparison(storage, peers, link, &bytes);
+                self.revocations.handle_comparison(
+                    storage,
+                    peers,
+                    &self.fleet,
+                    &self.view,
+                    env,
+                    (link, &bytes),
+                );
                 if is_member && !is_diverged && !self.is_observer {
                     self.replicator.handle_comparison(storage, link, &bytes);
                     self.history_repair
@@ -858,6 +870,10 @@ impl Replica {
                 (self.forks).handle_branch_report(storage, &self.view, env, branch, is_confirmed)
             }
             MessageBody::BranchReport { .. } => {}
+            MessageBody::RevocationQuery(writer) => {
+                (self.revocations).answer_query(storage, peers, &self.fleet, env, sender, writer)
+            }
+            MessageBody::Revocation(signed) => deliver_revocation(peers, signed),
         }
     }
 
@@ -883,6 +899,9 @@ impl Replica {
                 env,
                 output,
             ),
+            JobOutput::Revocation(requester, result) => {
+                (self.revocations).finish_job(storage, peers, &self.fleet, env, requester, result)
+            }
             JobOutput::Snapshot(output) => self.snapshots.finish_job(storage, peers, env, output),
         }
     }
@@ -1144,6 +1163,7 @@ impl Replica {
         self.hub_queries
             .remove_link(&mut self.peers, &mut self.env, link);
         self.recovery.remove_link(link);
+        self.revocations.remove_link(link);
         self.snapshots.remove_link(link);
         self.member_updates.remove_link(link);
     }

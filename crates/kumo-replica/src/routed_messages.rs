@@ -34,6 +34,10 @@ pub(crate) enum MessageBody {
         branch: SignedHead,
         is_confirmed: bool,
     },
+    /// Asks for the revocation of this removed peer of the sender.
+    RevocationQuery(PublicKey),
+    /// The answer, which the receiver passes on.
+    Revocation(crate::revocations::SignedRevocation),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +95,9 @@ pub(crate) fn receive_message(
         MessageBody::HolderQuery(items) => items.len(),
         MessageBody::HolderReport(items) => items.len(),
         MessageBody::GapReport(items) => items.len(),
-        MessageBody::BranchReport { .. } => 1,
+        MessageBody::BranchReport { .. }
+        | MessageBody::RevocationQuery(_)
+        | MessageBody::Revocation(_) => 1,
     };
     let content = codec::encode(&(receiver, &message.body));
     let is_valid = item_count <= MAX_ITEM_COUNT

@@ -17,7 +17,8 @@ use parking_lot::{Condvar, Mutex, RwLock};
 
 use crate::{
     Application, CheckpointObserver, CheckpointSource, ConfirmedOutcome, Event, EventPage,
-    ReplicationState, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader, WriteGuard,
+    ReplicationState, Revocation, SnapshotImport, SnapshotPart, ViewError, ViewKind, ViewReader,
+    WriteGuard,
     displacement::{DisplacedRange, Displacement, find_displacement},
     execution::OrderedBatch,
     legacy::{LegacyInput, LegacyState, find_legacy_end},
@@ -68,6 +69,7 @@ pub(crate) enum Command {
     Rebuild(u64),
     /// Computes the confirmed view again from the first checkpoint.
     ReplayHistory,
+    SetRevocation(Option<Arc<Revocation>>),
 }
 
 #[derive(Default)]
@@ -382,6 +384,11 @@ impl ViewHandle {
     /// stays until that has caught up.
     pub fn replay_history(&self) {
         self.shared.push_command(Command::ReplayHistory);
+    }
+
+    /// Executes the unconfirmed entries again, now and later with `revocation`.
+    pub fn set_revocation(&self, revocation: Option<Arc<Revocation>>) {
+        self.shared.push_command(Command::SetRevocation(revocation));
     }
 
     /// Sets the legacy rows of the checkpoints that the worker has yet to apply.

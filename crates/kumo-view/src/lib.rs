@@ -29,6 +29,7 @@ mod published;
 mod reader;
 mod receipt_index;
 pub mod reference;
+mod revocation;
 mod rows;
 mod snapshot;
 mod store_job;
@@ -55,6 +56,7 @@ pub use legacy::{
 pub use outcome::{Outcome, OutcomeCode, Reason};
 pub use reader::{HistoryItem, Receipt, ViewKind, ViewReader};
 pub use receipt_index::ConfirmedOutcome;
+pub use revocation::Revocation;
 pub use snapshot::{
     BuiltRows, CheckpointObserver, ConfirmedCapture, RowChunkBuilder, RowSink, RowSource,
     SnapshotImport, SnapshotPart,

@@ -7,7 +7,7 @@ use kumo_log::{EntryId, LogHeader, LogId, Slice};
 use kumo_order::{TailOrder, TailSnapshot};
 
 use crate::{
-    ConfirmedPoint, Digest, OutcomeCode, ViewError,
+    ConfirmedPoint, Digest, OutcomeCode, Revocation, ViewError,
     overlay::OutcomeList,
     receipt_index::{self, ConfirmedOutcome},
     rows::{LayerList, RowStack},
@@ -24,6 +24,8 @@ pub(crate) struct WorkerView {
     pub latest_rows: RowStack,
     pub order: TailOrder,
     pub outcomes: OutcomeList,
+    /// What the unconfirmed entries were executed with.
+    pub revocation: Option<Arc<Revocation>>,
     /// Changes when the stores' contents are discarded.
     pub store_generation: u64,
 }

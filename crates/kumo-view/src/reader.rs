@@ -158,6 +158,11 @@ impl ViewReader {
         self.published.tail.find_staged_rank(id)
     }
 
+    /// The revocation that the unconfirmed entries were executed with.
+    pub fn revocation(&self) -> Option<&crate::Revocation> {
+        self.published.base.revocation.as_deref()
+    }
+
     /// The state after the view's checkpoints.
     pub fn chain(&self) -> &ChainState {
         self.published.chain()

@@ -56,18 +56,20 @@ impl<'a> WriteGuard<'a> {
         if published.get_log_length(&log) != index || !shared.is_supported(chain) {
             return None;
         }
+        let mut writer =
+            Writer::from_membership(chain.membership(), header.writer, chain.checkpoint_count());
+        writer.is_revoked |= (published.base.revocation.as_ref())
+            .is_some_and(|revocation| revocation.writer == header.writer);
+        let mut executor = Executor::new(shared.application.clone());
+        executor.revocation.clone_from(&published.base.revocation);
         Some(Self {
             shared,
             _lock: lock,
             rows: published.build_latest_stack(),
             header,
-            writer: Writer::from_membership(
-                chain.membership(),
-                header.writer,
-                chain.checkpoint_count(),
-            ),
+            writer,
             first: EntryId { log, index },
-            executor: Executor::new(shared.application.clone()),
+            executor,
             tracker: ChangeTracker::default(),
             declared: DeclaredSlots::default(),
             outcomes: Vec::new(),

@@ -8,7 +8,7 @@ mod writes;
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
-use kumo_chain::{Certificate, ChainState};
+use kumo_chain::{Certificate, ChainState, Role};
 use kumo_log::{Entry, EntryId, Hash, Payload, PublicKey, pack};
 use kumo_order::reference::Lengths;
 use kumo_store::{HistoryRecord, Storage};
@@ -120,6 +120,7 @@ impl Checker {
     ) -> Result<Lengths, CheckError> {
         let mut model = self.get_model(latest)?.clone();
         check_rows(confirmed, &model)?;
+        model.revocation = self.check_revocation(latest)?;
         let mut items = Vec::new();
         while let position = latest.confirmed_length() + items.len() as u64
             && position < latest.length()
@@ -213,6 +214,27 @@ impl Checker {
                 "a view has another chain of {count} checkpoints"
             )
         })
+    }
+
+    /// If `view` applies a revocation, a later checkpoint has really taken that key's writer role.
+    /// Returns the key and the chain that ends with that checkpoint.
+    fn check_revocation(
+        &self,
+        view: &ViewReader,
+    ) -> Result<Option<(PublicKey, ChainState)>, Violation> {
+        let Some(revocation) = view.revocation() else {
+            return Ok(None);
+        };
+        let (key, count) = (revocation.writer, revocation.checkpoint_count);
+        let is_writer =
+            |count| (self.chain().membership().get_roles_at(&key, count)).contains(Role::Writer);
+        ensure!(
+            count > 0 && is_writer(count - 1) && !is_writer(count),
+            IdenticalViews,
+            "a view applies {revocation:?}, which the chain contradicts"
+        );
+        let is_later = view.chain().checkpoint_count() < count;
+        Ok(is_later.then(|| (key, self.models[count as usize].chain.clone())))
     }
 
     fn check_heads_hash(&mut self, view: &ViewReader, hash: Hash) -> Result<(), Violation> {

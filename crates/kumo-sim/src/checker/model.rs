@@ -32,6 +32,8 @@ pub(crate) struct Model {
     pub replay: Replay<'static>,
     /// In a node's own view, the entries that wait for a dependency, each with the rank of its log.
     pub staged_ranks: BTreeMap<EntryId, u32>,
+    /// In a removed node's own view, its key and the first chain in which it lacks the writer role.
+    pub revocation: Option<(PublicKey, ChainState)>,
 }
 
 impl Model {
@@ -41,6 +43,7 @@ impl Model {
             chain,
             replay,
             staged_ranks: BTreeMap::new(),
+            revocation: None,
         }
     }
 
@@ -88,7 +91,10 @@ impl Model {
     /// Applies `entry`, which follows exactly this state's checkpoints.
     pub fn apply_entry(&mut self, entry: &ModelEntry) -> Result<Outcome, Violation> {
         let count = self.chain.checkpoint_count();
-        let writer = Writer::from_membership(self.chain.membership(), entry.writer, count);
+        let mut writer = Writer::from_membership(self.chain.membership(), entry.writer, count);
+        writer.is_revoked |= self.revocation.as_ref().is_some_and(|(key, chain)| {
+            *key == entry.writer && entry.id.index >= chain.get_log_length(&entry.id.log)
+        });
         let outcome = self.replay.apply_entry(entry.id, &writer, &entry.bytes);
         outcome.map_err(|error| violation!(Robustness, "cannot replay {}: {error}", entry.id))
     }

@@ -41,28 +41,6 @@ fn known_issue_a_retry_after_a_wipe_is_saved_again() {
 }
 
 #[test]
-#[should_panic(expected = "the rejected write is shown as applied")]
-fn known_issue_a_removed_device_shows_its_rejected_write_as_applied() {
-    run_scenario(start_cluster(1, 1), |cluster| {
-        cluster.isolate_nodes(&[1]);
-        let write = save_operations(cluster, 1, &[PUT])?;
-        confirm_roles(cluster, 0, &[(1, &[])])?;
-        cluster.heal_network();
-        wait_until_confirmed(cluster, write)?;
-        run_seconds(cluster, 60)?;
-        let is_applied = |node| {
-            find_receipt(cluster, node, write)
-                .unwrap()
-                .outcome
-                .is_applied()
-        };
-        assert!(!is_applied(0));
-        assert!(!is_applied(1), "the rejected write is shown as applied");
-        Ok(())
-    });
-}
-
-#[test]
 #[should_panic(expected = "the removed device received a new entry")]
 fn known_issue_an_offline_device_sends_entries_to_a_removed_one() {
     run_scenario(start_cluster(1, 2), |cluster| {

@@ -1,7 +1,8 @@
 //! A node that has not learned of a removal passes nothing newer on to the removed member.
 
 use kumo_log::{EntriesBuilder, EntryFields, LogWriter, Payload, batch::Batch};
-use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation};
+use kumo_sim::{Cluster, ClusterConfig, NodeId, Violation, WriteId};
+use kumo_view::{Outcome, Reason};
 
 use crate::snapshots::{count_fast_forwards, create_config, write_history};
 use crate::support::*;
@@ -172,4 +173,105 @@ fn a_removed_device_uploads_nothing_to_a_hub_that_was_partitioned_just_before_it
     assert!(find_receipt(&cluster, removed_hub, write).is_none());
     cluster.heal_network();
     wait_until_confirmed(&mut cluster, write)
+}
+
+const REVOKED: Outcome = Outcome::Rejected(Reason::WRITER_REVOKED);
+
+fn get_outcome(cluster: &Cluster, node: NodeId, write: WriteId) -> Outcome {
+    find_receipt(cluster, node, write).unwrap().outcome
+}
+
+/// Starts 3 hubs and 2 devices, which all have a stock of 100.
+fn start_with_stock(camp_count: usize) -> Result<Cluster, Violation> {
+    let mut cluster = start_cluster_with(ClusterConfig {
+        camp_count: std::num::NonZeroUsize::new(camp_count),
+        ..ClusterConfig::new(3, 2)
+    })?;
+    save_operations(&mut cluster, 0, &[format_stock_operation("receive", 100)])?;
+    run_seconds(&mut cluster, 5)?;
+    Ok(cluster)
+}
+
+/// Confirms an issue of `quantity` by each of `writers`, and isolates the tablet before it receives a checkpoint.
+/// Returns the last write.
+fn confirm_issues_without_receipt(
+    cluster: &mut Cluster,
+    writers: &[NodeId],
+    quantity: u64,
+) -> Result<WriteId, Violation> {
+    (0..TABLET).for_each(|node| cluster.stall_bulk_lane(node));
+    let mut writes = Vec::new();
+    for writer in writers {
+        writes.push(save_operations(
+            cluster,
+            *writer,
+            &[format_stock_operation("issue", quantity)],
+        )?);
+        run_seconds(cluster, 1)?;
+    }
+    cluster.heal_network();
+    cluster.isolate_nodes(&[TABLET]);
+    run_seconds(cluster, 40)?;
+    let write = writes[writes.len() - 1];
+    assert!(cluster.is_confirmed(write));
+    assert!(!find_receipt(cluster, TABLET, write).unwrap().is_confirmed);
+    Ok(write)
+}
+
+#[test]
+fn a_removed_device_shows_exactly_its_later_writes_as_revoked_until_it_is_readmitted() -> TestResult
+{
+    for (camp_count, reaches_hubs) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut cluster = start_with_stock(camp_count)?;
+        let early = confirm_issues_without_receipt(&mut cluster, &[TABLET], 1)?;
+        let late = save_operations(&mut cluster, TABLET, &[format_stock_operation("issue", 10)])?;
+        confirm_roles(&mut cluster, 0, &[(TABLET, &[])])?;
+        let checkpoint_count = get_status(&cluster, TABLET).checkpoint_count;
+        cluster.heal_network();
+        for hub in (0..3).filter(|_| !reaches_hubs) {
+            cluster.block_direction(hub, TABLET);
+        }
+        run_seconds(&mut cluster, 60)?;
+        for is_restarted in [false, true] {
+            if is_restarted {
+                cluster.isolate_nodes(&[TABLET]);
+                restart_node(&mut cluster, TABLET, true)?;
+            }
+            for node in [0, TABLET] {
+                assert_eq!(
+                    [early, late].map(|write| get_outcome(&cluster, node, write)),
+                    [Outcome::Applied, REVOKED],
+                    "node {node}, camp_count {camp_count}, reaches_hubs {reaches_hubs}, is_restarted {is_restarted}"
+                );
+                assert_eq!(sum_stock(&cluster, node, "north"), 99);
+            }
+        }
+        assert_eq!(
+            get_status(&cluster, TABLET).checkpoint_count,
+            checkpoint_count
+        );
+        let offline = save_operations(&mut cluster, TABLET, &[PUT])?;
+        assert_eq!(get_outcome(&cluster, TABLET, offline), REVOKED);
+        confirm_roles(&mut cluster, 0, &[(TABLET, &[kumo_chain::Role::Writer])])?;
+        finish_scenario(&mut cluster)?;
+        cluster.isolate_nodes(&[TABLET]);
+        let write = save_operations(&mut cluster, TABLET, &[PUT])?;
+        assert_eq!(get_outcome(&cluster, TABLET, write), Outcome::Applied);
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the rejected write is shown as applied")]
+fn known_issue_a_removed_device_misses_a_rejection_that_precedes_its_removal() {
+    let mut cluster = start_with_stock(0).unwrap();
+    let write = confirm_issues_without_receipt(&mut cluster, &[0, TABLET], 100).unwrap();
+    confirm_roles(&mut cluster, 0, &[(TABLET, &[])]).unwrap();
+    cluster.heal_network();
+    run_seconds(&mut cluster, 30).unwrap();
+    assert!(!get_outcome(&cluster, 0, write).is_applied());
+    assert!(
+        !get_outcome(&cluster, TABLET, write).is_applied(),
+        "the rejected write is shown as applied"
+    );
 }

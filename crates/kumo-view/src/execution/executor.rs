@@ -68,6 +68,8 @@ pub(crate) struct Executor {
     pub table: SlotTable,
     /// Beyond this many bytes in `table`, reading an undeclared key is [`ViewError::RowsTooLarge`].
     pub max_value_bytes: usize,
+    /// Exempts its earlier entries from their writer's `is_revoked`.
+    pub revocation: Option<Arc<crate::Revocation>>,
     application: Arc<dyn Application>,
     keys: KeyList,
     accesses: Vec<Access>,
@@ -79,6 +81,7 @@ impl Executor {
         Self {
             table: SlotTable::default(),
             max_value_bytes: usize::MAX,
+            revocation: None,
             application,
             keys: KeyList::default(),
             accesses: Vec::new(),
@@ -88,7 +91,10 @@ impl Executor {
 
     /// Returns an executor of the same application with an empty table.
     pub fn clone_empty(&self) -> Self {
-        Self::new(self.application.clone())
+        Self {
+            revocation: self.revocation.clone(),
+            ..Self::new(self.application.clone())
+        }
     }
 
     pub fn application(&self) -> &dyn Application {
@@ -152,7 +158,10 @@ impl Executor {
             base,
             self.max_value_bytes,
         );
-        let outcome = match context.writer.is_revoked {
+        let is_revoked = context.writer.is_revoked
+            && (self.revocation.as_ref())
+                .is_none_or(|revocation| !revocation.is_earlier_entry(context.id));
+        let outcome = match is_revoked {
             true => Outcome::Rejected(Reason::WRITER_REVOKED),
             false => self.application.apply(operation, context, &mut transaction),
         };

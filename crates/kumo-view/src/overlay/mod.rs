@@ -29,7 +29,7 @@ use self::{
     window::Window,
 };
 use crate::{
-    Application, Digest, OutcomeCode, RebaseStrategy, ViewError, Writer,
+    Application, Digest, OutcomeCode, RebaseStrategy, Revocation, ViewError, Writer,
     confirmed::ConfirmedView,
     execution::{BatchExecutor, ExecutionLimit, Executor, OrderedBatch},
     rows::RowStack,
@@ -45,6 +45,8 @@ pub(crate) struct Overlay {
     outcomes: OutcomeList,
     /// The roles with which the entries were executed.
     writers: BTreeMap<PublicKey, Writer>,
+    /// It has no certificate, so no checkpoint and no later process may reuse what was executed with it.
+    revocation: Option<Arc<Revocation>>,
     changes: OutcomeChanges,
 }
 
@@ -61,6 +63,7 @@ impl Overlay {
             window: Window::new(Executor::new(application), 0),
             outcomes: OutcomeList::default(),
             writers: BTreeMap::new(),
+            revocation: None,
             changes: OutcomeChanges::default(),
         }
     }
@@ -167,6 +170,23 @@ impl Overlay {
         self.writers.clear();
     }
 
+    pub fn revocation(&self) -> Option<&Arc<Revocation>> {
+        self.revocation.as_ref()
+    }
+
+    /// Discards everything, and executes later entries with `revocation`.
+    pub fn set_revocation(
+        &mut self,
+        revocation: Option<Arc<Revocation>>,
+        confirmed: &ConfirmedView,
+    ) {
+        self.reset(confirmed);
+        let mut executor = self.window.create_executor();
+        executor.revocation.clone_from(&revocation);
+        self.window = Window::new(executor, self.end());
+        self.revocation = revocation;
+    }
+
     /// Takes over the segments of an earlier process if they are a prefix of `order`. The overlay must be
     /// empty.
     pub fn restore(
@@ -176,7 +196,8 @@ impl Overlay {
     ) -> Result<(), ViewError> {
         let chain = order.snapshot().chain();
         let restored = self.spill.restore(|inputs| {
-            inputs.confirmed == confirmed.point().digest
+            self.revocation.is_none()
+                && inputs.confirmed == confirmed.point().digest
                 && inputs
                     .writers
                     .iter()
@@ -223,7 +244,7 @@ impl Overlay {
                 .get(&writer.key)
                 .is_some_and(|old| old != writer)
         };
-        if batch.writers.iter().any(has_other_roles) {
+        if self.revocation.is_some() || batch.writers.iter().any(has_other_roles) {
             self.reset(confirmed);
         }
         if let Some(prefix) = &self.unrecorded {
@@ -342,9 +363,14 @@ impl Overlay {
             "the reader is not at the overlay's end"
         );
         let chain = order.snapshot().chain();
+        let revoked_key = self.revocation.as_ref().map(|revocation| revocation.writer);
         let mut get_writer = |key| {
-            let describe =
-                || Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+            let describe = || {
+                let mut writer =
+                    Writer::from_membership(chain.membership(), key, chain.checkpoint_count());
+                writer.is_revoked |= revoked_key == Some(key);
+                writer
+            };
             self.writers.entry(key).or_insert_with(describe).clone()
         };
         let base = self.spill.stack_on(confirmed.build_stack());
@@ -516,10 +542,17 @@ impl Overlay {
         end: u64,
     ) -> SpillInputs {
         let rejections = self.outcomes.escrow_rejections.range(..end);
+        let mut writers = Vec::from_iter(self.writers.values().cloned());
+        if self.revocation.is_some() {
+            // No application has this version, so these inputs are never restored.
+            writers
+                .iter_mut()
+                .for_each(|writer| writer.rules_version = u32::MAX);
+        }
         SpillInputs {
             confirmed: confirmed.point().digest,
             mark: order.create_mark(end),
-            writers: self.writers.values().cloned().collect(),
+            writers,
             escrow_rejections: rejections
                 .map(|(&position, &key)| (position, key))
                 .collect(),

@@ -252,6 +252,10 @@ impl ViewWorker {
                 self.discard_corrupt_data()?
             }
             Command::Rebuild(_) => return Ok(()),
+            Command::SetRevocation(revocation) => {
+                self.overlay.set_revocation(revocation, &self.confirmed);
+                self.tracker = None;
+            }
             Command::ReplayHistory => {
                 self.store_generation += 1;
                 self.clear_confirmed_view()?;

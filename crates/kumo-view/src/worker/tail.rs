@@ -24,6 +24,13 @@ const MAX_UNSPILLED_BYTES: usize = 2 << 30;
 impl ViewWorker {
     /// Orders the target's tail, and undoes the overlay to the first changed position.
     pub(super) fn start_tail(&mut self, now: Duration) -> Result<Step, ViewError> {
+        let count = self.confirmed.point().checkpoint_count;
+        if (self.overlay.revocation())
+            .is_some_and(|revocation| revocation.checkpoint_count <= count)
+        {
+            self.overlay.set_revocation(None, &self.confirmed);
+            self.tracker = None;
+        }
         self.discard_replaced_entries();
         self.update_order()?;
         // A deferred round may be followed at once by one for more checkpoints.
@@ -290,6 +297,7 @@ impl ViewWorker {
                 latest_rows,
                 order,
                 outcomes,
+                revocation: self.overlay.revocation().cloned(),
                 store_generation: self.store_generation,
             }),
         }

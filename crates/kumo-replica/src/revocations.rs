@@ -1,0 +1,313 @@
+//! Tells a removed device which of its entries are `writer_revoked`.
+//!
+//! It may not receive the checkpoint that removes it. So it asks a confirmer that it knows, through any peer that
+//! reports the removal, to sign a [`Revocation`]. That has nothing about other members.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use kumo_chain::{Membership, Role};
+use kumo_log::{Domain, PublicKey, Signature, codec};
+use kumo_store::Storage;
+use kumo_sync::{
+    replication::{Access, Peer, Peers},
+    topology::LinkId,
+};
+use kumo_view::{CheckpointSource, Revocation, ViewHandle};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    divergence::{Comparison, send_comparison},
+    environment::Environment,
+    event::Event,
+    fleet::FleetMonitor,
+    jobs::JobOutput,
+    records::RecordKind,
+    routed_messages::{MessageBody, send_message},
+    storage::ChainStorage,
+};
+
+/// The time between two queries on one link, until it delivers an answer.
+const QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// A node ignores a query that follows the same sender's previous one within this time.
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SignedRevocation {
+    revocation: Arc<Revocation>,
+    signer: PublicKey,
+    signature: Signature,
+}
+
+impl SignedRevocation {
+    fn sign(env: &Environment, revocation: Revocation) -> Self {
+        let content = codec::encode(&revocation);
+        Self {
+            revocation: Arc::new(revocation),
+            signer: env.key(),
+            signature: (env.keypair()).sign(Domain::Revocation, &env.database(), &content),
+        }
+    }
+
+    /// Whether a confirmer of the stored chain has signed it, and that chain does not show the revocation itself.
+    fn is_applicable(&self, storage: &Storage, env: &Environment) -> bool {
+        self.revocation.writer == env.key()
+            && storage.chain().is_some_and(|chain| {
+                chain.confirmers().find_index(&self.signer).is_some()
+                    && chain.checkpoint_count() < self.revocation.checkpoint_count
+            })
+    }
+
+    fn verify_signature(&self, env: &Environment) -> bool {
+        let content = codec::encode(&*self.revocation);
+        (self.signer).verify(
+            Domain::Revocation,
+            &env.database(),
+            &content,
+            &self.signature,
+        )
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Revocations {
+    /// This node's revocation, which its view applies.
+    own: Option<SignedRevocation>,
+    /// This node's checkpoint count when it received or restored `own`.
+    count_at_receipt: u64,
+    /// When to send the next query on each link, or `Duration::MAX` once it has delivered an answer.
+    query_times: BTreeMap<LinkId, Duration>,
+    /// When each sender's next query is admitted.
+    admission_times: BTreeMap<PublicKey, Duration>,
+    /// The revocations that this confirmer has signed, by writer.
+    signed: BTreeMap<PublicKey, SignedRevocation>,
+    is_job_running: bool,
+}
+
+impl Revocations {
+    /// Gives `view` the stored revocation, before its first target.
+    pub fn open(storage: &Storage, view: &ViewHandle, env: &Environment) -> Self {
+        let stored = RecordKind::Revocation.read::<SignedRevocation>(storage, &[]);
+        let own = stored.filter(|signed| signed.is_applicable(storage, env));
+        if let Some(signed) = &own {
+            view.set_revocation(Some(signed.revocation.clone()));
+        }
+        Self {
+            own,
+            count_at_receipt: storage.history().checkpoint_count(),
+            ..Self::default()
+        }
+    }
+
+    pub fn remove_link(&mut self, link: LinkId) {
+        self.query_times.remove(&link);
+    }
+
+    /// Discards an obsolete revocation of this node, and queries the peers that report its removal.
+    pub fn advance(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        view: &ViewHandle,
+        env: &mut Environment,
+    ) {
+        let reports_removal = |peer: &Peer| {
+            !peer.is_diverged() && peer.status.is_some_and(|status| status.is_receiver_removed)
+        };
+        // A quorum is reported to members only. The hubs may have left the chain that removed this node.
+        let is_obsolete = |own: &SignedRevocation| {
+            !own.is_applicable(storage, env)
+                || (storage.checkpoint_count() > self.count_at_receipt
+                    && peers.local_status().quorum_distance.is_some()
+                    && !peers.iter().any(|(_, peer)| reports_removal(peer)))
+        };
+        if self.own.as_ref().is_some_and(is_obsolete) {
+            self.query_times.clear();
+            self.set_own_revocation(storage, view, None);
+        }
+        let reporters =
+            (peers.iter()).filter(|(_, peer)| peer.protocol_version >= 2 && reports_removal(peer));
+        for (link, key) in Vec::from_iter(reporters.map(|(link, peer)| (link, peer.key))) {
+            let query_at = self.query_times.entry(link).or_default();
+            if env.is_due(*query_at) {
+                *query_at = env.now() + QUERY_INTERVAL;
+                env.wake_at(*query_at);
+                let keys = &storage.chain().confirmers().keys;
+                let index = (env.now().as_secs() / QUERY_INTERVAL.as_secs()) as usize % keys.len();
+                let confirmer = if storage.is_confirmer(&key) {
+                    key
+                } else {
+                    keys[index]
+                };
+                send_comparison(peers, link, Comparison::RevocationQuery { confirmer });
+            }
+        }
+    }
+
+    /// Handles the comparison `bytes`, if they are a removed peer's query or the answer to this node's.
+    pub fn handle_comparison(
+        &mut self,
+        storage: &mut ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        view: &ViewHandle,
+        env: &mut Environment,
+        (link, bytes): (LinkId, &[u8]),
+    ) {
+        let Some(peer) = peers.get(link).filter(|peer| !peer.is_diverged()) else {
+            return;
+        };
+        let (key, is_removed) = (peer.key, peer.access == Access::Removed);
+        let is_queried = (self.query_times.get(&link)).is_some_and(|time| *time < Duration::MAX);
+        if !is_removed && !is_queried {
+            return;
+        }
+        match codec::decode_within("chain comparison", bytes, codec::MemoryLimit::NonMember) {
+            Ok(Comparison::RevocationQuery { confirmer }) if is_removed => {
+                if confirmer == env.key() {
+                    self.answer_query(storage, peers, fleet, env, key, key);
+                } else if storage.is_confirmer(&confirmer) && self.admit_query(env, key) {
+                    let body = MessageBody::RevocationQuery(key);
+                    send_message(storage, peers, fleet, env, confirmer, body);
+                }
+            }
+            Ok(Comparison::Revocation(signed))
+                if is_queried
+                    && signed.is_applicable(storage, env)
+                    && signed.verify_signature(env) =>
+            {
+                self.query_times.insert(link, Duration::MAX);
+                // A clone has extended such a log, so a new entry in it would count as confirmed earlier.
+                for (&log, &length) in &signed.revocation.confirmed_lengths {
+                    if length > storage.graph().get_stored_length(&log) {
+                        env.emit_event(Event::ForkRecorded(log));
+                    }
+                }
+                let count = signed.revocation.checkpoint_count;
+                if (self.own.as_ref()).is_none_or(|own| own.revocation.checkpoint_count < count) {
+                    self.set_own_revocation(storage, view, Some(signed));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Sends the revocation of the removed `writer` to `requester`, which is that member or a peer of it.
+    pub fn answer_query(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        env: &mut Environment,
+        requester: PublicKey,
+        writer: PublicKey,
+    ) {
+        if !storage.is_confirmer(&env.key()) || !self.admit_query(env, requester) {
+            return;
+        }
+        let Some(checkpoint_count) = find_revocation_count(storage.chain().membership(), &writer)
+        else {
+            return;
+        };
+        let cached = (self.signed.get(&writer))
+            .filter(|signed| signed.revocation.checkpoint_count == checkpoint_count);
+        if let Some(signed) = cached {
+            send_answer(storage, peers, fleet, env, requester, signed.clone());
+        } else if !std::mem::replace(&mut self.is_job_running, true) {
+            let history = storage.history().clone();
+            env.start_job(move || {
+                let revocation = history.load_chain(checkpoint_count).ok().map(|chain| {
+                    let logs = (chain.logs().iter()).filter(|(_, log)| log.header.writer == writer);
+                    Revocation {
+                        writer,
+                        checkpoint_count,
+                        confirmed_lengths: logs.map(|(id, log)| (*id, log.length)).collect(),
+                    }
+                });
+                JobOutput::Revocation(requester, revocation)
+            });
+        }
+    }
+
+    pub fn finish_job(
+        &mut self,
+        storage: &ChainStorage,
+        peers: &mut Peers,
+        fleet: &FleetMonitor,
+        env: &Environment,
+        requester: PublicKey,
+        revocation: Option<Revocation>,
+    ) {
+        self.is_job_running = false;
+        if let Some(revocation) = revocation {
+            let signed = SignedRevocation::sign(env, revocation);
+            self.signed.insert(signed.revocation.writer, signed.clone());
+            send_answer(storage, peers, fleet, env, requester, signed);
+        }
+    }
+
+    fn admit_query(&mut self, env: &Environment, sender: PublicKey) -> bool {
+        let admitted_at = self.admission_times.entry(sender).or_default();
+        let is_admitted = env.now() >= *admitted_at;
+        if is_admitted {
+            *admitted_at = env.now() + MIN_QUERY_INTERVAL;
+        }
+        is_admitted
+    }
+
+    fn set_own_revocation(
+        &mut self,
+        storage: &mut ChainStorage,
+        view: &ViewHandle,
+        own: Option<SignedRevocation>,
+    ) {
+        let key = RecordKind::Revocation.build_key(&[]);
+        let result = match &own {
+            Some(signed) => storage.put_record(&key, codec::encode(signed)),
+            None => storage.delete_record(&key),
+        };
+        if let Err(error) = result {
+            tracing::warn!("cannot store this node's revocation: {error}");
+        }
+        view.set_revocation(own.as_ref().map(|signed| signed.revocation.clone()));
+        (self.own, self.count_at_receipt) = (own, storage.checkpoint_count());
+    }
+}
+
+/// The checkpoint count since which `key` lacks the writer role, if it had that role and is removed.
+fn find_revocation_count(membership: &Membership, key: &PublicKey) -> Option<u64> {
+    if Access::of(Some(membership), key) != Access::Removed {
+        return None;
+    }
+    let mut indexes = membership.list_change_indexes().into_iter();
+    let index =
+        indexes.rfind(|index| membership.get_roles_at(key, *index).contains(Role::Writer))?;
+    Some(index + 1)
+}
+
+fn send_answer(
+    storage: &ChainStorage,
+    peers: &mut Peers,
+    fleet: &FleetMonitor,
+    env: &Environment,
+    requester: PublicKey,
+    signed: SignedRevocation,
+) {
+    if requester == signed.revocation.writer {
+        deliver_revocation(peers, signed);
+    } else {
+        let body = MessageBody::Revocation(signed);
+        send_message(storage, peers, fleet, env, requester, body);
+    }
+}
+
+/// Sends `signed` to its writer, if that is a removed peer.
+pub(crate) fn deliver_revocation(peers: &mut Peers, signed: SignedRevocation) {
+    let recipient = peers.iter().rfind(|(_, peer)| {
+        peer.key == signed.revocation.writer
+            && peer.access == Access::Removed
+            && peer.protocol_version >= 2
+    });
+    if let Some((link, _)) = recipient {
+        send_comparison(peers, link, Comparison::Revocation(signed));
+    }
+}

@@ -1,0 +1,24 @@
+//! A loss of the writer role in a checkpoint that the view's node may not receive.
+
+use std::collections::BTreeMap;
+
+use kumo_log::{EntryId, LogId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+/// Which entries of a removed member are `writer_revoked`. It affects unconfirmed entries only.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The member's key.
+    pub writer: PublicKey,
+    /// The checkpoint count from which it lacks the writer role.
+    pub checkpoint_count: u64,
+    /// The length of each of its logs that those checkpoints confirm.
+    pub confirmed_lengths: BTreeMap<LogId, u64>,
+}
+
+impl Revocation {
+    /// Whether `id` is an entry of `writer` that was confirmed before it lost the role.
+    pub fn is_earlier_entry(&self, id: EntryId) -> bool {
+        (self.confirmed_lengths.get(&id.log)).is_some_and(|length| id.index < *length)
+    }
+}
