@@ -145,7 +145,9 @@ impl Application for Ledger {
         writer: &Writer,
     ) -> Option<Vec<u8>> {
         let (prefix, operation) = Prefix::split_entry(bytes).ok()?;
-        (writer.rules_version >= 3).then(|| {
+        // A decision closes its conflict once anyway, and the retry of a group's action may name other conflicts.
+        let has_other_operation = contains_operation(bytes, |operation| !operation.is_decision());
+        (writer.rules_version >= 3 && has_other_operation).then(|| {
             Prefix {
                 request: Some(request),
                 ..prefix

@@ -42,7 +42,7 @@ pub(crate) enum Table {
     UnmatchedSources = b'e',
     /// By a hash of a handoff's name and destination: the routes of its latest offers.
     OfferedRoutes = b'f',
-    /// By name: an empty row if an acceptance of no visible handoff was saved and stayed rejected.
+    /// By name: an empty row if the end of no visible handoff was saved and stayed rejected.
     RefusedAcceptance = b'g',
     /// By name: a [`Handoff`].
     Handoff = b'h',

@@ -91,6 +91,8 @@ pub(crate) struct WaybillRow {
     /// Whether an open or later offer may be delivered already, after a refused acceptance or a guess between
     /// offers. The next end requests a recount. It never affects a quantity.
     pub may_hide_delivery: bool,
+    /// Whether an unmatched early receipt may repeat another delivery, or have a mistyped route.
+    pub has_doubtful_receipt: bool,
     /// For the source and the destination: its counts when an early receipt set its `needs_recount`.
     pub flagged_counts: [Option<Identity>; 2],
     /// The name in the offer that was last opened with this name as its alias.

@@ -365,7 +365,7 @@ fn saved_acceptance_by_name_flags_the_destination_of_the_next_offer() {
     hub.write_with_options(build_acceptance("h", 10), UNCHECKED)
         .unwrap();
     hub.write(build_offer(10));
-    assert_eq!(hub.format_stock(), ["north rice 90", "south rice 0?"]);
+    assert_eq!(hub.format_stock(), ["north rice 90?", "south rice 0?"]);
 }
 
 #[test]
@@ -517,5 +517,92 @@ fn saved_acceptance_by_name_flags_a_delivery_that_followed_a_count() {
     ));
     hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
     hub.pull_entries(&tablet);
-    assert_eq!(hub.format_stock(), ["north rice 90", "south rice 20?"]);
+    assert_eq!(hub.format_stock(), ["north rice 90?", "south rice 20?"]);
+}
+
+#[test]
+fn doubtful_early_receipt_ends_no_offer_after_a_recount() {
+    let operations = [
+        build_offer(10),
+        build_acceptance("h", 10),
+        build_content_acceptance(8),
+        build_stock("count", json!({"site": "south", "counted": 10})),
+        build_offer(50),
+    ];
+    assert_eq!(create_devices(3, &operations).0.list_handoffs().len(), 1);
+}
+
+#[test]
+fn saved_cancellation_flags_the_source_of_the_next_offer() {
+    let (mut hub, _) = create_devices(3, &[]);
+    hub.write_with_options(build_cancellation(), UNCHECKED)
+        .unwrap();
+    hub.write(build_offer(10));
+    assert_eq!(hub.format_stock()[0], "north rice 90?");
+}
+
+#[test]
+fn resolution_before_an_own_count_of_version_1_requests_a_recount() {
+    let (mut hub, mut tablet) = create_devices(1, &[]);
+    hub.write(build_issue(80));
+    let id = tablet.write(build_issue(30));
+    tablet.pull_entries(&hub);
+    tablet.write(build_count(50));
+    hub.pull_entries(&tablet);
+    hub.confirm_change(3, None);
+    hub.write(build_resolution(id));
+    assert_eq!(hub.format_stock(), ["north rice 50?"]);
+}
+
+#[test]
+fn delivery_of_version_2_is_not_accepted_again_after_the_raise() {
+    let (mut hub, _) = create_devices(2, &[build_offer(10), build_acceptance("h", 10)]);
+    hub.confirm_change(3, None);
+    assert_eq!(
+        hub.try_write(build_content_acceptance(10)),
+        Err("not_found")
+    );
+}
+
+const KEYED: WriteOptions = WriteOptions {
+    skips_precheck: false,
+    idempotency_key: Some(7),
+};
+
+#[test]
+fn corrections_with_one_request_all_apply() {
+    let (mut hub, ids) = create_conflicts(&[], [build_issue(1), build_issue(2)]);
+    for id in ids {
+        hub.write_with_options(
+            json!({"type": "conflict.correct", "id": id.to_string()}),
+            KEYED,
+        )
+        .unwrap();
+    }
+    assert_eq!(hub.format_stock(), ["north rice 97"]);
+}
+
+#[test]
+fn retry_of_a_rejected_resolving_batch_is_no_duplicate() {
+    let (mut hub, [id]) = create_conflicts(&[], [build_issue(40)]);
+    let (mut clerk, batch) = (
+        hub.create_peer("clerk", 2),
+        build_batch([build_resolution(id), build_issue(40)]),
+    );
+    clerk.write_with_options(&batch, KEYED).unwrap();
+    hub.write(build_issue(80));
+    clerk.pull_entries(&hub);
+    assert_eq!(
+        clerk.write_with_options(&batch, KEYED),
+        Err("insufficient_stock")
+    );
+}
+
+#[test]
+fn corrected_duplicate_by_content_requests_a_recount() {
+    let (mut hub, mut tablet) = create_devices(3, &[]);
+    hub.write(build_batch([build_offer(10), build_acceptance("h", 10)]));
+    tablet.write(build_content_acceptance(10));
+    hub.pull_entries(&tablet);
+    assert_corrected_stock(&hub, &["north rice 90", "south rice 10?"]);
 }

@@ -47,3 +47,23 @@ fn known_issue_an_acceptance_of_version_1_ends_a_later_handoff_of_its_name() {
         "the first destination is wrong, and has no flag"
     );
 }
+
+#[test]
+#[should_panic(expected = "a delivered handoff is in transit")]
+fn known_issue_a_corrected_offer_leaves_its_delivery_with_a_cancelled_one() {
+    let mut hub = Device::new("hub", Ledger.rules_version());
+    hub.write(build_receipt(100));
+    hub.write(build_offer(100));
+    hub.write(json!({"type": "handoff.cancel", "handoff": "h"}));
+    let (mut depot, mut operation) = (hub.create_peer("depot", 1), build_offer(30));
+    let id = depot.write(json!({"type": "batch", "operations": [{"type": "task.create", "task": "t", "site": "north", "title": ""}, operation]}));
+    hub.write(json!({"type": "task.create", "task": "t", "site": "north", "title": ""}));
+    operation["type"] = "handoff.accept".into();
+    hub.write(operation);
+    hub.pull_entries(&depot);
+    hub.correct_conflict(id);
+    assert!(
+        hub.list_handoffs().is_empty(),
+        "a delivered handoff is in transit"
+    );
+}

@@ -54,6 +54,9 @@ impl ExactExecutor<'_, '_> {
         }
         Ok(match row.last_delivery {
             Some(delivery) if delivery.quantity == quantity => ContentMatch::Duplicate,
+            None if row.offer_count == 0 && self.has_legacy_delivery(waybill)? => {
+                ContentMatch::Duplicate
+            }
             _ => ContentMatch::EarlyReceipt,
         })
     }
@@ -138,8 +141,8 @@ impl ExactExecutor<'_, '_> {
                 self.accept_offer(offer, delivery, report)
             }
             ContentMatch::Duplicate => {
-                let last_delivery = self.read_waybill(waybill)?.last_delivery;
-                self.compare_deliveries(waybill, last_delivery, delivery)?;
+                // It may be the next shipment, whose offer is not in the order yet.
+                self.request_recount(destination)?;
                 self.skip_credit(destination, quantity, report)
             }
             ContentMatch::EarlyReceipt => self.accept_before_offer(waybill, delivery, report),
@@ -171,6 +174,7 @@ impl ExactExecutor<'_, '_> {
         }
         // It may instead be the last delivery, with another quantity.
         if row.last_delivery.is_some() {
+            self.update_waybill(waybill, |row| row.has_doubtful_receipt = true)?;
             self.request_recount(destination)?;
         }
         self.push_early_receipt(waybill, delivery)?;
@@ -212,17 +216,59 @@ impl ExactExecutor<'_, '_> {
         {
             return Ok(());
         }
-        let slot = self.resolve_early_receipt(waybill, row.matched_receipt_count);
-        let delivery = self.read_record(slot)?;
-        self.base.transaction.delete(slot);
-        self.update_waybill(waybill, |row| row.matched_receipt_count += 1)?;
-        self.set_unmatched(
-            waybill,
-            row.matched_receipt_count + 1 < row.early_receipt_count,
-        )?;
-        self.update_receipt_flags(waybill)?;
+        let delivery = self.pop_early_receipt(waybill, |_| true)?;
         self.update_offer(offer, |row| row.delivery = delivery)?;
-        self.request_recounts_if_reused(waybill)
+        match row.has_doubtful_receipt {
+            true => self.request_route_recounts(waybill.route),
+            false => self.request_recounts_if_reused(waybill),
+        }
+    }
+
+    /// Removes the oldest early receipt of `waybill` if it satisfies `predicate`.
+    fn pop_early_receipt(
+        &mut self,
+        waybill: Waybill<'_>,
+        predicate: impl FnOnce(&Delivery) -> bool,
+    ) -> Verdict<Option<Delivery>> {
+        let number = self.read_waybill(waybill)?.matched_receipt_count;
+        let slot = self.resolve_early_receipt(waybill, number);
+        let delivery = self.read_record(slot)?.filter(predicate);
+        if delivery.is_some() {
+            self.base.transaction.delete(slot);
+            let has_receipt = self.update_waybill(waybill, |row| {
+                row.matched_receipt_count += 1;
+                row.has_doubtful_receipt &= row.has_unmatched_receipt();
+                row.has_unmatched_receipt()
+            })?;
+            self.set_unmatched(waybill, has_receipt)?;
+            self.update_receipt_flags(waybill)?;
+        }
+        Ok(delivery)
+    }
+
+    /// Removes the doubtful early receipts that a count has settled, and that the new offer `report` has seen.
+    pub(super) fn remove_counted_receipts(
+        &mut self,
+        waybill: Waybill<'_>,
+        report: Report<'_>,
+    ) -> Verdict {
+        let row = self.read_waybill(waybill)?;
+        if row.has_doubtful_receipt && row.history == report.get_state().history {
+            let counts = self
+                .read_stock(&waybill.route.destination())?
+                .history
+                .counts;
+            for _ in 0..MAX_CANDIDATE_COUNT {
+                if self
+                    .pop_early_receipt(waybill, |delivery| delivery.counts != counts)?
+                    .is_none()
+                {
+                    break;
+                }
+                self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
+            }
+        }
+        Ok(())
     }
 
     /// Until its offer arrives, an early receipt may mean a handoff that an earlier version ended without a record.

@@ -99,7 +99,7 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         mut visit: impl FnMut(&mut Executor<'a>, &Operation<'_>, &Observed<'_>, Step<'a, '_>) -> Verdict,
     ) -> Verdict {
         let (prefix, _) = Prefix::split_entry(bytes)?;
-        ensure(self.insert_request(prefix.request)?, Reason::DUPLICATE)?;
+        ensure(self.check_request(prefix.request, true)?, Reason::DUPLICATE)?;
         self.check_value_bytes(bytes)?;
         let conflict_rows = self.read_resolved_conflicts(bytes)?;
         let repetitions = Repetitions::match_operations(bytes, &conflict_rows)?;
@@ -207,8 +207,8 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
         Ok(())
     }
 
-    /// Records `request` as ordered, and returns whether it is new. One row has the bits of 64 indexes.
-    fn insert_request(&mut self, request: Option<RequestPart>) -> Verdict<bool> {
+    /// Returns whether `request` is new, and stores it if `is_recorded`. One row has the bits of 64 indexes.
+    fn check_request(&mut self, request: Option<RequestPart>, is_recorded: bool) -> Verdict<bool> {
         let Some(RequestPart {
             request_hash,
             index,
@@ -222,7 +222,9 @@ impl<'a, 'b> ExactExecutor<'a, 'b> {
             self.read_record::<u64>(slot)?.unwrap_or(0),
             1 << (index % 64),
         );
-        self.write_record(slot, &(mask | bit));
+        if is_recorded {
+            self.write_record(slot, &(mask | bit));
+        }
         Ok(mask & bit == 0)
     }
 

@@ -96,6 +96,7 @@ impl ExactExecutor<'_, '_> {
             report.mode != Mode::Normal || row.steps != report.get_state().source_counts;
         for (source, is_accepted) in &row.sources {
             self.compare_routes(
+                waybill.name,
                 waybill.route,
                 build_route(source, waybill.route.to),
                 *is_accepted && may_be_concurrent,
@@ -125,7 +126,7 @@ impl ExactExecutor<'_, '_> {
         self.write_record(slot, &row);
         for source in &self.read_unmatched_sources(waybill)?.1 {
             let route = build_route(source, waybill.route.to);
-            if self.compare_routes(route, waybill.route, is_accepted)?
+            if self.compare_routes(waybill.name, route, waybill.route, is_accepted)?
                 && is_accepted
                 && report.mode == Mode::Normal
             {
@@ -138,6 +139,7 @@ impl ExactExecutor<'_, '_> {
     /// Returns whether the routes of an early receipt and an offer nearly match, and then requests recounts.
     fn compare_routes(
         &mut self,
+        name: &[u8],
         received: Route<'_>,
         offered: Route<'_>,
         is_accepted: bool,
@@ -145,6 +147,13 @@ impl ExactExecutor<'_, '_> {
         if !is_near_match(received, offered) {
             return Ok(false);
         }
+        self.update_waybill(
+            Waybill {
+                name,
+                route: received,
+            },
+            |row| row.has_doubtful_receipt = true,
+        )?;
         self.request_recount(&received.destination())?;
         if is_accepted {
             self.request_recount(&offered.destination())?;

@@ -105,6 +105,7 @@ impl ExactExecutor<'_, '_> {
             let is_open = self.base.transaction.get(slot).is_some()
                 || self.read_offer(offer.compute_identity())?.is_open();
             ensure(!is_open, ALREADY_EXISTS)?;
+            self.remove_counted_receipts(waybill, report)?;
             delivery = self.take_misassigned_delivery(waybill, report)?;
             self.insert_offer(offer, OfferRow::default(), self.base.writer)?;
             self.record_waybill_step(waybill, report)?;
@@ -139,6 +140,7 @@ impl ExactExecutor<'_, '_> {
         };
         self.insert_offer(offer, row, self.base.writer)?;
         if state == OfferState::Conflict {
+            self.remove_counted_receipts(offer.get_waybill(), report)?;
             self.index_offer_name(offer);
             self.match_early_receipt(offer)?;
         }

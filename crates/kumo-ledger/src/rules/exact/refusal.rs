@@ -34,6 +34,9 @@ impl ExactExecutor<'_, '_> {
                         None => executor.record_refused_name(name, report),
                     }
                 }
+                Operation::CancelHandoff(name) if report.observed.handoff.is_none() => {
+                    executor.record_refused_name(name, report)
+                }
                 _ => Ok(()),
             }
         })
@@ -52,7 +55,7 @@ impl ExactExecutor<'_, '_> {
         Ok(())
     }
 
-    /// Records an acceptance whose writer saw no handoff under `name`. It may mean an earlier or a later offer.
+    /// Records an acceptance or cancellation whose writer saw no handoff under `name`. It may mean an earlier or a later offer.
     fn record_refused_name(&mut self, name: &[u8], report: Report<'_>) -> Verdict {
         let slot = self.base.resolve_row(Table::RefusedAcceptance, &[name]);
         self.base.transaction.put(slot, &[]);
@@ -71,6 +74,7 @@ impl ExactExecutor<'_, '_> {
         for row in [ended_row, open_row].into_iter().flatten() {
             let route = decode_row(Some(&row), Handoff::decode)?.route;
             self.record_refused_acceptance(Waybill { name, route }, report)?;
+            self.record_refusal(&route.source, Direction::Inflow, report)?;
         }
         Ok(())
     }
@@ -106,7 +110,7 @@ impl ExactExecutor<'_, '_> {
         })
     }
 
-    /// A refused acceptance that had only the name of `waybill` may mean its offer `report`.
+    /// A refused end that had only the name of `waybill` may mean its offer `report`.
     pub(super) fn check_refused_name(
         &mut self,
         waybill: Waybill<'_>,
@@ -122,6 +126,6 @@ impl ExactExecutor<'_, '_> {
             self.base.transaction.delete(slot);
         }
         self.update_waybill(waybill, |row| row.may_hide_delivery = true)?;
-        self.record_refusal(&waybill.route.destination(), Direction::Inflow, report)
+        self.record_unlisted_goods(waybill.route, report)
     }
 }

@@ -53,13 +53,6 @@ impl ExactExecutor<'_, '_> {
     /// Records the entry `bytes`, which its writer saw applied. Returns whether it is a conflict.
     pub fn record_rejection(&mut self, bytes: &[u8], reason: Reason) -> Verdict<bool> {
         self.defers_recounts = reason == Reason::WRITER_REVOKED;
-        let request = Prefix::split_entry(bytes)?.0.request;
-        if !self.insert_request(request)? {
-            // No decision follows a duplicate.
-            self.defers_recounts = false;
-            self.visit_reports(bytes, Mode::Normal, Self::record_duplicate)?;
-            return Ok(false);
-        }
         let has_decision = contains_operation(bytes, |operation| operation.is_decision());
         // A revoked writer's decision requests its recounts once a member corrects it.
         let is_conflict = !has_decision
@@ -67,6 +60,14 @@ impl ExactExecutor<'_, '_> {
                 && contains_operation(bytes, |operation| {
                     !matches!(operation, Operation::CorrectConflict(_))
                 }));
+        // An entry that is neither applied nor a conflict may be written again.
+        let request = Prefix::split_entry(bytes)?.0.request;
+        if !self.check_request(request, is_conflict)? {
+            // No decision follows a duplicate.
+            self.defers_recounts = false;
+            self.visit_reports(bytes, Mode::Normal, Self::record_duplicate)?;
+            return Ok(false);
+        }
         let offer_state = if has_decision {
             OfferState::Discarded
         } else {

@@ -79,7 +79,9 @@ impl ExactExecutor<'_, '_> {
     ) -> Verdict<bool> {
         let slot = self.base.resolve_row(Table::LastCount, &stock.names());
         let count_id = self.base.read_count_id(slot)?;
-        Ok(row.balance.count_stamp == 0 && count_id.is_some_and(|id| id.log != self.base.id.log))
+        Ok(row.balance.count_stamp == 0
+            && count_id
+                .is_some_and(|id| id.log != self.base.id.log || id.index > self.base.id.index))
     }
 
     /// Returns the row with a new movement in its history, or without a conflict's pending `quantity`, and
@@ -120,6 +122,11 @@ impl ExactExecutor<'_, '_> {
         if report.mode != Mode::Normal {
             mark_corrected(&mut row, report);
         }
+        // The import's stocktake may include these goods.
+        row.history.is_recount_requested |= direction == Direction::Inflow
+            && follows_counts
+            && row.history.has_import
+            && !report.get_state().has_seen_import;
         Ok((row, follows_counts || report.mode == Mode::Normal))
     }
 
@@ -151,9 +158,6 @@ impl ExactExecutor<'_, '_> {
             self.begin_change(stock, Direction::Inflow, quantity, report)?;
         if is_effective {
             row.balance.quantity += quantity;
-            // The import's stocktake may include these goods.
-            row.history.is_recount_requested |=
-                row.history.has_import && !report.get_state().has_seen_import;
         }
         if report.mode != Mode::Normal {
             row.repay_shortfall();

@@ -1,0 +1,6 @@
+# raise-5: a retry across the raise counts twice (open)
+
+A model tester found it on real processes, before [rules version 3](../ledger-rules-3.md) was frozen.
+
+- **Cause.** An entry that is written under an earlier version has no request.
+- **Not fixed.** Its bytes equal those of a second, real movement, and earlier versions reject a request as `malformed`. Only a flag on every legacy movement would cover it.
