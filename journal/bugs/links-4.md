@@ -10,3 +10,7 @@
 - **Cost:** An upload to a hub that the device never knew waits for a quorum. The check runs on the prover, so a modified
   program with a removed member's key and history still passes the proof. It gets no entry that follows its removal in
   the causal order.
+- **Why that stays open:** The device sees the same proof whether its prover was removed a moment ago or not. Only a fresh
+  signature of the present hubs differs, and the device cannot verify who they are without the checkpoints that name other
+  members. Refusing the proof would lose its saved writes once every hub is replaced.
+  `known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof` shows it.

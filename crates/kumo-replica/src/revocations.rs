@@ -39,7 +39,7 @@ pub(crate) struct SignedRevocation {
 }
 
 impl SignedRevocation {
-    fn sign(env: &Environment, revocation: Revocation) -> Self {
+    pub fn sign(env: &Environment, revocation: Revocation) -> Self {
         let content = codec::encode(&revocation);
         Self {
             revocation: Arc::new(revocation),

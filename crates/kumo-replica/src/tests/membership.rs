@@ -116,3 +116,49 @@ fn a_candidate_answers_an_admin_of_an_earlier_release_only_within_the_plan() {
         assert_eq!(replies.len(), expected_reply_count);
     }
 }
+
+#[test]
+fn a_device_accepts_only_its_own_revocation_from_a_confirmer() {
+    use crate::{
+        divergence::Comparison,
+        fleet::FleetMonitor,
+        records::RecordKind,
+        revocations::{Revocations, SignedRevocation},
+    };
+
+    for (signer, writer, is_expected) in [
+        (HUB, DEVICE, true),
+        (DEVICE, DEVICE, false),
+        (HUB, HUB, false),
+    ] {
+        let (mut node, mut revocations) = (Fixture::new(DEVICE), Revocations::default());
+        let link = node.add_peer(HUB, Access::Member);
+        let Fixture {
+            storage,
+            peers,
+            view,
+            env,
+            ..
+        } = &mut node;
+        let status = kumo_sync::replication::Status {
+            is_receiver_removed: true,
+            ..Default::default()
+        };
+        peers.handle_status(link, status);
+        let (fleet, storage) = (FleetMonitor::open(storage, env), get_running(storage));
+        revocations.advance(storage, peers, view, env);
+        let revocation = kumo_view::Revocation {
+            writer: get_keypair(writer).public_key(),
+            checkpoint_count: 1,
+            confirmed_lengths: Default::default(),
+        };
+        let signed = SignedRevocation::sign(&Fixture::new(signer).env, revocation);
+        let bytes = kumo_log::codec::encode(&Comparison::Revocation(signed));
+        revocations.handle_comparison(storage, peers, &fleet, view, env, (link, &bytes));
+        assert_eq!(
+            RecordKind::Revocation.is_present(storage),
+            is_expected,
+            "signer {signer}, writer {writer}"
+        );
+    }
+}

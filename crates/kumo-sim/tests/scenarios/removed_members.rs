@@ -122,9 +122,11 @@ fn a_removed_device_uploads_to_a_hub_that_was_added_while_it_was_offline() -> Te
     Ok(())
 }
 
-#[test]
-fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> TestResult {
-    let (device, removed_hub) = (3, 4);
+/// Links the removed `device`, which has one unconfirmed write, only to a later hub that missed its own removal.
+fn link_device_to_removed_hub(
+    device: NodeId,
+    removed_hub: NodeId,
+) -> Result<(Cluster, WriteId), Violation> {
     let mut config = ClusterConfig::new(3, 1);
     config.spare_count = 1;
     config.network.lateral_probability = 1.0;
@@ -143,6 +145,38 @@ fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> Te
     cluster.start_node(removed_hub)?;
     run_seconds(&mut cluster, 60)?;
     assert_eq!(get_status(&cluster, removed_hub).peers.len(), 1);
+    Ok((cluster, write))
+}
+
+#[test]
+#[should_panic(expected = "the removed hub received the write")]
+fn known_issue_the_key_and_history_of_a_removed_hub_pass_the_membership_proof() {
+    use kumo_sync::replication::{Message, Probe, ProbeReply};
+
+    let (device, removed_hub) = (3, 4);
+    let (mut cluster, write) = link_device_to_removed_hub(device, removed_hub).unwrap();
+    let index = get_status(&cluster, device).checkpoint_count - 1;
+    let history = cluster.get_storage(removed_hub).unwrap().history();
+    let hash = history.read_header(index).unwrap().0.compute_hash();
+    let keypair = cluster.get_keypair(removed_hub);
+    let probe = Probe {
+        nonce: u128::from(index).to_le_bytes(),
+        candidate: Some(keypair.public_key()),
+    };
+    let tag = [&b"member"[..], &hash.0].concat();
+    let proof = ProbeReply::sign(keypair, cluster.chain().database(), probe, &tag);
+    cluster.inject_message(removed_hub, &Message::ProbeReply(proof));
+    run_seconds(&mut cluster, 20).unwrap();
+    assert!(
+        find_receipt(&cluster, removed_hub, write).is_none(),
+        "the removed hub received the write"
+    );
+}
+
+#[test]
+fn a_removed_device_uploads_nothing_to_a_hub_that_missed_its_own_removal() -> TestResult {
+    let removed_hub = 4;
+    let (mut cluster, write) = link_device_to_removed_hub(3, removed_hub)?;
     assert!(find_receipt(&cluster, removed_hub, write).is_none());
     cluster.heal_network();
     wait_until_confirmed(&mut cluster, write)
