@@ -20,7 +20,10 @@ The input is explicit, and the nodes agree on it instead of on views. [The forma
 - If rules 2 followed, a node that showed them keeps its tombstones until the hubs choose. 0dcaae3 is recognized by `integrity/synced-end`
   without `has-synced-end`, and a replay after its crash writes what it wrote.
 - Every node stores the choice, so any later replay is exact. It travels in outcome replies, which old relays forward.
-- Any other node reports its view as unverified and signs no snapshot. While connected, it refuses reads of the confirmed view.
+- A node keeps the confirmer's signature with the choice, and passes both on by links and bundles ([tombstones-1](bugs/tombstones-1.md)).
+- A choice among replayed views is only assumed. A signed earlier choice replaces it, until a snapshot is certified.
+- Upgraded hubs give a raise to rules 2 no effect ([tombstones-4](bugs/tombstones-4.md)).
+- Any other node reports its view as unverified, signs no snapshot and supplies no outcomes. While connected, it refuses reads of the confirmed view.
 
 ## Checks
 
@@ -50,6 +53,8 @@ The checker's model has no rules 3, so the first two runs do not check rows and 
 
 - If nodes had shown different outcomes, the minority's change.
 - An unverified node still serves its latest view and receipts, and its confirmed view while offline. Only its status says that they may differ.
-- If no hub keeps its disk through the upgrade, and no snapshot followed the raise, no hub has the input, and they choose no tombstones. Devices
+- A hub that is restored from an earlier release's bundle shows the assumed outcomes until a node with the choice connects. If it certifies a
+  snapshot first, they stay.
+- If no hub keeps its disk through the upgrade, which includes replacing every preview hub by a new member, and no snapshot followed the raise, no hub has the input, and they choose no tombstones. Devices
   may have it, but may be absent for any time, so asking them was not tried. The test is
   `known_issue_an_upgrade_that_keeps_no_hub_disk_changes_an_outcome_that_a_tombstone_decided`.

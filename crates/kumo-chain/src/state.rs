@@ -316,6 +316,20 @@ impl ChainState {
         self.derive_effects_with_rules(self.rules_version(), entries)
     }
 
+    /// Like [`Self::derive_effects`], but an entry that raises the rules to version 2 has no effect.
+    pub fn derive_effects_skipping_second_rules<'a>(
+        &self,
+        entries: impl Iterator<Item = (EntryId, PublicKey, Entry<'a>)>,
+    ) -> Vec<Effect> {
+        self.derive_effects(entries.filter(|(.., entry)| {
+            match entry.payload {
+                Payload::Membership(body) => !decode_changes(body)
+                    .is_ok_and(|changes| changes.contains(&Change::SetRulesVersion(2))),
+                _ => true,
+            }
+        }))
+    }
+
     /// Whether a leader may have derived `effects` from `entries`, as in [`Self::derive_effects`].
     ///
     /// A leader of an earlier release makes only the checks of version 2, whatever the application's
@@ -326,6 +340,8 @@ impl ChainState {
         effects: &[Effect],
     ) -> bool {
         self.derive_effects(entries.clone()) == effects
+            || (self.rules_version() == 1
+                && self.derive_effects_skipping_second_rules(entries.clone()) == effects)
             || (self.rules_version() > 2 && self.derive_effects_with_rules(2, entries) == effects)
     }
 

@@ -226,3 +226,60 @@ async fn a_node_with_older_rules_refuses_reads_of_the_latest_view() {
     assert_eq!(reader.await.unwrap().chain().rules_version(), 2);
     assert!(device.read_view(ViewKind::Latest).is_err());
 }
+
+/// Only an admin that runs the 0.2.0 preview requests that version, whose devices would then differ from the hubs.
+#[tokio::test]
+async fn only_the_ledger_rejects_a_raise_to_rules_version_2() {
+    let (root, timeout) = (tempfile::tempdir().unwrap(), Duration::from_secs(60));
+    let [hub_directory, directory] = ["hub", "device"].map(|name| create_directory(&root, name));
+    let mut identity = Identity::generate_founder("hub", &kumo_ledger::Ledger).unwrap();
+    let genesis = identity.genesis.as_mut().unwrap();
+    genesis.rules_version = 1;
+    identity.database = genesis.compute_id();
+    hub_directory
+        .initialize(&identity, &create_settings())
+        .unwrap();
+    let start_node =
+        |directory| Node::start(directory, kumo_ledger::Ledger, Default::default()).unwrap();
+    let hub = start_node(&hub_directory);
+    hub.wait_for_view(ViewKind::Latest, timeout, |_| true)
+        .await
+        .unwrap();
+    let invitation = hub.create_invitation("device", [Role::Writer].into(), 10 * timeout);
+    invitation
+        .unwrap()
+        .join_database(&directory, create_settings())
+        .await
+        .unwrap();
+    download_first_view(&directory, kumo_ledger::Ledger)
+        .await
+        .unwrap();
+    let device = start_node(&directory);
+    confirm_change(&hub, build_promotion(&device)).await;
+    let wait_for_reports = async {
+        for node in [&hub, &device] {
+            while (node.list_fleet().await.unwrap().iter())
+                .any(|member| member.newest_rules_version.is_none())
+            {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+    };
+    tokio::time::timeout(timeout, wait_for_reports)
+        .await
+        .unwrap();
+    for (requested, expected) in [(2, 1), (3, 3)] {
+        let id = hub
+            .change_membership(vec![Change::SetRulesVersion(requested)])
+            .await
+            .unwrap();
+        let is_confirmed =
+            |reader: &kumo_view::ViewReader| reader.chain().get_log_length(&id.log) > id.index;
+        let reader = hub
+            .wait_for_view(ViewKind::Confirmed, timeout, is_confirmed)
+            .await
+            .unwrap();
+        assert!(is_confirmed(&reader));
+        assert_eq!(reader.chain().rules_version(), expected);
+    }
+}

@@ -77,5 +77,5 @@ pub use replication::bundle::{ExportCursor, encode_batch_record};
 pub use replication::message_jobs::MessageJob;
 #[cfg(feature = "fuzzing")]
 pub use snapshots::check_row_assembly;
-pub use snapshots::{SnapshotConfig, SnapshotProgress};
+pub use snapshots::{SnapshotConfig, SnapshotProgress, is_legacy_page};
 pub use status::{ConfirmerState, PeerStatus, Status};

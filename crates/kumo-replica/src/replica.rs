@@ -393,6 +393,12 @@ impl Replica {
                 {
                     self.readiness.record_chain_change(env.now());
                 }
+                // Under version 2, devices of the preview would read the legacy rows that this release has deleted.
+                self.confirmation.set_skips_second_rules(
+                    storage.chain().rules_version() == 1
+                        && self.view.application().get_legacy_table().is_some()
+                        && self.fleet.can_skip_second_rules(storage, env),
+                );
                 self.confirmation.advance(
                     storage,
                     peers,
@@ -1038,6 +1044,7 @@ impl Replica {
                     &env.key(),
                     cursor,
                     first_checkpoint,
+                    |storage| self.snapshots.legacy().export_pages(storage, env),
                 )
                 .map(Some);
             }
@@ -1126,6 +1133,12 @@ impl Replica {
             (BundleRecord::Batch(bytes), Running(storage)) => {
                 self.replicator.import_batch(storage, peers, env, bytes)?
             }
+            (BundleRecord::LegacyPage(bytes), Running(_)) => {
+                self.snapshots.legacy_mut().import_page(env, &bytes)?
+            }
+        }
+        if let Running(storage) = self.storage.phase_mut() {
+            self.snapshots.legacy_mut().adopt_imported_choice(storage);
         }
         // The reply must also wait for the fork evidence that the events store.
         self.route_events();

@@ -1,12 +1,19 @@
 //! The tombstones that the 0.2.0 preview wrote under rules version 1.
 
+use kumo_replica::is_legacy_page;
+use kumo_sync::replication::Message;
 use serde_json::{Value, json};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::formats::{copy_fixture, get_fixture_path, get_hashes, start_with_first_rules};
-use crate::support::{TestNode, wait_until};
+use crate::support::{TestNode, copy_directory, wait_until};
 
 /// What release 0.1.0 computes for the fixtures `unsnapshotted` and `tablet`.
 const FIRST_RELEASE_VIEW_HASH: &str = "3fa04a46fa6aa58a4b60fb59e4f50d96";
+/// What release 0.1.0 computes from the history of the fixture `snapshotted`.
+const SNAPSHOTTED_VIEW_HASH: &str = "b406628f4b355d38208333c7b20e70db";
+/// What the preview computes for the fixture `counted`.
+const COUNTED_VIEW_HASH: &str = "102c2f30bfb962f670e1634389b3805b";
 /// The confirmed length of the fixture `counted`.
 const COUNTED_LENGTH: usize = 38;
 
@@ -33,14 +40,86 @@ fn trust_disk(hub: &mut TestNode) {
     hub.run_json(&["confirmer", "trust-disk"]);
 }
 
+fn get_history(node: &TestNode) -> Value {
+    node.get(&format!("/v1/history?limit={COUNTED_LENGTH}"))
+        .body["items"]
+        .take()
+}
+
+/// Returns the history that the preview showed for the fixture `counted`.
+fn read_counted_history() -> Value {
+    let hub = start_preview_node("counted", &[]);
+    assert_eq!(get_hashes(&hub, "confirmed")[1], COUNTED_VIEW_HASH);
+    let items = get_history(&hub);
+    assert_eq!(items.as_array().unwrap().len(), COUNTED_LENGTH);
+    items
+}
+
 fn list_outcomes(node: &TestNode) -> Vec<Value> {
-    let items = node.get_items(&format!("/v1/history?limit={COUNTED_LENGTH}"));
+    let items = get_history(node);
     Vec::from_iter((items.as_array().unwrap().iter()).map(|item| item["outcome"].clone()))
 }
 
+fn get_problems(node: &TestNode) -> Value {
+    node.get("/v1/status").expect_ok()["problems"].take()
+}
+
 fn has_unverified_view(node: &TestNode) -> bool {
-    let problems = node.get("/v1/status").expect_ok()["problems"].to_string();
-    problems.contains("may differ from that of the hubs")
+    (get_problems(node).to_string()).contains("may differ from that of the hubs")
+}
+
+#[track_caller]
+fn wait_for_history(node: &TestNode, expected: &Value) {
+    wait_until("the history has the expected items", || {
+        get_history(node) == *expected
+    });
+}
+
+#[track_caller]
+fn wait_for_view_hash(node: &TestNode, expected: &str) {
+    wait_until("the confirmed view has the expected view_hash", || {
+        node.get("/v1/digest?view=confirmed").body["view_hash"] == expected
+    });
+}
+
+/// Returns the hub of the fixture `counted`, and a tablet that has received its choice.
+fn start_nodes_with_choice() -> (TestNode, TestNode) {
+    let mut hub = start_preview_node("counted", &[]);
+    trust_disk(&mut hub);
+    let tablet = start_first_rules_tablet(&["--site", "camp", "--peer", &hub.listen_address]);
+    wait_for_verified_view(&tablet, &hub);
+    (hub, tablet)
+}
+
+/// Unlike [`start_with_first_rules`], it allows the problem that a connected tablet has until the choice arrives.
+fn start_first_rules_tablet(arguments: &[&str]) -> TestNode {
+    start_preview_node("../rules-1/tablet", arguments)
+}
+
+fn export_bundle(node: &TestNode) -> String {
+    let path = node.get_path("bundle.kumo").to_str().unwrap().to_owned();
+    node.run_json(&["bundle", "export", &path]);
+    path
+}
+
+/// Replaces the data of `hub` by the bundle at `path`, and trusts the result.
+fn restore_hub(hub: &mut TestNode, path: &str) {
+    hub.terminate();
+    std::fs::remove_dir_all(hub.data_directory().join("data")).unwrap();
+    hub.start(&[]);
+    hub.run_json(&["bundle", "import", path]);
+    trust_disk(hub);
+}
+
+/// Enrols a stopped device that dials only the peers that it is given.
+fn enrol_device(hub: &TestNode) -> TestNode {
+    let device = hub.initialize_peer();
+    let settings_path = device.data_directory().join("kumo.toml");
+    std::fs::write(settings_path, "configured_peers_only = true").unwrap();
+    let public_key = &device.identity["public_key"];
+    let member = json!({"name": "auditor", "public_key": public_key, "roles": ["reader"]});
+    hub.post("/v1/members", &member).expect_ok();
+    device
 }
 
 #[track_caller]
@@ -78,7 +157,7 @@ fn an_upgrade_after_a_crash_keeps_the_outcome_that_a_tombstone_decided() {
     let stopped_hub = start_preview_node("counted", &[]);
     let mut killed_hub = copy_preview_node("counted");
     start_without_view(&mut killed_hub);
-    assert_eq!(list_outcomes(&killed_hub), list_outcomes(&stopped_hub));
+    assert_eq!(get_history(&killed_hub), read_counted_history());
     assert_eq!(
         get_hashes(&killed_hub, "confirmed")[1],
         get_hashes(&stopped_hub, "confirmed")[1]
@@ -87,34 +166,25 @@ fn an_upgrade_after_a_crash_keeps_the_outcome_that_a_tombstone_decided() {
 
 #[test]
 fn a_new_device_behind_a_relay_shows_only_the_chosen_outcomes_and_replays_them_offline() {
-    let mut hub = start_preview_node("counted", &[]);
-    let expected = list_outcomes(&hub);
-    trust_disk(&mut hub);
-    let relay =
-        start_with_first_rules("tablet", &["--site", "camp", "--peer", &hub.listen_address]);
-    wait_for_verified_view(&relay, &hub);
-
-    let mut device = hub.initialize_peer();
-    let settings_path = device.data_directory().join("kumo.toml");
-    std::fs::write(settings_path, "configured_peers_only = true").unwrap();
-    let public_key = &device.identity["public_key"];
-    let member = json!({"name": "auditor", "public_key": public_key, "roles": ["reader"]});
-    hub.post("/v1/members", &member).expect_ok();
+    let expected = read_counted_history();
+    let (hub, relay) = start_nodes_with_choice();
+    let mut device = enrol_device(&hub);
     device.start(&["--site", "camp", "--peer", &relay.listen_address]);
     device.wait_until_ready();
-    assert_eq!(list_outcomes(&device), expected);
+    assert_eq!(get_history(&device), expected);
+    device.wait_for_same_view(&hub);
 
     drop((hub, relay));
     device.terminate();
     start_without_view(&mut device);
-    assert_eq!(list_outcomes(&device), expected);
+    assert_eq!(get_history(&device), expected);
     assert!(!has_unverified_view(&device));
 }
 
 #[test]
 fn a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_history() {
     let mut hub = start_preview_node("counted", &[]);
-    let tablet = start_with_first_rules("tablet", &["--peer", &hub.listen_address]);
+    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
     wait_until("the tablet reports an unverified view", || {
         has_unverified_view(&tablet)
     });
@@ -126,6 +196,172 @@ fn a_device_reports_its_view_as_unverified_until_the_hubs_choose_and_keeps_its_h
     trust_disk(&mut hub);
     wait_for_verified_view(&tablet, &hub);
     assert_eq!(list_outcomes(&tablet), list_outcomes(&hub));
+}
+
+#[test]
+fn a_view_under_the_first_rules_reaches_a_new_device_and_survives_a_replay() {
+    for (name, expected) in [
+        ("unsnapshotted", FIRST_RELEASE_VIEW_HASH),
+        ("snapshotted", SNAPSHOTTED_VIEW_HASH),
+    ] {
+        let mut hub = start_preview_node(name, &[]);
+        assert_eq!(get_hashes(&hub, "confirmed")[1], expected);
+        assert_eq!(get_problems(&hub), json!([]));
+        trust_disk(&mut hub);
+        wait_for_view_hash(&hub.start_member("auditor", &["reader"]), expected);
+        hub.terminate();
+        start_without_view(&mut hub);
+        wait_for_view_hash(&hub, expected);
+        wait_until("`problems` is empty", || get_problems(&hub) == json!([]));
+    }
+}
+
+#[test]
+fn a_replay_keeps_the_outcome_that_a_certified_tombstone_decided() {
+    let expected = read_counted_history();
+    let mut hub = start_preview_node("counted", &[]);
+    trust_disk(&mut hub);
+    hub.write_until_snapshot();
+    let [_, view_hash] = get_hashes(&hub, "confirmed");
+    // The choice is in the write-ahead log. Without that, only the snapshot has the tombstone.
+    for keeps_choice in [true, false] {
+        hub.terminate();
+        if !keeps_choice {
+            std::fs::remove_dir_all(hub.data_directory().join("data/wal")).unwrap();
+        }
+        std::fs::remove_dir_all(hub.data_directory().join("data/view")).unwrap();
+        hub.start(&[]);
+        if !keeps_choice {
+            trust_disk(&mut hub);
+        }
+        wait_for_view_hash(&hub, view_hash.as_str().unwrap());
+        wait_for_history(&hub, &expected);
+    }
+}
+
+#[test]
+fn the_choice_is_made_and_reaches_a_device_under_steady_writes() {
+    let expected = read_counted_history();
+    let hub = start_preview_node("counted", &[]);
+    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
+    wait_until("the tablet reports an unverified view", || {
+        has_unverified_view(&tablet)
+    });
+    let operation = json!({"type": "kv.put", "key": "key", "value": 1});
+    std::thread::scope(|scope| {
+        scope.spawn(|| hub.run_json(&["confirmer", "trust-disk"]));
+        wait_until("the tablet has the chosen outcomes", || {
+            hub.post("/v1/operations", &operation).expect_ok();
+            !has_unverified_view(&tablet) && get_history(&tablet) == expected
+        });
+    });
+    tablet.wait_for_same_view(&hub);
+}
+
+#[test]
+fn a_hub_that_is_restored_from_its_own_or_a_devices_bundle_keeps_its_outcomes() {
+    let expected = read_counted_history();
+    let (mut hub, mut tablet) = start_nodes_with_choice();
+    let paths = [&hub, &tablet].map(export_bundle);
+    tablet.terminate();
+    for path in paths {
+        restore_hub(&mut hub, &path);
+        hub.wait_until_ready();
+        assert_eq!(get_history(&hub), expected);
+        wait_for_view_hash(&hub, COUNTED_VIEW_HASH);
+    }
+}
+
+#[test]
+fn a_device_that_only_imports_bundles_gets_the_chosen_outcomes() {
+    let (hub, _) = start_nodes_with_choice();
+    let tablet = start_with_first_rules("tablet", &[]);
+    tablet.run_json(&["bundle", "import", &export_bundle(&hub)]);
+    wait_for_verified_view(&tablet, &hub);
+    assert_eq!(get_history(&tablet), read_counted_history());
+}
+
+#[test]
+fn a_hub_that_is_restored_from_a_bundle_without_the_choice_regains_it_from_a_device() {
+    let expected = read_counted_history();
+    let (mut hub, mut tablet) = start_nodes_with_choice();
+    tablet.terminate();
+    // An earlier release exports the same checkpoints, and nothing else.
+    let path = export_bundle(&hub);
+    remove_legacy_pages(&path);
+    restore_hub(&mut hub, &path);
+    wait_until("the hub has assumed other rows", || {
+        let digest = hub.get("/v1/digest?view=confirmed");
+        digest.status == 200
+            && digest.body["view_hash"] != COUNTED_VIEW_HASH
+            && !has_unverified_view(&hub)
+    });
+    tablet.start(&["--peer", &hub.listen_address]);
+    for node in [&hub, &tablet] {
+        wait_for_view_hash(node, COUNTED_VIEW_HASH);
+        wait_for_history(node, &expected);
+    }
+}
+
+/// Rewrites the bundle at `path` without its choice.
+fn remove_legacy_pages(path: &str) {
+    let input = std::fs::read(path).unwrap();
+    let (header, mut rest) = input.split_at(41);
+    let (mut output, mut index) = (header.to_vec(), 0);
+    while let Some(length_bytes) = rest.first_chunk() {
+        let record;
+        (record, rest) = rest[12..].split_at(u32::from_le_bytes(*length_bytes) as usize);
+        if !matches!(Message::decode(record), Ok(Message::Batch(bytes)) if is_legacy_page(&bytes)) {
+            output.extend(length_bytes);
+            output.extend(xxh3_64_with_seed(record, index).to_le_bytes());
+            output.extend(record);
+            index += 1;
+        }
+    }
+    std::fs::write(path, output).unwrap();
+}
+
+#[test]
+fn a_new_device_gets_the_choice_from_a_relay_without_a_hub() {
+    let (hub, relay) = start_nodes_with_choice();
+    let mut device = enrol_device(&hub);
+    relay.wait_for_same_view(&hub);
+    drop(hub);
+    device.start(&["--site", "camp", "--peer", &relay.listen_address]);
+    wait_for_verified_view(&device, &relay);
+    assert_eq!(get_history(&device), read_counted_history());
+}
+
+#[test]
+fn a_fast_forward_keeps_no_outcome_of_an_unverified_view() {
+    let mut hub = start_preview_node("counted", &[]);
+    let mut tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
+    wait_until("the tablet has the history", || {
+        list_outcomes(&tablet).len() == COUNTED_LENGTH
+    });
+    let mut pairs = std::iter::zip(list_outcomes(&hub), list_outcomes(&tablet));
+    let position = pairs
+        .position(|(expected, actual)| expected != actual)
+        .unwrap();
+    let count = get_history(&hub)[position].take();
+    tablet.terminate();
+    trust_disk(&mut hub);
+    hub.write_until_snapshot();
+    hub.terminate();
+
+    // The tablet stopped between the download and the installation.
+    let [source, target] = [&hub, &tablet].map(|node| node.data_directory().join("data/snapshot"));
+    copy_directory(&source, &target);
+    tablet.start(&[]);
+    wait_until("the tablet has fast-forwarded", || {
+        tablet.get("/v1/digest?view=confirmed").body["length"].as_u64() > Some(65_535)
+    });
+    let receipt = tablet.get(&format!("/v1/operations/{}", count["id"].as_str().unwrap()));
+    assert!(
+        receipt.status == 410 || receipt.body["outcome"] == count["outcome"],
+        "{}",
+        receipt.body
+    );
 }
 
 /// A hub with a new disk has the history, but neither the preview's view nor its files.

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use kumo_chain::{ChainState, Genesis};
 use kumo_log::{DecodeError, Hash, Head, LogId, Payload, PublicKey, Slice, batch::Batch, pack};
 use kumo_order::recovery::{ChainPosition, LostChainError, SharedPrefixFinder};
-use kumo_replica::{Reply, Request, copy_idempotency_records, record_chain_choice};
+use kumo_replica::{Reply, Request, copy_idempotency_records, is_legacy_page, record_chain_choice};
 use kumo_sync::replication::{CheckpointItem, Message};
 use kumo_view::Application;
 
@@ -411,7 +411,9 @@ async fn read_exported_position(node: &Node) -> Result<Option<ChainPosition>, Re
             Err(error) => return Err(error.into()),
         };
         for record in records {
-            if let Ok(Message::Batch(bytes)) = Message::decode(&record) {
+            if let Ok(Message::Batch(bytes)) = Message::decode(&record)
+                && !is_legacy_page(&bytes)
+            {
                 return Ok(ChainPosition::decode_batch(&bytes));
             }
         }
@@ -560,7 +562,9 @@ fn decode_slices(
             let packs = items.iter().map(|item| pack::decode(&item.pack));
             packs.collect::<Result<Vec<_>, _>>()?.concat()
         }
-        Message::Batch(bytes) if ChainPosition::decode_batch(&bytes).is_none() => {
+        Message::Batch(bytes)
+            if ChainPosition::decode_batch(&bytes).is_none() && !is_legacy_page(&bytes) =>
+        {
             let (_, runs) = Batch::decode(bytes)?.into_parts();
             writers.extend(runs.iter().map(|run| (run.slice.log, run.header.writer)));
             runs.into_iter().map(|run| run.slice).collect()

@@ -7,7 +7,7 @@ use kumo_log::batch::Batch;
 use kumo_order::recovery::{
     ChainPosition, ChosenHistory, LostChainError, LostChainReader, LostEntries,
 };
-use kumo_replica::{OperatorRequest, Request};
+use kumo_replica::{OperatorRequest, Request, is_legacy_page};
 use kumo_sync::replication::Message;
 use kumo_view::ViewKind;
 use tokio::io::AsyncRead;
@@ -71,6 +71,7 @@ impl Node {
             header.ok().map(|(checkpoint, _)| checkpoint)
         });
         let (mut summary, mut has_diverged, mut position) = (MergeSummary::default(), false, None);
+        let mut legacy_pages = Vec::new();
         while let Some(record) = bundle.read_record().await? {
             let chain = self.read_confirmed_chain()?;
             match Message::decode(&record).map_err(LostChainError::from)? {
@@ -114,6 +115,7 @@ impl Node {
                         }
                     }
                 }
+                Message::Batch(bytes) if is_legacy_page(&bytes) => legacy_pages.push(record),
                 Message::Batch(bytes) => {
                     if let Some(decoded) = ChainPosition::decode_batch(&bytes) {
                         position = Some(decoded);
@@ -149,6 +151,11 @@ impl Node {
         };
         self.confirm_parts(&mut reader, &mut history, &mut summary)
             .await?;
+        // A restored hub may have lost the choice. Its replay interrupts confirmed reads, so this comes last.
+        for record in legacy_pages {
+            self.send_request(Request::ImportRecord(record.into()))
+                .await?;
+        }
         Ok(summary)
     }
 

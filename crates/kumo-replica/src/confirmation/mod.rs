@@ -142,6 +142,11 @@ impl ConfirmationDriver {
         }
     }
 
+    /// Sets whether this node's checkpoints give a raise of the rules to version 2 no effect.
+    pub fn set_skips_second_rules(&mut self, skips_second_rules: bool) {
+        self.pack_jobs.skips_second_rules = skips_second_rules;
+    }
+
     pub fn machine(&self) -> Option<&Confirmer> {
         self.machine.as_deref()
     }

@@ -105,6 +105,22 @@ impl FleetMonitor {
             .collect()
     }
 
+    /// Whether all confirmers, or a connected majority, have reported a rules version above 2. They accept a checkpoint
+    /// that gives a raise to version 2 no effect, which an earlier release refuses.
+    pub fn can_skip_second_rules(&self, storage: &ChainStorage, env: &Environment) -> bool {
+        let confirmers = storage.chain().confirmers();
+        let (mut upgraded_count, mut connected_count) = (1, 1);
+        for key in confirmers.keys.iter().filter(|key| **key != env.key()) {
+            if let Some(record) = self.table.records().get(key)
+                && record.profile.clone().take_rules_version() > Some(2)
+            {
+                upgraded_count += 1;
+                connected_count += usize::from(record.is_connected);
+            }
+        }
+        upgraded_count == confirmers.keys.len() || connected_count >= confirmers.majority()
+    }
+
     /// The length and the writer's name of each log of a current member that a site has announced for upload.
     pub fn collect_announced_logs<'a>(
         &self,

@@ -18,7 +18,7 @@ use kumo_store::StoreError;
 use kumo_sync::replication::{CheckpointItem, EntryExchange, Message};
 
 use crate::{
-    Reply, RequestError,
+    Reply, RequestError, is_legacy_page,
     readiness::Readiness,
     records::RecordKind,
     removed_upload::find_lost_position,
@@ -38,6 +38,8 @@ const PAGE_BYTES: usize = 1 << 20;
 /// The progress of an export.
 #[derive(Clone, Debug)]
 pub struct ExportCursor {
+    /// The pages of the chosen legacy rows, which precede the checkpoints.
+    legacy_pages: VecDeque<Bytes>,
     next_index: u64,
     /// Follows the checkpoints, if they do not identify the chain of the unconfirmed entries.
     position: Option<ChainPosition>,
@@ -52,6 +54,7 @@ pub(crate) enum BundleRecord {
     Genesis(Genesis),
     Checkpoints(Vec<CheckpointItem>),
     Position(ChainPosition),
+    LegacyPage(Bytes),
     Batch(Bytes),
 }
 
@@ -68,6 +71,7 @@ impl BundleRecord {
                 check_message_limits(&items).map_err(to_invalid_record)?;
                 Ok(Self::Checkpoints(items))
             }
+            Message::Batch(bytes) if is_legacy_page(&bytes) => Ok(Self::LegacyPage(bytes)),
             Message::Batch(bytes) => {
                 Ok(ChainPosition::decode_batch(&bytes).map_or(Self::Batch(bytes), Self::Position))
             }
@@ -109,6 +113,7 @@ pub(crate) fn export_records(
     key: &PublicKey,
     cursor: Option<ExportCursor>,
     first_checkpoint: Option<u64>,
+    export_legacy_pages: impl FnOnce(&ChainStorage) -> Vec<Bytes>,
 ) -> Result<Reply, RequestError> {
     let chain = storage.chain().clone();
     let mut records = Vec::new();
@@ -124,6 +129,7 @@ pub(crate) fn export_records(
             last_hash: chain.last_hash(),
         });
         ExportCursor {
+            legacy_pages: export_legacy_pages(storage).into(),
             position: find_lost_position(storage, key).or(position),
             next_index: (first_checkpoint.unwrap_or(first_stored)).min(last_index.unwrap_or(count)),
             pending: None,
@@ -131,7 +137,9 @@ pub(crate) fn export_records(
         }
     });
     while records.iter().map(Bytes::len).sum::<usize>() < PAGE_BYTES {
-        let message = if cursor.next_index < chain.checkpoint_count() {
+        let message = if let Some(page) = cursor.legacy_pages.pop_front() {
+            Message::Batch(page)
+        } else if cursor.next_index < chain.checkpoint_count() {
             let items = read_checkpoint_items(
                 storage,
                 exchange,

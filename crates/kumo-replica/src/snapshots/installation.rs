@@ -43,6 +43,8 @@ pub(crate) struct Installation {
     installed_count: u64,
     failure: Option<Failure>,
     is_reinstallation_requested: bool,
+    /// See [`Self::set_outcome_validity`].
+    has_valid_outcomes: Option<bool>,
     /// The snapshot whose rows the view is staging, and the number of chunks that it was given.
     staged: Option<(SharedSnapshot, usize)>,
     /// The checkpoint count of the last one. None is staged twice, or each retry would fill a small disk.
@@ -67,6 +69,7 @@ impl Installation {
             installed_count: 0,
             failure: None,
             is_reinstallation_requested: false,
+            has_valid_outcomes: Some(true),
             staged: None,
             last_staged_count: 0,
             fast_forward_count: 0,
@@ -101,6 +104,12 @@ impl Installation {
     /// Has the view return to the committed snapshot, and replay the later checkpoints.
     pub fn request_reinstallation(&mut self) {
         self.is_reinstallation_requested = true;
+    }
+
+    /// Sets whether the view's outcomes were computed with the right legacy rows, so that an installation may keep
+    /// them. None starts while that is `None`.
+    pub fn set_outcome_validity(&mut self, has_valid_outcomes: Option<bool>) {
+        self.has_valid_outcomes = has_valid_outcomes;
     }
 
     pub fn fast_forward_count(&self) -> u64 {
@@ -178,6 +187,7 @@ impl Installation {
             || self.view.get_status().needs_snapshot;
         self.failure.take_if(|_| !is_needed);
         if is_needed
+            && self.has_valid_outcomes.is_some()
             && (self.failure.as_ref()).is_none_or(|failure| env.is_due(failure.retry_at))
             && !self.is_waiting_for_replay(storage, env)
             && get_count(&snapshot) >= storage.history().get_first_index()
@@ -272,7 +282,8 @@ impl Installation {
                 let mut hashes = snapshot.manifest.row_chunks.iter();
                 hashes.try_for_each(|hash| store.read_chunk(hash)?.visit_rows(&mut *sink))
             }),
-            keeps_outcomes: !candidates.has_doubtful_outcomes(),
+            keeps_outcomes: !candidates.has_doubtful_outcomes()
+                && self.has_valid_outcomes == Some(true),
             handle_result: Box::new(move |outcome| drop(result.set(outcome))),
         });
     }

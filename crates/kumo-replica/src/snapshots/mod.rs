@@ -28,6 +28,7 @@ use kumo_sync::{
 };
 use kumo_view::ViewHandle;
 
+pub use self::legacy::is_legacy_page;
 #[cfg(feature = "fuzzing")]
 pub use self::rows::fuzzing::check_row_assembly;
 use self::rows::{DecodingJob, EncodingJob};
@@ -47,7 +48,7 @@ use crate::{
         download::Downloader,
         installation::Installation,
         legacy::{LegacyAgreement, LegacyJobOutput, parse_page_request},
-        outcomes::{OutcomeJobOutput, OutcomeRepair, send_signed_reply},
+        outcomes::{OutcomeJobOutput, OutcomeRepair, send_outcome_reply, send_signed_reply},
         pruning::{Pruning, discard_damaged_history},
         screening::Screening,
         upload::Uploader,
@@ -172,6 +173,14 @@ impl SnapshotManager {
 
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
+    }
+
+    pub fn legacy(&self) -> &LegacyAgreement {
+        &self.legacy
+    }
+
+    pub fn legacy_mut(&mut self) -> &mut LegacyAgreement {
+        &mut self.legacy
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
@@ -495,6 +504,17 @@ impl SnapshotManager {
                     let reply = self.legacy.encode_reply(offset, is_for_confirmer);
                     send_signed_reply(peers, env, link, return_path, reply);
                 }
+                Some(offset) if let Some(page) = self.legacy.find_signed_page(storage, offset) => {
+                    let reply = OutcomeReply {
+                        return_path,
+                        signer: page.signer,
+                        outcomes: page.bytes.clone().into(),
+                        signature: page.signature,
+                    };
+                    send_outcome_reply(peers, link, reply);
+                }
+                // The requester would store outcomes that may be wrong. It asks again, or another confirmer.
+                None if storage.is_confirmer(&env.key()) && self.legacy.is_view_unverified() => {}
                 _ => self.outcome_repair.handle_outcome_request(
                     storage,
                     peers,
@@ -505,14 +525,14 @@ impl SnapshotManager {
                 ),
             },
             OutcomeReply { .. } if is_member => {
-                if let Some((signer, reply)) = self.outcome_repair.handle_outcome_reply(
+                if let Some(page) = self.outcome_repair.handle_outcome_reply(
                     storage,
                     peers,
                     env,
                     message,
                     list_snapshots,
                 ) {
-                    self.legacy.handle_reply(link, signer, &reply);
+                    self.legacy.handle_reply(link, page);
                 }
             }
             _ => {}

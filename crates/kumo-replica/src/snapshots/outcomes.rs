@@ -4,10 +4,11 @@
 //! the whole history and answers the devices. No progress is stored: after a start or an installation, a
 //! background scan finds what the view lacks.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use kumo_chain::ChainState;
 use kumo_log::{DecodeError, Domain, EntryId, Hash, LogId, PublicKey, codec};
+use kumo_order::order_checkpoint;
 use kumo_store::HistoryReader;
 use kumo_sync::{
     fetch::{Backoff, RequestTracker, SourceSelector},
@@ -22,7 +23,7 @@ use kumo_view::{
 use crate::{
     environment::Environment,
     links::has_confirmer_link,
-    snapshots::{SnapshotJobOutput, catalog::Catalog},
+    snapshots::{SnapshotJobOutput, catalog::Catalog, legacy::SignedPage},
     storage::ChainStorage,
 };
 
@@ -380,8 +381,8 @@ impl OutcomeRepair {
         }
     }
 
-    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link. Returns the signer and
-    /// the content of a valid reply to this node.
+    /// `list_snapshots` returns the snapshots that may be passed on to the peer of a link. Returns a valid reply
+    /// to this node.
     pub fn handle_outcome_reply(
         &mut self,
         storage: &ChainStorage,
@@ -389,7 +390,7 @@ impl OutcomeRepair {
         env: &Environment,
         mut reply: SnapshotMessage,
         list_snapshots: impl Fn(LinkId) -> Vec<SharedSnapshot>,
-    ) -> Option<(PublicKey, bytes::Bytes)> {
+    ) -> Option<SignedPage> {
         let SnapshotMessage::OutcomeReply {
             return_path,
             signer,
@@ -414,7 +415,11 @@ impl OutcomeRepair {
                         self.defer_requested_ranges();
                     }
                     self.import_outcomes(env, outcomes);
-                    return Some((*signer, outcomes.clone()));
+                    return Some(SignedPage {
+                        signer: *signer,
+                        bytes: outcomes.to_vec(),
+                        signature: *signature,
+                    });
                 }
             }
         }
@@ -498,7 +503,7 @@ pub(super) fn send_signed_reply(
 }
 
 /// Drops the reply if the peer is no member, or the link's queue holds many already.
-fn send_outcome_reply(peers: &mut Peers, link: LinkId, reply: SnapshotMessage) {
+pub(super) fn send_outcome_reply(peers: &mut Peers, link: LinkId, reply: SnapshotMessage) {
     if peers
         .get(link)
         .is_some_and(|peer| peer.access == Access::Member && peer.has_reply_capacity())
@@ -569,23 +574,34 @@ fn limit_ranges(ranges: &[LogRange]) -> Vec<LogRange> {
         .collect()
 }
 
-/// The chain before the stored checkpoints that lie within the last `entry_count` entries.
+/// The length of each log before the stored entries that are among the last `entry_count`.
 fn find_recent_start(
     view: &ViewReader,
     history: &HistoryReader,
     entry_count: u64,
-) -> Option<ChainState> {
-    let last_old_position = view
-        .confirmed_length()
-        .checked_sub(entry_count.saturating_add(1));
-    let last_old_index = match last_old_position {
+) -> Option<BTreeMap<LogId, u64>> {
+    let position = view.confirmed_length().saturating_sub(entry_count);
+    let last_old_index = match position.checked_sub(1) {
         Some(position) => history.find_checkpoint(position).ok()?,
         None => None,
     };
-    let index = last_old_index.map_or(0, |index| index + 1);
-    history
-        .load_chain(index.max(history.get_first_index()))
-        .ok()
+    let index = last_old_index.unwrap_or(0).max(history.get_first_index());
+    let chain = history.load_chain(index).ok()?;
+    let mut lengths =
+        BTreeMap::from_iter(chain.logs().iter().map(|(log, state)| (*log, state.length)));
+    let old_count = position.saturating_sub(chain.confirmed_length());
+    if old_count > 0 {
+        let (checkpoint, slices) = history.load_checkpoint(index).ok()?;
+        for location in order_checkpoint(&checkpoint, &slices)
+            .iter()
+            .take(old_count as usize)
+        {
+            *lengths
+                .entry(slices[location.slice as usize].log)
+                .or_default() += 1;
+        }
+    }
+    Some(lengths)
 }
 
 /// Checks the logs of `writer`, or all, and the entries after `recent_start`, from `cursor` on. Returns the pages
@@ -593,7 +609,7 @@ fn find_recent_start(
 fn find_missing_pages(
     view: &ViewReader,
     writer: Option<PublicKey>,
-    recent_start: Option<&ChainState>,
+    recent_start: Option<&BTreeMap<LogId, u64>>,
     cursor: EntryId,
 ) -> (Vec<LogRange>, Option<EntryId>) {
     let logs = view.chain().logs().range(cursor.log..);
@@ -604,7 +620,8 @@ fn find_missing_pages(
                 Err(ViewError::Pruned(_))
             )
         };
-        let needed_index = match recent_start.map(|chain| chain.get_log_length(&log)) {
+        let needed_index = match recent_start.map(|lengths| lengths.get(&log).copied().unwrap_or(0))
+        {
             _ if writer.is_none_or(|writer| writer == state.header.writer) => 0,
             // A repair discards the outcomes of a prefix.
             Some(index) if index < state.length && lacks_outcome(index) => {

@@ -396,3 +396,29 @@ fn a_device_that_is_cut_off_at_any_step_of_a_fast_forward_keeps_its_receipt() ->
     }
     Ok(())
 }
+
+#[test]
+fn a_repaired_device_regains_recent_history_that_starts_within_a_checkpoint() -> TestResult {
+    let mut config = create_config(0);
+    config.defect = Some(kumo_sim::Defect::DivergentApplication);
+    let retained_count = config.snapshots.retained_entry_count;
+    let mut cluster = start_cluster_with(config)?;
+    confirm_roles(&mut cluster, 1, &[(0, ADMIN_ROLES)])?;
+    let operations = vec![format_stock_operation("receive", 1); 2 * retained_count as usize];
+    cluster.write_operations(2, &operations, false)?;
+    for _ in 0..60 {
+        if let Err(violation) = run_seconds(&mut cluster, 1) {
+            assert_eq!(violation.property, kumo_sim::Property::IdenticalViews);
+        }
+    }
+    assert!(get_status(&cluster, 0).problems[0].contains("and was replaced"));
+    let [actual, expected] = [0, 1].map(|node| {
+        let view = read_view(&cluster, node);
+        let items = view
+            .read_history(view.confirmed_length() - retained_count, 1000)
+            .unwrap();
+        Vec::from_iter(items.iter().map(|item| (item.id, item.outcome)))
+    });
+    assert_eq!(actual, expected);
+    Ok(())
+}

@@ -2,13 +2,14 @@
 //!
 //! Until there is a choice, a node keeps the rows that it showed under its previous release. The confirmers choose
 //! once, from the rows that they showed, unless a certified snapshot has them.
-//! Every node stores that choice, and replays if its view lacks it.
+//! Every node stores that choice with a confirmer's signature, passes it on, and replays if its view lacks it.
 
+mod bundle;
 mod reports;
 
 use std::{sync::Arc, time::Duration};
 
-use kumo_log::{PublicKey, codec};
+use kumo_log::codec;
 use kumo_store::{PreviousRelease, Storage};
 use kumo_sync::{replication::Peers, topology::LinkId};
 use kumo_view::{
@@ -17,8 +18,9 @@ use kumo_view::{
 };
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::reports::parse_page_request;
-use self::reports::{Provenance, Report, Reports, choose_rows};
+pub use self::bundle::is_legacy_page;
+use self::reports::{Download, Provenance, Report, Reports, choose_rows, find_page};
+pub(super) use self::reports::{SignedPage, parse_page_request};
 use super::{
     RETRY_DELAY, SnapshotJobOutput, candidates::Candidates, catalog::Catalog,
     installation::Installation,
@@ -37,7 +39,45 @@ enum Record {
     Inherited {
         is_preview: bool,
     },
-    Chosen(LegacyRows),
+    Chosen(Choice),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Choice {
+    rows: LegacyRows,
+    /// Whether no confirmer had inherited any rows. A choice that is not assumed replaces this one.
+    is_assumed: bool,
+    /// Whether the last comparison found `rows` in this node's view.
+    is_in_view: bool,
+    /// A confirmer's report of this choice, if this node has received one.
+    signed_pages: Vec<SignedPage>,
+}
+
+impl Choice {
+    fn new(rows: LegacyRows, is_assumed: bool) -> Self {
+        Self {
+            is_in_view: rows.is_empty(),
+            rows,
+            is_assumed,
+            signed_pages: Vec::new(),
+        }
+    }
+
+    fn build_report(&self) -> Report {
+        let provenance = match self.is_assumed {
+            true => Provenance::Assumed,
+            false => Provenance::Chosen,
+        };
+        let rows = Arc::new(self.rows.clone());
+        Report { provenance, rows }
+    }
+
+    /// Whether this choice is final, and a node that lacks it would accept it from this one.
+    fn is_provable(&self, storage: &ChainStorage, env: &Environment) -> bool {
+        let is_signed =
+            (self.signed_pages.first()).is_some_and(|page| storage.is_confirmer(&page.signer));
+        !self.is_assumed && (self.rows.is_empty() || is_signed || storage.is_confirmer(&env.key()))
+    }
 }
 
 /// What a job of [`LegacyAgreement`] found.
@@ -48,8 +88,8 @@ pub(crate) enum LegacyJobOutput {
     Rows(LegacyRows),
     /// The rows of a certified snapshot for all those keys.
     CertifiedRows(LegacyRows),
-    /// Whether the view has the chosen rows.
-    Comparison(bool),
+    /// The view's rows for the keys of the choice.
+    Comparison(LegacyRows),
     /// The history that a replay needs is readable.
     Replayable,
 }
@@ -59,7 +99,12 @@ pub(crate) struct LegacyAgreement {
     record: Record,
     is_record_stored: bool,
     reports: Reports,
+    /// The pages from a bundle, and the checkpoint count at which the exporter's chain reached rules version 2.
+    import: Download,
+    imported_end_index: u64,
     is_job_running: bool,
+    /// Whether the running job began before the last adoption.
+    is_job_obsolete: bool,
     retry_at: Duration,
     has_failed_job: bool,
     scanned_count: u64,
@@ -71,7 +116,8 @@ pub(crate) struct LegacyAgreement {
     has_chosen_rows: Option<bool>,
     is_replay_due: bool,
     has_replayed: bool,
-    /// Whether the stored snapshot is after the start of rules version 2, and the view needs no repair.
+    has_read_snapshot: bool,
+    /// Whether the stored snapshot is after the start of rules version 2, and the view has reached it and needs no repair.
     has_certified_rows: bool,
     /// Whether any known snapshot is. Its rows are the choice.
     is_choice_certified: bool,
@@ -99,16 +145,21 @@ impl LegacyAgreement {
         view.set_legacy_input(match record {
             Record::Replayed => LegacyInput::default(),
             Record::Inherited { is_preview } => LegacyInput::Inherited { is_preview },
-            Record::Chosen(ref rows) => LegacyInput::Rows(Arc::new(rows.clone())),
+            Record::Chosen(ref choice) => LegacyInput::Rows(Arc::new(choice.rows.clone())),
         });
         Self {
             view: view.clone(),
-            // The first comparison corrects this if the previous process stopped before its replay.
-            has_chosen_rows: matches!(record, Record::Chosen(_)).then_some(true),
+            has_chosen_rows: match &record {
+                Record::Chosen(choice) => Some(choice.is_in_view),
+                _ => None,
+            },
             record,
             is_record_stored,
             reports: Reports::default(),
+            import: Download::default(),
+            imported_end_index: 0,
             is_job_running: false,
+            is_job_obsolete: false,
             retry_at: Duration::ZERO,
             has_failed_job: false,
             scanned_count: 0,
@@ -117,6 +168,7 @@ impl LegacyAgreement {
             own_rows: None,
             is_replay_due: false,
             has_replayed: false,
+            has_read_snapshot: false,
             has_certified_rows: false,
             is_choice_certified: false,
             is_active: false,
@@ -158,7 +210,9 @@ impl LegacyAgreement {
     pub fn describe_problem(&self) -> Option<String> {
         let remedy = match self.record {
             Record::Chosen(_) => "it is being recomputed",
-            _ => "upgrade every hub, keeping its data, and connect this node",
+            _ => {
+                "upgrade every hub, keeping its data, and connect this node or import a new bundle of a hub"
+            }
         };
         self.is_view_unverified().then(|| format!(
             "the confirmed view may differ from that of the hubs, because the 0.2.0 preview may have resolved conflicts \
@@ -181,16 +235,31 @@ impl LegacyAgreement {
         };
         if let Some(end_index) = find_legacy_end(storage.chain()) {
             self.is_active = true;
-            self.has_certified_rows =
-                catalog.get_intact_count() > end_index && !candidates.needs_repair();
+            let snapshot_count = catalog.get_intact_count();
+            self.has_certified_rows = snapshot_count > end_index
+                && !candidates.needs_repair()
+                && (self.view.read(ViewKind::Confirmed))
+                    .is_some_and(|reader| reader.chain().checkpoint_count() >= snapshot_count);
             self.is_choice_certified = catalog.get_newest_count() > end_index;
-            if !matches!(self.record, Record::Chosen(_)) {
-                match self.find_choice(storage, peers, env) {
-                    Some(rows) => self.adopt_rows(rows),
-                    None => self.reports.send_requests(storage, peers, env),
+            match &self.record {
+                Record::Chosen(choice) if choice.is_provable(storage, env) => {
+                    self.reports = Reports::default()
                 }
+                Record::Chosen(_) => self.reports.send_requests(storage, peers, env, true),
+                _ => match self.find_choice(storage, peers, env) {
+                    Some(choice) => self.adopt_choice(choice),
+                    None => self.reports.send_requests(storage, peers, env, false),
+                },
             }
             self.start_next_job(storage, catalog, table, end_index, env);
+            // After a snapshot has replaced the rows, no comparison shows which ones decided the outcomes.
+            let has_valid_outcomes = match &self.record {
+                _ if snapshot_count <= end_index => true,
+                Record::Replayed => false,
+                Record::Inherited { .. } => true,
+                Record::Chosen(choice) => choice.is_in_view,
+            };
+            installation.set_outcome_validity((!self.is_job_running).then_some(has_valid_outcomes));
         }
         self.store_record(storage, env);
         if std::mem::take(&mut self.is_replay_due) {
@@ -231,7 +300,7 @@ impl LegacyAgreement {
 
     fn build_report(&self) -> Option<Report> {
         let (provenance, rows) = match &self.record {
-            Record::Chosen(rows) => (Provenance::Chosen, Arc::new(rows.clone())),
+            Record::Chosen(choice) => return Some(choice.build_report()),
             _ if self.is_choice_certified => return None,
             Record::Inherited { .. } => (Provenance::Inherited, self.own_rows.clone()?),
             Record::Replayed => (Provenance::Replayed, self.own_rows.clone()?),
@@ -242,13 +311,36 @@ impl LegacyAgreement {
     /// The reply to a request for the page at `offset`. It is empty if there is nothing to report.
     pub fn encode_reply(&self, offset: usize, is_for_confirmer: bool) -> Vec<u8> {
         let report = (self.build_report())
-            .filter(|report| is_for_confirmer || report.provenance == Provenance::Chosen);
+            .filter(|_| is_for_confirmer || matches!(self.record, Record::Chosen(_)));
         report.map_or_else(Vec::new, |report| report.encode_page(offset))
     }
 
-    /// Handles an outcome `reply` that the confirmer `signer` signed.
-    pub fn handle_reply(&mut self, link: LinkId, signer: PublicKey, reply: &[u8]) {
-        self.reports.handle_reply(link, signer, reply);
+    /// The page at `offset` of the choice, as a confirmer signed it.
+    pub fn find_signed_page(&self, storage: &ChainStorage, offset: usize) -> Option<&SignedPage> {
+        let Record::Chosen(choice) = &self.record else {
+            return None;
+        };
+        find_page(&choice.signed_pages, offset).filter(|page| storage.is_confirmer(&page.signer))
+    }
+
+    /// Handles the outcome reply `page`, whose signer is a confirmer.
+    pub fn handle_reply(&mut self, link: LinkId, page: SignedPage) {
+        if let Some(choice) = self.reports.handle_reply(link, page) {
+            self.handle_signed_choice(choice);
+        }
+    }
+
+    fn handle_signed_choice(&mut self, choice: Choice) {
+        let is_accepted = match &self.record {
+            // The snapshot may have been certified with the assumed rows.
+            Record::Chosen(own) if own.rows != choice.rows => {
+                own.is_assumed && !choice.is_assumed && !self.is_choice_certified
+            }
+            _ => true,
+        };
+        if is_accepted {
+            self.adopt_choice(choice);
+        }
     }
 
     fn find_choice(
@@ -256,11 +348,10 @@ impl LegacyAgreement {
         storage: &ChainStorage,
         peers: &Peers,
         env: &Environment,
-    ) -> Option<Arc<LegacyRows>> {
+    ) -> Option<Choice> {
         // Without any key, there is only one choice.
-        let only_choice = self.own_rows.clone().filter(|rows| rows.is_empty());
-        if let Some(rows) = self.reports.find_chosen_rows().or(only_choice) {
-            return Some(rows);
+        if self.own_rows.as_ref().is_some_and(|rows| rows.is_empty()) {
+            return Some(Choice::new(LegacyRows::new(), false));
         }
         // The chain of a node that is catching up may name earlier confirmers.
         if peers.local_status().quorum_distance != Some(0) {
@@ -271,22 +362,37 @@ impl LegacyAgreement {
             true => own_report.as_ref(),
             false => self.reports.get_report(key),
         });
-        choose_rows(&Vec::from_iter(reports), keys.len())
+        let reports = Vec::from_iter(reports);
+        let rows = choose_rows(&reports, keys.len())?;
+        let is_assumed = (reports.iter()).all(|report| report.provenance == Provenance::Replayed);
+        Some(Choice::new((*rows).clone(), is_assumed))
     }
 
-    fn adopt_rows(&mut self, rows: Arc<LegacyRows>) {
+    fn adopt_choice(&mut self, choice: Choice) {
+        if let Record::Chosen(own) = &mut self.record
+            && own.rows == choice.rows
+        {
+            // Each poll repeats an assumed choice, which is not stored again.
+            if !choice.is_assumed || (own.is_assumed && own.signed_pages.is_empty()) {
+                (own.is_assumed, own.signed_pages) = (choice.is_assumed, choice.signed_pages);
+                self.is_record_stored = false;
+            }
+            return;
+        }
         tracing::info!(
-            key_count = rows.len(),
-            row_count = rows.values().flatten().count(),
+            key_count = choice.rows.len(),
+            row_count = choice.rows.values().flatten().count(),
+            choice.is_assumed,
             "the legacy rows are chosen"
         );
-        // Reads continue until the comparison.
-        self.has_chosen_rows = Some(self.has_valid_rows() || rows.is_empty());
-        self.record = Record::Chosen((*rows).clone());
-        self.view.set_legacy_input(LegacyInput::Rows(rows));
+        // Reads continue until the comparison. A view before rules version 2 will get the rows.
+        self.has_chosen_rows = Some(!self.is_view_unverified() || choice.is_in_view);
+        (self.view).set_legacy_input(LegacyInput::Rows(Arc::new(choice.rows.clone())));
+        self.record = Record::Chosen(choice);
         (self.is_record_stored, self.has_failed_job) = (false, false);
+        (self.is_job_obsolete, self.has_replayed) = (self.is_job_running, false);
         (self.read_generation, self.retry_at) = (None, Duration::ZERO);
-        (self.reports, self.scanned_keys, self.own_rows) = Default::default();
+        (self.scanned_keys, self.own_rows) = Default::default();
     }
 
     fn store_record(&mut self, storage: &mut ChainStorage, env: &mut Environment) {
@@ -321,12 +427,13 @@ impl LegacyAgreement {
         };
         let is_view_new = self.read_generation != generation;
         match &self.record {
-            Record::Chosen(rows) if is_view_new => {
-                let expected = rows.clone();
+            Record::Chosen(choice) if is_view_new => {
+                let keys = choice.rows.keys().cloned().collect();
                 self.read_generation = generation;
                 self.start_job(env, move || {
-                    let actual = table.read_rows(&reader, expected.keys().cloned().collect())?;
-                    Ok(LegacyJobOutput::Comparison(actual == expected))
+                    table
+                        .read_rows(&reader, keys)
+                        .map(LegacyJobOutput::Comparison)
                 });
             }
             Record::Chosen(_) if self.has_chosen_rows == Some(false) && !self.has_replayed => {
@@ -338,6 +445,14 @@ impl LegacyAgreement {
                     Ok(LegacyJobOutput::Replayable)
                 });
             }
+            Record::Chosen(choice)
+                if (choice.is_assumed || !choice.is_in_view)
+                    && self.has_certified_rows
+                    && !self.has_read_snapshot =>
+            {
+                let keys = choice.rows.keys().cloned().collect();
+                self.start_snapshot_read(catalog, table, keys, env);
+            }
             Record::Chosen(_) => {}
             _ if self.scanned_count < end_index => {
                 let start_index = self.scanned_count;
@@ -347,26 +462,8 @@ impl LegacyAgreement {
                     Ok(LegacyJobOutput::Keys { keys, end_index })
                 });
             }
-            _ if self.has_certified_rows => {
-                let (store, snapshot) = (catalog.store().clone(), catalog.get_intact().cloned());
-                let mut rows =
-                    LegacyRows::from_iter(self.scanned_keys.iter().map(|key| (key.clone(), None)));
-                self.start_job(env, move || {
-                    for hash in snapshot
-                        .iter()
-                        .flat_map(|snapshot| &snapshot.manifest.row_chunks)
-                    {
-                        store
-                            .read_chunk(hash)?
-                            .visit_rows(|key: &[u8], value: &[u8]| {
-                                if let Some(row) = rows.get_mut(key) {
-                                    *row = (table.reset_value)(value);
-                                }
-                                Ok::<_, ViewError>(())
-                            })?;
-                    }
-                    Ok(LegacyJobOutput::CertifiedRows(rows))
-                });
+            _ if catalog.get_intact_count() > end_index => {
+                self.start_snapshot_read(catalog, table, self.scanned_keys.clone(), env)
             }
             _ if is_view_new => {
                 let keys = self.scanned_keys.clone();
@@ -377,6 +474,33 @@ impl LegacyAgreement {
             }
             _ => {}
         }
+    }
+
+    fn start_snapshot_read(
+        &mut self,
+        catalog: &Catalog,
+        table: LegacyTable,
+        keys: Vec<Vec<u8>>,
+        env: &mut Environment,
+    ) {
+        let (store, snapshot) = (catalog.store().clone(), catalog.get_intact().cloned());
+        let mut rows = LegacyRows::from_iter(keys.into_iter().map(|key| (key, None)));
+        self.start_job(env, move || {
+            for hash in snapshot
+                .iter()
+                .flat_map(|snapshot| &snapshot.manifest.row_chunks)
+            {
+                store
+                    .read_chunk(hash)?
+                    .visit_rows(|key: &[u8], value: &[u8]| {
+                        if let Some(row) = rows.get_mut(key) {
+                            *row = (table.reset_value)(value);
+                        }
+                        Ok::<_, ViewError>(())
+                    })?;
+            }
+            Ok(LegacyJobOutput::CertifiedRows(rows))
+        });
     }
 
     fn start_job(
@@ -390,14 +514,25 @@ impl LegacyAgreement {
 
     pub fn finish_job(&mut self, env: &Environment, result: Result<LegacyJobOutput, ViewError>) {
         (self.is_job_running, self.has_failed_job) = (false, result.is_err());
+        let is_obsolete = std::mem::take(&mut self.is_job_obsolete);
         match result {
+            Ok(_) if is_obsolete => {}
             Ok(LegacyJobOutput::Keys { keys, end_index }) => {
                 self.scanned_keys.extend(keys);
                 self.scanned_count = end_index;
             }
             Ok(LegacyJobOutput::Rows(rows)) => self.own_rows = Some(Arc::new(rows)),
-            Ok(LegacyJobOutput::CertifiedRows(rows)) => self.adopt_rows(Arc::new(rows)),
-            Ok(LegacyJobOutput::Comparison(is_equal)) => self.has_chosen_rows = Some(is_equal),
+            Ok(LegacyJobOutput::CertifiedRows(rows)) => {
+                self.has_read_snapshot = true;
+                self.adopt_choice(Choice::new(rows, false));
+            }
+            Ok(LegacyJobOutput::Comparison(actual)) => {
+                if let Record::Chosen(choice) = &mut self.record {
+                    let is_equal = actual == choice.rows;
+                    self.is_record_stored &= choice.is_in_view == is_equal;
+                    (choice.is_in_view, self.has_chosen_rows) = (is_equal, Some(is_equal));
+                }
+            }
             Ok(LegacyJobOutput::Replayable) => {
                 (self.is_replay_due, self.has_replayed) = (true, true)
             }

@@ -4,21 +4,26 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use kumo_log::{LogId, PublicKey, codec};
+use kumo_log::{Domain, LogId, PublicKey, Signature, codec};
 use kumo_sync::{
-    replication::{LogRange, Peers},
+    fetch::Backoff,
+    replication::{Access, LogRange, Peers},
     snapshot::{SnapshotMessage, send_message},
     topology::LinkId,
 };
 use kumo_view::{AdditiveHash, LegacyRows};
 use serde::{Deserialize, Serialize};
 
+use super::Choice;
 use crate::{environment::Environment, storage::ChainStorage};
 
 const PAGE_BYTES: usize = 16 << 10;
 /// How often a confirmer, and any other node, repeats its request on a link.
 const CONFIRMER_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const DEVICE_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// The same for a peer that is no route to a confirmer, and for a device that has a choice already.
+const BACKGROUND_POLL_INTERVAL: Backoff =
+    Backoff::new(Duration::from_secs(1), Duration::from_secs(60));
 /// An outcome range with an impossible length, after which a relay decodes nothing. The 1 is the format version.
 const PAGE_PREFIX: (LogId, u64, u64) = (LogId([0; 16]), 1, u64::MAX);
 
@@ -31,6 +36,16 @@ pub(super) enum Provenance {
     Inherited,
     /// The confirmers have chosen them.
     Chosen,
+    /// The confirmers have chosen them, although none had inherited any.
+    Assumed,
+}
+
+/// An encoded [`Page`], as a confirmer signed it in an outcome reply.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SignedPage {
+    pub signer: PublicKey,
+    pub bytes: Vec<u8>,
+    pub signature: Signature,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -49,8 +64,9 @@ struct Page<'a> {
 }
 
 #[derive(Default)]
-struct Download {
+pub(super) struct Download {
     hash: AdditiveHash,
+    pages: Vec<SignedPage>,
     bytes: Vec<u8>,
     /// Present once `bytes` is complete.
     report: Option<Report>,
@@ -62,12 +78,16 @@ struct Poll {
     /// The offset of the next page, or 0 if no download is in progress.
     offset: usize,
     has_replied: bool,
+    /// Whether the peer is a confirmer, or forwards requests to one.
+    is_route: bool,
+    request_count: u32,
+    download: Download,
 }
 
 #[derive(Default)]
 pub(super) struct Reports {
     polls: BTreeMap<LinkId, Poll>,
-    downloads: BTreeMap<PublicKey, Download>,
+    reports: BTreeMap<PublicKey, Report>,
 }
 
 /// Returns the offset of the page that an outcome request for `ranges` asks for, if it asks for one.
@@ -78,18 +98,52 @@ pub(crate) fn parse_page_request(ranges: &[LogRange]) -> Option<usize> {
     }
 }
 
+/// Returns the one of `pages` at `offset`, or the first one if there is none.
+pub(super) fn find_page(pages: &[SignedPage], offset: usize) -> Option<&SignedPage> {
+    pages.get(offset / PAGE_BYTES).or(pages.first())
+}
+
 impl Report {
+    fn encode(&self) -> Vec<u8> {
+        codec::encode(&(self.provenance, &*self.rows))
+    }
+
     /// Encodes the page at `offset`, or the first one if there is none.
     pub fn encode_page(&self, offset: usize) -> Vec<u8> {
-        let bytes = codec::encode(&(self.provenance, &*self.rows));
+        let bytes = self.encode();
         let offset = if offset < bytes.len() { offset } else { 0 };
-        let page = Page {
-            hash: compute_hash(&bytes),
-            offset,
-            bytes: &bytes[offset..bytes.len().min(offset + PAGE_BYTES)],
-        };
-        codec::encode(&(PAGE_PREFIX, page))
+        encode_page(&bytes, compute_hash(&bytes), offset)
     }
+
+    /// Returns all pages, signed by this node.
+    pub fn sign_pages(&self, env: &Environment) -> Vec<SignedPage> {
+        let report = self.encode();
+        let hash = compute_hash(&report);
+        let sign_page = |offset| {
+            let bytes = encode_page(&report, hash, offset);
+            SignedPage {
+                signer: env.key(),
+                signature: (env.keypair()).sign(Domain::Outcomes, &env.database(), &bytes),
+                bytes,
+            }
+        };
+        (0..report.len())
+            .step_by(PAGE_BYTES)
+            .map(sign_page)
+            .collect()
+    }
+}
+
+fn encode_page(report: &[u8], hash: AdditiveHash, offset: usize) -> Vec<u8> {
+    let bytes = &report[offset..report.len().min(offset + PAGE_BYTES)];
+    codec::encode(&(
+        PAGE_PREFIX,
+        Page {
+            hash,
+            offset,
+            bytes,
+        },
+    ))
 }
 
 fn compute_hash(bytes: &[u8]) -> AdditiveHash {
@@ -97,16 +151,35 @@ fn compute_hash(bytes: &[u8]) -> AdditiveHash {
 }
 
 impl Download {
+    pub fn get_signer(&self) -> Option<PublicKey> {
+        Some(self.pages.first()?.signer)
+    }
+
+    /// Returns the choice that the complete report states, if it states one.
+    pub fn build_choice(&self) -> Option<Choice> {
+        let Report { provenance, rows } = self.report.as_ref()?;
+        let is_assumed = *provenance == Provenance::Assumed;
+        (is_assumed || *provenance == Provenance::Chosen).then(|| Choice {
+            signed_pages: self.pages.clone(),
+            ..Choice::new((**rows).clone(), is_assumed)
+        })
+    }
+
     /// Returns the offset of the next page, if one is missing. An earlier release replies with no page.
-    fn add_reply(&mut self, reply: &[u8]) -> Option<usize> {
-        let (PAGE_PREFIX, page) = codec::decode::<(_, Page<'_>)>("legacy page", reply).ok()? else {
+    pub fn add_page(&mut self, signed: SignedPage) -> Option<usize> {
+        let decoded = codec::decode::<(_, Page<'_>)>("legacy page", &signed.bytes);
+        let (PAGE_PREFIX, page) = decoded.ok()? else {
             return None;
         };
-        if self.hash != page.hash {
-            (self.hash, self.bytes, self.report) = (page.hash, Vec::new(), None);
+        if self.hash != page.hash || self.get_signer() != Some(signed.signer) {
+            *self = Self {
+                hash: page.hash,
+                ..Self::default()
+            };
         }
         if page.offset == self.bytes.len() {
             self.bytes.extend_from_slice(page.bytes);
+            self.pages.push(signed);
         }
         if compute_hash(&self.bytes) != self.hash {
             return Some(self.bytes.len());
@@ -120,27 +193,35 @@ impl Download {
 }
 
 impl Reports {
-    /// Polls each linked confirmer, and each relay that has a route to one.
+    /// Polls each linked member. One that is no confirmer replies with its stored choice, or forwards the request.
     pub fn send_requests(
         &mut self,
         storage: &ChainStorage,
         peers: &mut Peers,
         env: &mut Environment,
+        has_choice: bool,
     ) {
-        let sources = peers.iter().filter(|(link, peer)| {
+        let is_confirmer = storage.is_confirmer(&env.key());
+        let sources = peers.iter().filter_map(|(link, peer)| {
             let has_route = (peer.status).is_some_and(|status| status.quorum_distance.is_some());
-            !peer.is_diverged()
-                && (storage.is_confirmer(&peer.key) || (peers.is_upward(*link) && has_route))
+            let is_route = storage.is_confirmer(&peer.key) || (peers.is_upward(link) && has_route);
+            (!peer.is_diverged() && (is_route || peer.access == Access::Member))
+                .then_some((link, is_route))
         });
-        let links = Vec::from_iter(sources.map(|(link, _)| link));
-        self.polls.retain(|link, _| links.contains(link));
-        let interval = match storage.is_confirmer(&env.key()) {
-            true => CONFIRMER_POLL_INTERVAL,
-            false => DEVICE_POLL_INTERVAL,
-        };
-        for link in links {
+        let links = BTreeMap::from_iter(sources);
+        self.polls.retain(|link, _| links.contains_key(link));
+        for (link, is_route) in links {
             let poll = self.polls.entry(link).or_default();
+            if std::mem::replace(&mut poll.is_route, is_route) != is_route {
+                (poll.next_request_at, poll.has_replied) = (Duration::ZERO, false);
+            }
             if env.is_due(poll.next_request_at) {
+                let interval = match is_route {
+                    true if is_confirmer => CONFIRMER_POLL_INTERVAL,
+                    true if !has_choice => DEVICE_POLL_INTERVAL,
+                    _ => BACKGROUND_POLL_INTERVAL.compute_delay(poll.request_count),
+                };
+                poll.request_count = poll.request_count.saturating_add(1);
                 poll.next_request_at = env.now() + interval;
                 env.wake_at(poll.next_request_at);
                 let request = SnapshotMessage::OutcomeRequest {
@@ -155,31 +236,27 @@ impl Reports {
         }
     }
 
-    pub fn handle_reply(&mut self, link: LinkId, signer: PublicKey, reply: &[u8]) {
-        let Some(poll) = self.polls.get_mut(&link) else {
-            return;
-        };
-        let next_offset = self.downloads.entry(signer).or_default().add_reply(reply);
+    /// Returns the choice that the reply `page` completes, if any.
+    pub fn handle_reply(&mut self, link: LinkId, page: SignedPage) -> Option<Choice> {
+        let poll = self.polls.get_mut(&link)?;
+        let next_offset = poll.download.add_page(page);
         if next_offset.is_some_and(|offset| offset != poll.offset) {
             poll.next_request_at = Duration::ZERO;
         }
         poll.offset = next_offset.unwrap_or(0);
         poll.has_replied |= next_offset.is_none();
+        (self.reports).insert(poll.download.get_signer()?, poll.download.report.clone()?);
+        poll.download.build_choice()
     }
 
     pub fn has_unanswered_request(&self) -> bool {
-        self.polls.values().any(|poll| !poll.has_replied)
+        self.polls
+            .values()
+            .any(|poll| poll.is_route && !poll.has_replied)
     }
 
     pub fn get_report(&self, confirmer: &PublicKey) -> Option<&Report> {
-        self.downloads.get(confirmer)?.report.as_ref()
-    }
-
-    /// The rows that a confirmer has reported as chosen.
-    pub fn find_chosen_rows(&self) -> Option<Arc<LegacyRows>> {
-        let mut reports = (self.downloads.values()).filter_map(|download| download.report.as_ref());
-        let report = reports.find(|report| report.provenance == Provenance::Chosen)?;
-        Some(report.rows.clone())
+        self.reports.get(confirmer)
     }
 }
 
@@ -231,7 +308,12 @@ mod tests {
         let [old, new] =
             [Inherited, Chosen].map(|kind| build_report(kind, Some(vec![7; 2 * PAGE_BYTES])));
         let mut download = Download::default();
-        assert_eq!(download.add_reply(&[]), None);
+        let build_page = |bytes| SignedPage {
+            signer: PublicKey::default(),
+            bytes,
+            signature: Signature::default(),
+        };
+        assert_eq!(download.add_page(build_page(Vec::new())), None);
         for (report, offset, expected) in [
             (&old, 0, Some(PAGE_BYTES)),
             (&new, PAGE_BYTES, Some(0)),
@@ -241,7 +323,14 @@ mod tests {
             (&new, 2 * PAGE_BYTES, None),
         ] {
             assert_eq!(download.report, None);
-            assert_eq!(download.add_reply(&report.encode_page(offset)), expected);
+            assert_eq!(
+                download.add_page(build_page(report.encode_page(offset))),
+                expected
+            );
+        }
+        for offset in (0..4).map(|index| index * PAGE_BYTES) {
+            let page = find_page(&download.pages, offset).unwrap();
+            assert_eq!(page.bytes, new.encode_page(offset));
         }
         assert_eq!(download.report, Some(new));
     }
