@@ -397,7 +397,7 @@ impl Replica {
                 self.confirmation.set_skips_second_rules(
                     storage.chain().rules_version() == 1
                         && self.view.application().get_legacy_table().is_some()
-                        && self.fleet.can_skip_second_rules(storage, env),
+                        && self.fleet.can_skip_second_rules(storage, peers, env),
                 );
                 self.confirmation.advance(
                     storage,

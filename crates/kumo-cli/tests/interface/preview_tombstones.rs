@@ -364,6 +364,26 @@ fn a_fast_forward_keeps_no_outcome_of_an_unverified_view() {
     );
 }
 
+#[test]
+fn a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice() {
+    let mut hub = copy_preview_node("snapshotted");
+    for name in ["history", "wal", "view", "integrity"] {
+        std::fs::remove_dir_all(hub.data_directory().join("data").join(name)).unwrap();
+    }
+    hub.start(&[]);
+    wait_until("the hub has fast-forwarded", || {
+        hub.get("/v1/status").body["checkpoint_count"].as_u64() > Some(0)
+    });
+    let path = get_fixture_path("../tombstones/raised.kumo");
+    hub.run_json(&["bundle", "import", path.to_str().unwrap()]);
+    trust_disk(&mut hub);
+    let device = hub.start_member("auditor", &["reader"]);
+    for node in [&hub, &device] {
+        wait_until("the node has the choice", || !has_unverified_view(node));
+    }
+    assert_eq!(hub.get("/v1/history?limit=1").status, 410);
+}
+
 /// A hub with a new disk has the history, but neither the preview's view nor its files.
 #[test]
 #[should_panic(expected = "the upgrade changed confirmed outcomes")]

@@ -4,6 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use kumo_chain::Member;
 use kumo_log::{LogId, PublicKey};
+use kumo_sync::replication::Peers;
 
 use super::{FleetMonitor, MemberProfile, MergeProgress, merges::is_log_closed};
 use crate::{environment::Environment, storage::ChainStorage};
@@ -107,7 +108,12 @@ impl FleetMonitor {
 
     /// Whether all confirmers, or a connected majority, have reported a rules version above 2. They accept a checkpoint
     /// that gives a raise to version 2 no effect, which an earlier release refuses.
-    pub fn can_skip_second_rules(&self, storage: &ChainStorage, env: &Environment) -> bool {
+    pub fn can_skip_second_rules(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+    ) -> bool {
         let confirmers = storage.chain().confirmers();
         let (mut upgraded_count, mut connected_count) = (1, 1);
         for key in confirmers.keys.iter().filter(|key| **key != env.key()) {
@@ -115,7 +121,11 @@ impl FleetMonitor {
                 && record.profile.clone().take_rules_version() > Some(2)
             {
                 upgraded_count += 1;
-                connected_count += usize::from(record.is_connected);
+                connected_count += usize::from(
+                    peers
+                        .iter()
+                        .any(|(_, peer)| peer.key == *key && !peer.is_silent),
+                );
             }
         }
         upgraded_count == confirmers.keys.len() || connected_count >= confirmers.majority()

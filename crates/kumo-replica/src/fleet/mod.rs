@@ -205,7 +205,9 @@ impl FleetMonitor {
         snapshots: &SnapshotManager,
         env: &mut Environment,
     ) {
-        if (self.updated_at).is_some_and(|time| !env.is_due(time + UPDATE_INTERVAL)) {
+        // A new leader must know the releases of its voters for `can_skip_second_rules`.
+        let is_urgent = storage.chain().rules_version() == 1 && self.has_new_mesh_link(peers);
+        if !is_urgent && (self.updated_at).is_some_and(|time| !env.is_due(time + UPDATE_INTERVAL)) {
             return;
         }
         let now = env.now();
@@ -223,6 +225,16 @@ impl FleetMonitor {
         } else if !self.links.is_empty() {
             env.wake_at(now + IDLE_UPDATE_INTERVAL);
         }
+    }
+
+    fn has_new_mesh_link(&self, peers: &Peers) -> bool {
+        peers.iter().any(|(link, peer)| {
+            (peer.kind, peer.access, peer.is_silent) == (LinkKind::Mesh, Access::Member, false)
+                && self
+                    .links
+                    .get(&link)
+                    .is_none_or(|state| state.live_kind != Some(LinkKind::Mesh))
+        })
     }
 
     /// Compares the links with those of the last update.

@@ -94,6 +94,14 @@ pub(crate) enum LegacyJobOutput {
     Replayable,
 }
 
+fn select_certified_rows(rows: LegacyRows, keys: Vec<Vec<u8>>) -> LegacyJobOutput {
+    let select_row = |key: Vec<u8>| {
+        let value = rows.get(&key).cloned().flatten();
+        (key, value)
+    };
+    LegacyJobOutput::CertifiedRows(keys.into_iter().map(select_row).collect())
+}
+
 pub(crate) struct LegacyAgreement {
     view: ViewHandle,
     record: Record,
@@ -425,6 +433,7 @@ impl LegacyAgreement {
         else {
             return;
         };
+        let snapshot_count = catalog.get_intact_count();
         let is_view_new = self.read_generation != generation;
         match &self.record {
             Record::Chosen(choice) if is_view_new => {
@@ -451,9 +460,22 @@ impl LegacyAgreement {
                     && !self.has_read_snapshot =>
             {
                 let keys = choice.rows.keys().cloned().collect();
-                self.start_snapshot_read(catalog, table, keys, env);
+                self.start_snapshot_read(catalog, table, env, |rows| {
+                    select_certified_rows(rows, keys)
+                });
             }
             Record::Chosen(_) => {}
+            // No other node reports for a confirmer with a gap. The snapshot after that gap has its legacy rows.
+            _ if storage.is_confirmer(&env.key())
+                && (self.scanned_count + 1..=snapshot_count)
+                    .contains(&storage.history().get_first_index())
+                && snapshot_count <= end_index =>
+            {
+                self.start_snapshot_read(catalog, table, env, move |rows| LegacyJobOutput::Keys {
+                    keys: rows.into_keys().collect(),
+                    end_index: snapshot_count,
+                });
+            }
             _ if self.scanned_count < end_index => {
                 let start_index = self.scanned_count;
                 let end_index = end_index.min(start_index + MAX_SCANNED_CHECKPOINTS);
@@ -462,8 +484,11 @@ impl LegacyAgreement {
                     Ok(LegacyJobOutput::Keys { keys, end_index })
                 });
             }
-            _ if catalog.get_intact_count() > end_index => {
-                self.start_snapshot_read(catalog, table, self.scanned_keys.clone(), env)
+            _ if snapshot_count > end_index => {
+                let keys = self.scanned_keys.clone();
+                self.start_snapshot_read(catalog, table, env, |rows| {
+                    select_certified_rows(rows, keys)
+                });
             }
             _ if is_view_new => {
                 let keys = self.scanned_keys.clone();
@@ -476,16 +501,17 @@ impl LegacyAgreement {
         }
     }
 
+    /// Starts a job that passes the rows of `table` in the stored snapshot to `build_output`.
     fn start_snapshot_read(
         &mut self,
         catalog: &Catalog,
         table: LegacyTable,
-        keys: Vec<Vec<u8>>,
         env: &mut Environment,
+        build_output: impl FnOnce(LegacyRows) -> LegacyJobOutput + Send + 'static,
     ) {
         let (store, snapshot) = (catalog.store().clone(), catalog.get_intact().cloned());
-        let mut rows = LegacyRows::from_iter(keys.into_iter().map(|key| (key, None)));
         self.start_job(env, move || {
+            let mut rows = LegacyRows::new();
             for hash in snapshot
                 .iter()
                 .flat_map(|snapshot| &snapshot.manifest.row_chunks)
@@ -493,13 +519,13 @@ impl LegacyAgreement {
                 store
                     .read_chunk(hash)?
                     .visit_rows(|key: &[u8], value: &[u8]| {
-                        if let Some(row) = rows.get_mut(key) {
-                            *row = (table.reset_value)(value);
+                        if key.starts_with(&[table.key_prefix]) {
+                            rows.insert(key.to_vec(), (table.reset_value)(value));
                         }
                         Ok::<_, ViewError>(())
                     })?;
             }
-            Ok(LegacyJobOutput::CertifiedRows(rows))
+            Ok(build_output(rows))
         });
     }
 

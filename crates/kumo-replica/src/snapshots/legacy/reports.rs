@@ -217,8 +217,8 @@ impl Reports {
             }
             if env.is_due(poll.next_request_at) {
                 let interval = match is_route {
-                    true if is_confirmer => CONFIRMER_POLL_INTERVAL,
-                    true if !has_choice => DEVICE_POLL_INTERVAL,
+                    true if is_confirmer && !has_choice => CONFIRMER_POLL_INTERVAL,
+                    true if is_confirmer || !has_choice => DEVICE_POLL_INTERVAL,
                     _ => BACKGROUND_POLL_INTERVAL.compute_delay(poll.request_count),
                 };
                 poll.request_count = poll.request_count.saturating_add(1);
