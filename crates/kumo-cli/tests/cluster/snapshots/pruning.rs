@@ -21,19 +21,31 @@ fn check_advised_position(test: &TestCluster, node: usize) {
     }
 }
 
+#[test]
+fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
+    assert_eq!(check_pruning(false), 1);
+}
+
+/// A hub sends changed rows instead of a large backlog over a link that it measures as slow, as it may on a
+/// loaded machine. The device must prune after either.
+#[test]
+fn a_device_that_returns_to_large_backlogs_prunes_so_that_its_disk_does_not_grow() {
+    println!("fast-forward count: {}", check_pruning(true));
+}
+
 /// One device is cut off until two more snapshots are certified, and replays. The other returns less often,
 /// and fast-forwards. A device that replays builds a snapshot per four rounds.
 ///
-/// A hub sends changed rows instead of a large backlog over a link that it measures as slow, as it may on a
-/// loaded machine. The lagging device therefore gets a round's bytes first, and misses only small entries.
-#[test]
-fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
+/// Without `has_large_backlog`, the lagging device gets a round's bytes first, and misses only small entries.
+/// Returns its number of fast-forwards.
+fn check_pruning(has_large_backlog: bool) -> u64 {
     const LAGGING: usize = 1;
     const FAST_FORWARDING: usize = 2;
     const ROUNDS_PER_PERIOD: usize = 4;
     const KEY_COUNT: u64 = WIDE_KEY_COUNT / 100;
     const LARGE_PUT_COUNT: u64 = 8192;
     const VALUE_DIGITS: usize = 448;
+    let backlog_digit_count = if has_large_backlog { 28 } else { 1 };
     let test = TestCluster::start(1, 2, 2);
     let emulator = test.cluster.get_emulator();
     test.write_wide_view();
@@ -48,12 +60,14 @@ fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
         emulator.set_partition(&[vec![FAST_FORWARDING]]);
         emulator.disconnect_partitioned();
         for _ in 0..ROUNDS_PER_PERIOD {
-            let length = test.get_confirmed_digest(HUB).length;
-            test.write_puts(length..length + LARGE_PUT_COUNT, KEY_COUNT, VALUE_DIGITS);
-            test.wait_for_same_view(LAGGING);
+            if !has_large_backlog {
+                let length = test.get_confirmed_digest(HUB).length;
+                test.write_puts(length..length + LARGE_PUT_COUNT, KEY_COUNT, VALUE_DIGITS);
+                test.wait_for_same_view(LAGGING);
+            }
             emulator.set_partition(&[vec![LAGGING], vec![FAST_FORWARDING]]);
             emulator.disconnect_partitioned();
-            test.write_until_snapshot(2, KEY_COUNT, 1);
+            test.write_until_snapshot(2, KEY_COUNT, backlog_digit_count);
             emulator.set_partition(&[vec![FAST_FORWARDING]]);
             test.wait_for_same_view(LAGGING);
         }
@@ -67,10 +81,7 @@ fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
         }
         periods.push([HUB, LAGGING, FAST_FORWARDING].map(measure_disk));
     }
-    assert_eq!(
-        [LAGGING, FAST_FORWARDING].map(|node| test.count_fast_forwards(node)),
-        [1, 4]
-    );
+    assert_eq!(test.count_fast_forwards(FAST_FORWARDING), 4);
     let hub_growth = periods[2][HUB] - periods[0][HUB];
     for device in [LAGGING, FAST_FORWARDING] {
         wait_until(&format!("the disk has not grown: {periods:?}"), || {
@@ -78,6 +89,7 @@ fn devices_that_lag_or_fast_forward_prune_so_that_their_disk_does_not_grow() {
         });
     }
     assert!(read_history(&test, HUB, 0).is_ok());
+    test.count_fast_forwards(LAGGING)
 }
 
 #[test]
