@@ -58,6 +58,7 @@ impl WalScan {
     /// Counts as durable all that `synced_end` does not prove to be unacknowledged.
     pub fn extend_durable_end(&mut self, synced_end: &SyncedEndFile) {
         let (position, count) = synced_end.get_end();
+        self.find_truncation(position);
         let mut position = position.max(self.watermark.durable_position);
         let mut count = count.max(self.watermark.durable_checkpoint_count);
         self.written_position = position;
@@ -73,6 +74,21 @@ impl WalScan {
         }
         self.watermark.durable_position = position;
         self.watermark.durable_checkpoint_count = count;
+    }
+
+    /// Records a defect if the segment of `synced_position` ends before it, and is not the last one. The
+    /// next segment is unsynced, so it may lack the watermark with that length.
+    fn find_truncation(&mut self, synced_position: WalPosition) {
+        let WalPosition { segment, offset } = synced_position;
+        let is_known =
+            |(number, range): &(u64, Range<u64>)| *number == segment && range.end >= offset;
+        if let Some(file) = self.segments.get(&segment)
+            && file.length < offset
+            && self.segments.keys().next_back() > Some(&segment)
+            && !self.defects.iter().any(is_known)
+        {
+            self.defects.push((segment, file.length..offset));
+        }
     }
 
     /// The number of checkpoints that the history is known to have held durably.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kumo_store::Storage;
+use kumo_store::{FileSystem, Storage};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -77,6 +77,26 @@ fn a_truncation_at_a_power_loss_is_reported_even_if_the_next_start_crashes() {
         drop(start.and_then(|mut storage| storage.sync_now()));
         disk.lose_power(random);
         assert!(!open_storage(&disk).list_losses().is_empty(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_truncation_is_reported_although_an_unsynced_segment_follows() {
+    for seed in 0..360 {
+        let (disk, mut storage) = create_storage();
+        let (path, length) = list_paths(&disk, "wal/").pop().unwrap();
+        save_entries(&mut storage, 0..1);
+        assert_eq!(list_paths(&disk, "wal/").len(), 1);
+        let next_segment = disk.create_file("wal/0000000000000001.wal").unwrap();
+        next_segment.write_at(0, &vec![1; seed % 2 * 3]).unwrap();
+        let disk = disk.copy_disk();
+        disk.truncate_file(&path, [Some(length), Some(0), None][seed % 3]);
+        disk.crash_after_calls(seed as u64 / 6);
+        let start = Storage::open(Arc::new(disk.clone()), SMALL_CONFIG);
+        drop(start.and_then(|mut storage| storage.sync_now()));
+        disk.lose_power(&mut ChaCha8Rng::seed_from_u64(seed as u64));
+        let storage = open_storage(&disk);
+        assert!(!storage.list_losses().is_empty(), "seed {seed}");
     }
 }
 
