@@ -519,6 +519,16 @@ fn two_elections_with_a_write_during_the_growth_are_safe_only_with_the_planned_c
 }
 
 #[test]
+#[ignore = "takes minutes"]
+fn two_elections_and_a_restore_are_safe_with_a_write_after_the_growth() {
+    let growth = Growth {
+        allows_write: |budget| budget.write_count == 1,
+        ..GROWTH
+    };
+    assert!(!find_growth_conflict(growth, 2));
+}
+
+#[test]
 fn two_elections_are_safe() {
     check_exhaustively(Budget {
         election_count: 2,
