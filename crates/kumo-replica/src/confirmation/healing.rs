@@ -162,6 +162,12 @@ impl Healing {
                 (progress_at + FETCH_PROGRESS_TIMEOUT).min(started_at + MAX_FETCH_WAIT);
             deadline = deadline.max(fetch_deadline);
         }
+        // A restored hub may have been trusted just before a peer with its lost checkpoints connected.
+        if (peers.iter()).any(|(_, peer)| {
+            peer.checkpoint_count() > storage.checkpoint_count() && !peer.is_diverged()
+        }) {
+            deadline = deadline.max(started_at + FETCH_PROGRESS_TIMEOUT);
+        }
         if env.is_due(deadline) {
             self.first_proposal = FirstProposal::Finished;
             return false;

@@ -197,3 +197,40 @@ fn a_restored_node_waits_for_a_checkpoint_whose_download_exceeds_60_seconds() ->
     );
     Ok(())
 }
+
+/// Restores the only hub to before a checkpoint that device 1 has, and trusts its disk while they are unlinked.
+fn trust_restored_hub(seed: u64) -> Result<Cluster, Violation> {
+    let mut config = kumo_sim::ClusterConfig::new(1, 1);
+    config.seed = seed;
+    let mut cluster = start_cluster_with(config)?;
+    confirm_write(&mut cluster, 1)?;
+    run_seconds(&mut cluster, 1)?;
+    let backup = cluster.back_up_disk(0);
+    // The hub has not shown the lost checkpoint to its own clients.
+    cluster.set_view_delay(0, Duration::from_secs(10));
+    confirm_write(&mut cluster, 1)?;
+    run_seconds(&mut cluster, 1)?;
+    cluster.restore_disk(0, &backup);
+    cluster.isolate_nodes(&[0]);
+    cluster.start_node(0)?;
+    cluster.trust_disk(0)?;
+    Ok(cluster)
+}
+
+#[test]
+fn a_trusted_hub_fetches_a_longer_chain_that_connects_just_before_its_election() -> TestResult {
+    for seed in 0..4 {
+        let mut cluster = trust_restored_hub(seed)?;
+        cluster.heal_network();
+        cluster.run_until(TIMEOUT, |cluster| {
+            let status = get_status(cluster, 0);
+            status.known_checkpoint_count > status.checkpoint_count
+        })?;
+        cluster.stall_bulk_lane(1);
+        run_seconds(&mut cluster, 2)?;
+        cluster.heal_network();
+        confirm_write(&mut cluster, 1)?;
+        finish_scenario(&mut cluster)?;
+    }
+    Ok(())
+}
