@@ -81,6 +81,8 @@ struct LinkState {
     empty_reply_count: u8,
     is_position_sent: bool,
     is_position_received: bool,
+    /// The index and the hash of that position, while it is ahead of this node's chain.
+    pending_position: Option<(u64, Hash)>,
     is_divergence_sent: bool,
     sent_report: Option<ChainFault>,
     received_report: Option<(ChainFault, PublicKey)>,
@@ -155,6 +157,7 @@ impl DivergenceMonitor {
             Ok(Comparison::Position { index, hash }) if !state.is_position_received => {
                 state.is_position_received = true;
                 if index >= storage.checkpoint_count() {
+                    state.pending_position = Some((index, hash));
                     return peers.set_chain_relation(link, ChainRelation::Pending);
                 }
                 let Some(own_hash) = storage.find_checkpoint_hash(index) else {
@@ -182,6 +185,18 @@ impl DivergenceMonitor {
         }
         peers.set_chain_relation(link, ChainRelation::Compatible);
         self.faults.remove(&(ChainFault::Diverged, key));
+    }
+
+    /// This node's chain may have reached a peer's position through other checkpoints than that peer's.
+    fn compare_pending_positions(&mut self, storage: &ChainStorage, peers: &mut Peers) {
+        for (link, state) in &mut self.links {
+            if let Some((index, hash)) =
+                (state.pending_position).take_if(|(index, _)| *index < storage.checkpoint_count())
+                && (storage.find_checkpoint_hash(index)).is_some_and(|own_hash| own_hash != hash)
+            {
+                peers.set_chain_relation(*link, ChainRelation::Diverged);
+            }
+        }
     }
 
     /// Release 0.1.0 compares no chain, and installs any snapshot. If this node has pruned such a peer's next
@@ -263,6 +278,7 @@ impl DivergenceMonitor {
         env: &mut Environment,
     ) {
         self.request_last_checkpoints(peers, env);
+        self.compare_pending_positions(storage, peers);
         self.is_bootstrapping = peers.local_status().is_catching_up;
         self.faults
             .retain(|_, seen_at| env.now() < *seen_at + FAULT_LIFETIME);

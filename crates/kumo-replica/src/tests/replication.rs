@@ -154,3 +154,22 @@ fn membership_changes_count_towards_the_size_of_a_message() {
     .unwrap();
     assert_eq!((items.len(), items[0].checkpoint.effects.len()), (1, 1));
 }
+
+#[test]
+fn the_position_of_a_longer_chain_is_compared_once_this_chain_reaches_it() {
+    use crate::divergence::{Comparison, DivergenceMonitor};
+
+    let (mut hub, mut monitor) = (Fixture::new(HUB), DivergenceMonitor::default());
+    let link = hub.add_peer(DEVICE, Access::Member);
+    let (index, hash) = (0, kumo_log::Hash::default());
+    let bytes = kumo_log::codec::encode(&Comparison::Position { index, hash });
+    monitor.handle_comparison(get_running(&mut hub.storage), &mut hub.peers, link, &bytes);
+    for is_confirmed in [false, true] {
+        if is_confirmed {
+            confirmation::confirm_entry(&mut hub);
+        }
+        let storage = get_running(&mut hub.storage);
+        monitor.advance(storage, &mut hub.peers, &hub.view, &mut hub.env);
+        assert_eq!(hub.peers.get(link).unwrap().is_diverged(), is_confirmed);
+    }
+}
