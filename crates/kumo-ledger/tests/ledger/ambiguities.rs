@@ -606,3 +606,16 @@ fn corrected_duplicate_by_content_requests_a_recount() {
     hub.pull_entries(&tablet);
     assert_corrected_stock(&hub, &["north rice 90", "south rice 10?"]);
 }
+
+#[test]
+fn offer_takes_the_early_receipt_with_its_quantity() {
+    let operations = [
+        build_content_acceptance(50),
+        build_content_acceptance(20),
+        build_offer(20),
+        build_offer(50),
+    ];
+    let (hub, _) = create_devices(3, &operations);
+    let losses = kumo_ledger::query::list_losses(&hub.replay, None, None, crate::fixture::ALL);
+    assert!(losses.unwrap().items.is_empty());
+}

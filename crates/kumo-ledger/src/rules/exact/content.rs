@@ -204,7 +204,7 @@ impl ExactExecutor<'_, '_> {
         self.check_open_near_match(waybill)
     }
 
-    /// Gives `offer` the oldest early receipt of its waybill, unless it is delivered.
+    /// Gives `offer` the oldest early receipt with its quantity, or else the oldest, unless it is delivered.
     pub(super) fn match_early_receipt(&mut self, offer: Offer<'_>) -> Verdict {
         let waybill = offer.get_waybill();
         let row = self.read_waybill(waybill)?;
@@ -216,12 +216,30 @@ impl ExactExecutor<'_, '_> {
         {
             return Ok(());
         }
+        self.move_receipt_to_front(waybill, offer.handoff.quantity)?;
         let delivery = self.pop_early_receipt(waybill, |_| true)?;
         self.update_offer(offer, |row| row.delivery = delivery)?;
         match row.has_doubtful_receipt {
             true => self.request_route_recounts(waybill.route),
             false => self.request_recounts_if_reused(waybill),
         }
+    }
+
+    /// Swaps the oldest early receipt of `waybill` with the oldest one of `quantity`.
+    fn move_receipt_to_front(&mut self, waybill: Waybill<'_>, quantity: u64) -> Verdict {
+        let (row, mut oldest) = (self.read_waybill(waybill)?, None);
+        for number in (row.matched_receipt_count..row.early_receipt_count).take(MAX_CANDIDATE_COUNT)
+        {
+            let slot = self.resolve_early_receipt(waybill, number);
+            let delivery: Delivery = self.read_record(slot)?.ok_or(NOT_FOUND)?;
+            let (oldest_slot, oldest_delivery) = *oldest.get_or_insert((slot, delivery));
+            if delivery.quantity == quantity {
+                self.write_record(slot, &oldest_delivery);
+                self.write_record(oldest_slot, &delivery);
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Removes the oldest early receipt of `waybill` if it satisfies `predicate`.
