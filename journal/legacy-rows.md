@@ -24,6 +24,7 @@ The input is explicit, and the nodes agree on it instead of on views. [The forma
 - A choice among replayed views is only assumed. A signed earlier choice replaces it, until a snapshot is certified.
 - A hub with a gap under rules 1 takes the keys of that gap from its snapshot. Without that, it never reported, and new devices refused
   confirmed reads (`a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice`).
+- An unverified hub counts as connected while it is linked to another hub. It had served its view during each election.
 - Upgraded hubs give a raise to rules 2 no effect ([tombstones-4](bugs/tombstones-4.md)).
 - Any other node reports its view as unverified, signs no snapshot and supplies no outcomes. While connected, it refuses reads of the confirmed view.
 

@@ -384,6 +384,54 @@ fn a_hub_with_a_gap_in_its_history_of_the_first_rules_makes_the_choice() {
     assert_eq!(hub.get("/v1/history?limit=1").status, 410);
 }
 
+#[test]
+fn linked_hubs_without_a_quorum_refuse_reads_of_an_unverified_view() {
+    let mut hub = start_preview_node("counted", &[]);
+    trust_disk(&mut hub);
+    let mut second = hub.start_member("second", &["writer"]);
+    let public_key = &second.identity["public_key"];
+    let member = json!({"name": "second", "public_key": public_key, "roles": ["confirmer"]});
+    hub.post("/v1/members?timeout_ms=80000", &member)
+        .expect_ok();
+    second.wait_for_same_view(&hub);
+    let path = export_bundle(&hub);
+    remove_legacy_pages(&path);
+    for node in [&mut hub, &mut second] {
+        node.terminate();
+        std::fs::remove_dir_all(node.data_directory().join("data")).unwrap();
+    }
+    hub.start(&[]);
+    hub.run_json(&["bundle", "import", &path]);
+    trust_disk(&mut hub);
+    let get_status_code = || hub.get("/v1/stock?view=confirmed").status;
+    wait_until("the offline hub serves its view", || {
+        get_status_code() == 200
+    });
+    second.start(&["--peer", &hub.listen_address]);
+    wait_until("the linked hub refuses its view", || {
+        get_status_code() == 503
+    });
+    trust_disk(&mut second);
+    wait_until("the hubs have chosen", || {
+        get_status_code() == 200 && !has_unverified_view(&hub)
+    });
+}
+
+#[test]
+#[should_panic(expected = "an unverified device shows other confirmed outcomes")]
+fn known_issue_a_device_without_the_choice_shows_an_outcome_that_a_tombstone_decided() {
+    let hub = start_preview_node("counted", &[]);
+    let tablet = start_first_rules_tablet(&["--peer", &hub.listen_address]);
+    wait_until("the tablet has the history", || {
+        list_outcomes(&tablet).len() == COUNTED_LENGTH
+    });
+    assert_eq!(
+        list_outcomes(&tablet),
+        list_outcomes(&hub),
+        "an unverified device shows other confirmed outcomes"
+    );
+}
+
 /// A hub with a new disk has the history, but neither the preview's view nor its files.
 #[test]
 #[should_panic(expected = "the upgrade changed confirmed outcomes")]

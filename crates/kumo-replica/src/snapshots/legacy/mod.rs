@@ -25,7 +25,9 @@ use super::{
     RETRY_DELAY, SnapshotJobOutput, candidates::Candidates, catalog::Catalog,
     installation::Installation,
 };
-use crate::{environment::Environment, records::RecordKind, storage::ChainStorage};
+use crate::{
+    environment::Environment, links::has_confirmer_link, records::RecordKind, storage::ChainStorage,
+};
 
 /// The most checkpoints that one job scans, so that other jobs get their turn.
 const MAX_SCANNED_CHECKPOINTS: u64 = 256;
@@ -285,18 +287,28 @@ impl LegacyAgreement {
         if self.is_view_unverified() {
             self.unverified_count = storage.checkpoint_count();
         }
-        self.view.set_legacy_state(self.compute_state(peers));
+        self.view
+            .set_legacy_state(self.compute_state(storage, peers, env));
     }
 
-    fn compute_state(&self, peers: &Peers) -> LegacyState {
+    fn compute_state(
+        &self,
+        storage: &ChainStorage,
+        peers: &Peers,
+        env: &Environment,
+    ) -> LegacyState {
         let statuses = peers.iter().filter_map(|(_, peer)| peer.status);
         let has_route = peers.local_status().quorum_distance.is_some() || { statuses }
             .any(|status| status.quorum_distance.is_some());
+        // Confirmers have no quorum during each election. A halted one needs its view for `recover choose-chain`.
+        let is_linked_confirmer = storage.is_confirmer(&env.key())
+            && has_confirmer_link(storage, peers)
+            && !RecordKind::Conflict.is_present(storage);
         let expects_result = match self.record {
             Record::Chosen(_) => true,
             _ => self.own_rows.is_none(),
         };
-        if self.has_valid_rows() || !has_route {
+        if self.has_valid_rows() || !(has_route || is_linked_confirmer) {
             LegacyState::Usable
         } else if self.reports.has_unanswered_request() || (expects_result && !self.has_failed_job)
         {
