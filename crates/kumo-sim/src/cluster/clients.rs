@@ -23,6 +23,8 @@ pub(crate) struct PendingRequest {
     pub previous_state: WriteState,
     /// Whether the node had a view and the role, so that it must accept a write.
     must_accept: bool,
+    /// Whether the view store was corrupt when the request arrived.
+    had_corrupt_view: bool,
     /// The node's checkpoint count when the request arrived.
     checkpoint_count: u64,
     /// The nodes that a chain of messages has reached from this one since then.
@@ -226,7 +228,8 @@ impl Cluster {
                     RequestError::Storage(_) => {
                         is_stopped
                             || state.is_disk_failing
-                            || (state.needs_repair && state.view_disk.is_corrupt())
+                            || (state.needs_repair
+                                && (request.had_corrupt_view || state.view_disk.is_corrupt()))
                     }
                     RequestError::Rejected { .. } => true,
                     _ => is_change || !request.must_accept,
@@ -333,6 +336,7 @@ impl Cluster {
         tracing::info!(now = ?self.now, "{write:?} of {} entries goes to node {node}", record.entry_count);
         self.event_number += 1;
         let (id, key) = (RequestId(self.event_number), self.nodes[node].key);
+        let had_corrupt_view = self.nodes[node].view_disk.is_corrupt();
         let process = self.get_process(node);
         let view = process.view.read(ViewKind::Latest);
         let chains = [
@@ -347,6 +351,7 @@ impl Cluster {
             write,
             previous_state,
             must_accept: process.is_readable && is_writer,
+            had_corrupt_view,
             checkpoint_count: chains[1].map_or(0, |chain| chain.checkpoint_count()),
             contacted_nodes: BTreeSet::from([node]),
             append_sequence: None,
