@@ -1,0 +1,12 @@
+# T9: six small relaxations
+
+**Found by** the project's records. None of the stricter checks showed a bug.
+
+| Relaxation | Now |
+| --- | --- |
+| A dead hub's link may take 32 s to close. | Outside a transfer, 20 s again, in a new test. In a transfer, 20 s cannot hold: a transfer is promised to survive an outage of 30 s, which looks like a dead hub until it ends. The link must be reported as silent within 4 s, and is then no route to a majority. |
+| `stopping` is accepted in a kill. | Restored. Only the new fault kind `shutdown` excuses it, which the built-in schedule never injects. A file of faults must use that kind for SIGTERM. |
+| A disk loss clears what an unanswered write had seen. | Restored for a write that is not retried. After a retry, either attempt may have made the entry, so it must follow what the node had shown before both. |
+| The admin always sends `readmit=true`. | Only a request that names a member whose removal was requested has it. |
+| A hub that does not know its role counts as none. | It counts if any linked node knows its role. Otherwise no node can tell it from a device. |
+| A simulated node may link to one that it does not know. | Only if it knows no possible upstream node, running or not. Without that, a wiped and demoted founder never links, although a real one dials its configured addresses. |
